@@ -2,13 +2,16 @@
 
 import asyncio
 import json
+from typing import get_args
 
 import anthropic
 import httpx2
 import openai
 import pytest
-from anthropic.types import Message, RawMessageStreamEvent
+from anthropic.types import Message, RawMessageStreamEvent, beta
 from anthropic.types.beta.message_create_params import MessageCreateParamsStreaming
+from msgspec.structs import replace
+from openai.types import responses as sdk_types
 from openai.types.responses import Response, ResponseStreamEvent
 from openai.types.responses.response_create_params import ResponseCreateParamsStreaming
 from pydantic import TypeAdapter
@@ -20,7 +23,7 @@ from lanternfall.client import AsyncResumingTransport
 from lanternfall.protocol.reply import Ending, Refusal
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from tests.api.dialects import CHAT, CONVERSATIONS, greeting, limit, read
-from tests.api.rig import eventually
+from tests.api.rig import FLEET, TOKENIZER, eventually
 from tests.api.test_one_call import PATIENT, Proxy
 
 both = pytest.mark.parametrize("path", [MESSAGES, RESPONSES])
@@ -183,6 +186,16 @@ async def test_errors_that_come_before_the_body_is_read_are_in_anthropics_shape_
         assert (response.json()["type"], response.json()["error"]["type"]) == ("error", kind)
 
 
+def with_result(**fields):
+    use = {"type": "tool_use", "id": "a", "name": "pay", "input": {}}
+    result = {"type": "tool_result", "tool_use_id": "a", "content": "", **fields}
+    turns = ("user", "Pay Bo"), ("assistant", [use]), ("user", [result])
+    return {"messages": [{"role": role, "content": content} for role, content in turns]}
+
+
+TOOL = {"name": "pay", "input_schema": {"type": "object"}}
+FUNCTION = {"type": "function", "name": "pay"}
+NAMESPACE = {"type": "namespace", "name": "bank", "description": "", "tools": [FUNCTION]}
 IMAGE = {"type": "image", "source": {"type": "base64", "data": ""}}
 BAD = [
     (MESSAGES, {"messages": None}, "messages"),
@@ -217,6 +230,27 @@ BAD = [
     (RESPONSES, {"tool_choice": {"type": "function", "name": "none"}}, "tool_choice.name"),
     (RESPONSES, {"text": {"format": {"type": "json_object"}}}, "text.format"),
     (RESPONSES, {"include": ["message.output_text.logprobs"]}, "include"),
+    (
+        RESPONSES,
+        {"input": [{"role": "user", "content": [{"type": "input_text", "content": "Hi"}]}]},
+        "input[0].content[0].text",
+    ),
+    (RESPONSES, {"reasoning": {"experimental": {"a": 1}}}, "reasoning.experimental"),
+    (RESPONSES, {"tools": [FUNCTION | {"allowed_callers": ["programmatic"]}]}, "tools[0].allowed_callers"),
+    (RESPONSES, {"tools": [FUNCTION | {"async": True}]}, "tools[0].async"),
+    (RESPONSES, {"tools": [NAMESPACE, FUNCTION | {"name": "bank__pay"}]}, "tools[1].name"),
+    (
+        RESPONSES,
+        {"tools": [NAMESPACE | {"tools": [FUNCTION, {"type": "function"}]}]},
+        "tools[0].tools[1].name",
+    ),
+    (MESSAGES, {"tools": [TOOL | {"allowed_callers": ["code_execution"]}]}, "tools[0].allowed_callers"),
+    (MESSAGES, with_result(status="running"), "messages[2].content[0].status"),
+    (
+        MESSAGES,
+        {"messages": [{"role": "system", "content": "Hi", "clear_at": "next_user_message"}]},
+        "messages[0].clear_at",
+    ),
 ]
 
 
@@ -242,3 +276,104 @@ async def test_an_input_that_fits_is_never_cut_and_a_field_that_is_given_twice_i
     assert (await site.open(body, path=RESPONSES)).response.json()["error"]["param"] == "max_output_tokens"
     twice = await site.open(greeting(RESPONSES) | {"messages": []}, path=RESPONSES)
     assert "`messages`" in twice.response.json()["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("path", "plain", "changed"),
+    [
+        (MESSAGES, with_result(is_error=False), with_result(is_error=True)),
+        (MESSAGES, with_result(status="completed"), with_result(status="failed")),
+        (MESSAGES, {"tools": [TOOL]}, {"tools": [TOOL | {"input_examples": [{"to": "Bo"}]}]}),
+        (RESPONSES, {"tools": [FUNCTION]}, {"tools": [FUNCTION | {"output_schema": {"type": "number"}}]}),
+        (RESPONSES, {"tools": [NAMESPACE]}, {"tools": [NAMESPACE | {"description": "Real money."}]}),
+    ],
+)
+async def test_what_a_request_says_of_a_tool_reaches_the_model(site, path, plain, changed):
+    prompts = []
+    for fields in (plain, changed):
+        assert (await site.open(greeting(path) | fields, path=path)).response.status_code == 200
+        prompts.append(bytes(site.core.last.tokens))
+    assert len(prompts[1]) > len(prompts[0])
+
+
+# They describe an earlier reply, or are hints about caching and streaming.
+NESTED_LABELS = {
+    *("type", "id", "status", "caller", "phase", "annotations", "logprobs", "citations", "signature"),
+    *("cache_control", "prompt_cache_breakpoint", "eager_input_streaming"),
+}
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours"),
+    [
+        (beta.BetaMessageParam, messages._Message),
+        (beta.BetaTextBlockParam, messages._Text),
+        (beta.BetaThinkingBlockParam, messages._Thinking),
+        (beta.BetaToolUseBlockParam, messages._ToolUse),
+        (beta.BetaToolResultBlockParam, messages._ToolResult),
+        (beta.BetaToolParam, messages._Tool),
+        (beta.BetaToolChoiceToolParam, messages._ToolChoice),
+        (beta.BetaOutputConfigParam, messages._OutputConfig),
+        (sdk_types.EasyInputMessageParam, responses._Message),
+        (sdk_types.ResponseInputTextParam, responses._InputText),
+        (sdk_types.ResponseOutputTextParam, responses._OutputText),
+        (sdk_types.ResponseReasoningItemParam, responses._Reasoning),
+        (sdk_types.FunctionToolParam, responses._Tool),
+        (sdk_types.CustomToolParam, responses._Tool),
+        (sdk_types.NamespaceToolParam, responses._ToolOrNamespace),
+        (sdk_types.ResponseFormatTextJSONSchemaConfigParam, responses._Format),
+    ],
+)
+def test_every_field_that_an_sdk_has_inside_a_message_or_a_tool_is_known_here(theirs, ours):
+    named = {name for each in get_args(theirs) or [theirs] for name in each.__annotations__}
+    assert not named - set(ours.__struct_encode_fields__) - NESTED_LABELS
+
+
+async def test_anthropics_sdk_yields_the_token_ids_of_a_stop_sequence(site):
+    api = sdk(MESSAGES, site.url, site.http)
+    ask = MODEL | greeting(MESSAGES, 30, extra_body={"return_token_ids": True, "ignore_eos": True})
+    words = text_of(await api.create(**ask)).split()
+    ask["stop_sequences"] = [" " + " ".join(words[5:9])]
+    events = [event async for event in await api.create(**ask, stream=True)]
+    token_ids = [token for event in events for token in getattr(event, "token_ids", ())]
+    assert token_ids == (await api.create(**ask)).token_ids and len(token_ids) == 9
+
+
+async def test_a_response_that_fails_says_so_in_its_own_event_and_then_in_an_error(rig):
+    site = await rig.start(stepping=True)
+    heard = await site.open(greeting(RESPONSES, stream=True), path=RESPONSES)
+    site.core.emit(3)
+    site.core.end(site.core.last, Ending.DEADLINE)
+    *_, failed, error = (await heard.until()).events
+    response = failed["response"]
+    assert (failed["type"], response["id"], response["status"]) == ("response.failed", heard.id, "failed")
+    assert response["error"]["code"] == error["code"] == "deadline_exceeded"
+    numbers = [event["sequence_number"] for event in heard.events]
+    assert numbers == sorted(set(numbers))
+
+
+EFFORT = "{{ reasoning_effort if reasoning_effort in %s else %s }}{{ messages[0].content }}"
+
+
+@pytest.mark.parametrize(
+    ("source", "least"),
+    [
+        (EFFORT % (["low", "high"], "'max'"), "low"),
+        (EFFORT % (["low", "high"], "raise_exception('no') if reasoning_effort else ''"), "low"),
+        (EFFORT % (["none", "low"], "'max'"), "none"),
+        ("{{ 'none' if enable_thinking is false else 'max' }}{{ messages[0].content }}", "none"),
+    ],
+)
+async def test_disabled_thinking_gets_the_least_effort_that_the_template_has(
+    rig, monkeypatch, tmp_path, source, least
+):
+    (template := tmp_path / "chat.jinja").write_text(source)
+    monkeypatch.setattr("tests.api.rig.FLEET", replace(FLEET, chat_template=str(template)))
+    site = await rig.start()
+    await site.open(greeting(MESSAGES, thinking={"type": "disabled"}), path=MESSAGES)
+    assert TOKENIZER.decode(memoryview(bytes(site.core.last.tokens)).cast("I").tolist()).startswith(least)
+
+
+async def test_the_refusal_of_a_servers_tool_names_it(site):
+    refused = await site.open(greeting(RESPONSES, tools=[{"type": "web_search"}]), path=RESPONSES)
+    assert "`web_search`" in refused.response.json()["error"]["message"]

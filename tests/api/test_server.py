@@ -420,6 +420,12 @@ async def test_a_client_that_offers_http2_is_served_over_http1(site):
         assert (await site.run(completion(), **offer)).tokens == expected([1, 2, 3], 20)
 
 
+async def test_an_offer_of_http2_leaves_a_query_as_it_is(site):
+    headers = {"Authorization": "Bearer ada", "Connection": "Upgrade", "Upgrade": "h2c"}
+    for query, status in ("tenant=ada", 200), ("tenant=bob", 403), ("from=never", 400):
+        assert (await site.http.get(f"{site.url}/v1/usage?{query}", headers=headers)).status_code == status
+
+
 async def test_a_hit_in_host_memory_shows_in_the_outcome_in_explain_and_in_the_metrics(
     rig, monkeypatch, capsys
 ):

@@ -98,8 +98,8 @@ class ErrorFormat:
     def body(self, error: ApiError) -> bytes:
         return self._in_own_names(error).body
 
-    def event(self, error: ApiError, number: int = 0) -> bytes:
-        """Returns the event that ends a stream. `number` is its place there, for a dialect that counts events."""
+    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
+        """Returns what ends a stream. `number` is its place there, for a dialect that counts events."""
         return b"data: %b\n\n" % self.body(error)
 
     def _in_own_names(self, error: ApiError) -> ApiError:

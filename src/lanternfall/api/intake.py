@@ -16,7 +16,7 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.headers import client_request_id
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
-from lanternfall.api.options.body import read_fields
+from lanternfall.api.options.body import Fields, read_fields
 from lanternfall.api.options.conversation import with_system_messages_joined
 from lanternfall.api.options.engines import body_to_render, passthrough_for, sampling_for
 from lanternfall.api.options.fields import RequestOptions, read_options
@@ -171,12 +171,20 @@ class Preprocessor:
         fields = read_fields(http.body)
         for name in read_elsewhere:
             fields.pop(name, None)
-        fields, echo, may_join = dialect.translate(fields) if dialect else Translation(fields)
+        fields, echo, may_join, wants_least_effort = (
+            dialect.translate(fields) if dialect else Translation(fields)
+        )
         options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
         model = model or self._model_for(http, options, account)
+        for_model: Fields = {}
         if may_join and not model.template.takes_later_system_messages:
-            fields["messages"] = with_system_messages_joined(fields["messages"])
-            options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
+            for_model["messages"] = with_system_messages_joined(fields["messages"])
+        if wants_least_effort and model.template.least_effort != options.reasoning_effort:
+            for_model["reasoning_effort"] = model.template.least_effort
+        if for_model:
+            options = read_options(
+                fields | for_model, len(http.body), has_real_engines=self._has_real_engines
+            )
         return options, model, echo
 
     def _most_to_tokenize(self, model: ApiModel) -> int:

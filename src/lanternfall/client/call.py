@@ -50,7 +50,7 @@ from lanternfall.client.events import (
     text_of,
 )
 from lanternfall.client.probes import root_of
-from lanternfall.client.requests import REPLY_PATHS, allowed_s_of, has_several_prompts, options_of, seconds_in
+from lanternfall.client.requests import REPLY_PATHS, allowed_s_of, is_several_prompts, options_of, seconds_in
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 
@@ -108,7 +108,7 @@ class Journey:
             options.get("service_tier") == "flex" and allowed_s_of(request) >= _DEFERRABLE_DEADLINE_S
         )
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
-        self._is_batch = has_several_prompts(options)  # Such a call cannot be resumed.
+        self._is_batch = is_several_prompts(options.get("prompt"))
         self._waits_for_reply = request.url.path.endswith(REPLY_PATHS) and not (
             self.streamed or self._is_batch
         )
@@ -137,7 +137,8 @@ class Journey:
         self._moves: threading.Semaphore | None = None
         self._sieve = EventSieve()
         self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
-        self._has_text_in_body = self._is_text_refused = False
+        self._has_text_in_body = False
+        self._may_add_to_body = "content-encoding" not in request.headers
         self._timeout: dict[str, float | None] = {}
 
     @property
@@ -265,11 +266,11 @@ class Journey:
         wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
         wait_s = max(wait_s, min(self._upload_s, self.left_s / 2))  # It may need as long again to send it.
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
-        if self.streamed or self._waits_for_reply:
+        if first.url.path.endswith(REPLY_PATHS):
             # A proxy that compresses events holds them back, and the heartbeats with them.
             headers["Accept-Encoding"] = "identity"
             headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "0" if self._is_batch else "1"
-            headers["X-Call-Key"] = self._call.key
+            headers["X-Call-Key"] = headers.get("x-call-key") or self._call.key
             if self._call.unanswered:
                 headers["X-Sent-Before"] = str(self._call.unanswered)
             self._call.unanswered += self.begun  # So that the request log can tell which resume came last.
@@ -296,7 +297,9 @@ class Journey:
             headers["X-Is-Latest"] = "1"
         content = self._ask_to_resume(headers) if self.begun else first.content
         self._timeout = limits
-        has_heartbeats = endpoint.sends_early_heartbeats and "X-Call-Key" in headers and not self.begun
+        has_heartbeats = (
+            endpoint.sends_early_heartbeats and (self.streamed or self._waits_for_reply) and not self.begun
+        )
         self._heard_if_open_s = monotonic() + 3 * wait_s if has_heartbeats else math.inf
         return httpx2.Request(
             first.method,
@@ -363,7 +366,7 @@ class Journey:
         headers["Last-Event-ID"], headers["X-Is-Resume"] = self._call.event_id.decode(), "1"
         if header := delivered_text_header(text):
             headers["X-Delivered-Text"] = header
-        self._has_text_in_body = bool(text) and not (header or self._is_text_refused)
+        self._has_text_in_body = bool(text) and not header and self._may_add_to_body
         if not self._has_text_in_body:
             return self._request.content
         headers.pop("content-length", None)
@@ -385,7 +388,7 @@ class Journey:
                 self.hint = Hint(move_to, self.endpoint, monotonic(), is_refusal=True)
                 return False
         if self._has_text_in_body and status in (400, 413):  # The text only saves time.
-            self._is_text_refused = True
+            self._may_add_to_body = False
             return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
@@ -421,6 +424,8 @@ class Journey:
         # Each resume would fill that link further. Most of the time left is still kept for another scheduler.
         spare_s = min(self.left_s, self._patience_s) / 3
         silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), spare_s))
+        if self._is_batch:  # To leave would only end it.
+            silence_s = max(silence_s, self.left_s)
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.

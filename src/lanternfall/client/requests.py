@@ -1,7 +1,9 @@
 """What the client must know of a request that the SDK hands it."""
 
+import gzip
 import json
 import math
+import zlib
 from contextlib import suppress
 
 import httpx2
@@ -12,8 +14,13 @@ REPLY_PATHS = ("/completions", "/messages", "/responses")
 
 
 def options_of(request: httpx2.Request) -> dict[str, object]:
-    with suppress(ValueError):
-        if request.url.path.endswith(REPLY_PATHS) and isinstance(body := json.loads(request.content), dict):
+    if not request.url.path.endswith(REPLY_PATHS):
+        return {}
+    with suppress(ValueError, OSError, EOFError, zlib.error):  # A scheduler will say what is wrong with it.
+        is_gzipped = request.headers.get("content-encoding", "").lower() == "gzip"
+        if isinstance(
+            body := json.loads(gzip.decompress(request.content) if is_gzipped else request.content), dict
+        ):
             return body
     return {}
 
@@ -33,6 +40,6 @@ def allowed_s_of(request: httpx2.Request) -> float:
     return DEFAULT_DEADLINE_S if header is None else seconds_in(header) or math.inf
 
 
-def has_several_prompts(options: dict[str, object]) -> bool:
-    prompt = options.get("prompt")
+def is_several_prompts(prompt: object) -> bool:
+    """A call with such a `prompt` cannot be resumed. It can be repeated, under its call key."""
     return isinstance(prompt, list) and len(prompt) > 1 and isinstance(prompt[0], str | list)

@@ -18,7 +18,7 @@ from msgspec import Raw, Struct
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
-from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
@@ -40,9 +40,9 @@ _OWN_HEADERS = _HOP_HEADERS | {
     b"x-early-heartbeats",
 }
 _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to"])
-# A client that sends one of these resumes by itself, or has a body that the front does not read.
-_LEFT_ALONE = frozenset([b"x-resumable", b"x-resumable-whole", b"last-event-id", b"content-encoding"])
-_SEVERAL_PROMPTS = re.compile(rb'\[\s*[\["]')
+# A client that sends one of these resumes by itself.
+_FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
+_LIST_OF_PROMPTS = re.compile(rb'\[\s*[\["]')
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
 _UNPROMISED_SILENCE_S = 5.0
 _PATIENCE_BESIDE_FLOWING = 4.0
@@ -60,17 +60,23 @@ class _Options(Struct):
 
 
 _decode_options = msgspec.json.Decoder(_Options).decode
+_decode_prompts = msgspec.json.Decoder(list[Raw]).decode
 
 
 def mode_of(http: HttpRequest) -> Mode:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
     try:
         options = _decode_options(http.body)
+        is_batch = _LIST_OF_PROMPTS.match(options.prompt) and len(_decode_prompts(options.prompt)) > 1
     except (ValueError, RecursionError):
         return Mode.VERBATIM
-    if not _LEFT_ALONE.isdisjoint(http.headers) or _SEVERAL_PROMPTS.match(options.prompt):
+    if is_batch or _resumes_by_itself(http):
         return Mode.VERBATIM
     return Mode.STREAM if options.stream else Mode.WHOLE
+
+
+def _resumes_by_itself(http: HttpRequest) -> bool:
+    return any(name in http.headers for name in _FOR_RESUMING)
 
 
 def _seconds(milliseconds: bytes | None) -> float | None:
@@ -100,6 +106,7 @@ class Relay:
         self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
         self._is_done = False
         self._sent_before = 0
+        self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._failures = 0  # In a row, with no event between them.
         self._request_id = ""
         self._headers = b""  # For the client.
@@ -196,6 +203,7 @@ class Relay:
             headers[b"x-deadline-ms"] = b"%d" % max(1000 * self._left_s(), 1)
         if self._mode is not Mode.VERBATIM:
             headers[b"x-resumable" if self._mode is Mode.STREAM else b"x-resumable-whole"] = b"1"
+        if not _resumes_by_itself(http):
             headers[b"x-call-key"] = self._call_key
             if self._sent_before:
                 headers[b"x-sent-before"] = b"%d" % self._sent_before
@@ -218,7 +226,9 @@ class Relay:
             else:
                 self._client.transport.abort()
         elif self._has_events or not is_whole:
-            if self._mode is Mode.VERBATIM and self._http.method != b"GET":  # It could be billed twice.
+            is_reply = self._mode is Mode.VERBATIM and self._http.style is not PLAIN_STYLE
+            self._may_be_billed = is_reply and b"x-call-key" not in self._http.headers
+            if _resumes_by_itself(self._http):  # It counts its own tries.
                 self._fail(_NO_SCHEDULER)
         elif self._is_accepted:
             if status not in (408, 429) and status < 500:
@@ -244,7 +254,7 @@ class Relay:
         spelling = self._http.style.errors
         if not self._is_accepted:
             self._is_done = True
-            self._client.refuse(error)
+            self._client.refuse(replace(error, retry_after_s=inf) if self._may_be_billed else error)
         elif self._mode is Mode.WHOLE:
             self._answer(error.status, spelling.body(error))
         else:
@@ -263,7 +273,10 @@ class Relay:
         if self._mode is Mode.VERBATIM:  # Some routes have no heartbeats, so the probes must have failed too.
             if silent_s < _UNPROMISED_SILENCE_S:
                 return
-            is_lost = self._schedulers.is_unresponsive(upstream.endpoint, now_s)
+            is_only_hope = (
+                self._is_accepted and not _resumes_by_itself(self._http) and now_s < self._deadline_s
+            )
+            is_lost = not is_only_hope and self._schedulers.is_unresponsive(upstream.endpoint, now_s)
         else:
             is_flowing = upstream.endpoint.is_flowing(now_s)
             is_lost = not is_flowing or silent_s > _PATIENCE_BESIDE_FLOWING * self._silence_s

@@ -1,6 +1,7 @@
 """Reasoning and tool calls as the blocks of Messages and Responses. `tests/real` compares them with vLLM's."""
 
 import json
+from array import array
 from collections import defaultdict
 from itertools import islice
 
@@ -12,13 +13,16 @@ from hypothesis import strategies as st
 from openai.types.responses import ResponseStreamEvent
 from pydantic import TypeAdapter
 
+from lanternfall.api.dialects import messages, responses
+from lanternfall.api.dialects.base import ReplyOptions
+from lanternfall.api.dialects.messages import MessagesEncoder
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.deltas import BlockOrder
 from lanternfall.api.reply.transcript import DeltaSource, Transcript
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote import joining
-from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, Usage, WholeReply
 from lanternfall.protocol.tokens import GOES_ON
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
@@ -162,3 +166,50 @@ def test_a_run_of_one_text_becomes_one_delta():
     deltas = [{"content": '"a'}, {"content": "\\"}, call(0, arguments="{"), call(0, arguments="}")]
     found = [each["delta"] for each in joined([{"delta": each, "index": 0} for each in deltas])]
     assert found == [{"content": '"a\\'}, call(0, arguments="{}")]
+
+
+def messages_encoder(arguments="", mark=""):
+    options = ReplyOptions("req-1", 0, "model", True, True, False, False, "", True, mark, True, b"", "")
+    return MessagesEncoder(options, lambda field: arguments)
+
+
+def parsed(message, finish=None):
+    return ParsedDelta(array("I", [7]), 0, "", message, None, finish)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "reason"),
+    [('{"city":"Oslo"}', "tool_use"), ('{"city":', "stop_sequence"), ("", "stop_sequence")],
+)
+def test_a_stop_sequence_hides_only_a_call_that_it_cut_short(arguments, reason):
+    message, finish, usage = (
+        call(0, name="weather", arguments=arguments),
+        Finish("tool_calls", "Done"),
+        Usage(1, 0, 2),
+    )
+    choice = {"message": message, "finish_reason": finish.reason, "stop_reason": finish.stop_reason}
+    whole = messages_encoder().whole(WholeReply(array("I"), [choice], finish), usage)
+    encoder = messages_encoder(arguments)
+    for event in parsed(message), parsed({}, finish):
+        encoder.event(event, usage)
+    resumed = messages_encoder(mark=encoder.mark)
+    for said in whole, encoder.ending(finish, usage), resumed.ending(finish, usage):
+        assert f'"stop_reason":"{reason}"'.encode() in said
+
+
+def test_the_id_of_a_token_that_precedes_every_block_is_not_sent_in_a_ping():
+    pattern = messages_encoder().event(parsed({}), Usage(1, 0, 1)).pattern
+    assert pattern.startswith(b"event: message_delta") and b"token_ids" in pattern
+
+
+@pytest.mark.parametrize(
+    ("path", "fields"),
+    [
+        (MESSAGES, {"tools": [], "tool_choice": {"type": "auto"}}),
+        (RESPONSES, {"tools": [], "tool_choice": "auto"}),
+        (RESPONSES, {"client_metadata": {"folder": "a/b"}}),
+    ],
+)
+def test_a_field_that_asks_for_nothing_is_not_sent_to_an_engine(path, fields):
+    dialect = messages.MESSAGES if path == MESSAGES else responses.RESPONSES
+    assert not dialect.translate(greeting(path) | fields).fields.keys() & fields.keys()

@@ -18,6 +18,7 @@ from lanternfall.protocol.reply import Finish, ReplyEvent, Usage, WholeReply
 to_json = msgspec.json.encode
 
 # Returns all of a reply's `content`, `reasoning` or tool `arguments` so far, whichever connections carried it.
+# It is for a dialect that `repeats_reply`, or for a parsed reply in one that `has_blocks`.
 Said = Callable[[str], str]
 
 
@@ -26,6 +27,7 @@ class Translation(NamedTuple):
     echo: bytes = b""  # What the reply must repeat of the request. Only the dialect's own encoder reads it.
     # Whether later system messages join the first, for a chat template that takes no others.
     may_join_system_messages: bool = False
+    wants_least_effort: bool = False  # Only the model's chat template says which `reasoning_effort` that is.
 
 
 class ReplyOptions(NamedTuple):
@@ -91,6 +93,6 @@ class Dialect:
     encoder: Callable[[ReplyOptions, Said], Encoder]
     translate: Callable[[Fields], Translation] = Translation
     errors: ErrorFormat = field(default_factory=ErrorFormat)
-    repeats_reply: bool = False  # Whether a stream ends with its whole text. Only then may `Said` be called.
+    repeats_reply: bool = False  # Whether a stream ends with its whole text.
     has_blocks: bool = False  # Whether reasoning, text and each tool call must come one after another.
     counting_path: bytes = b""  # Where it answers with a request's `input_tokens`, if anywhere.

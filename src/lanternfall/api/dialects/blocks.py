@@ -33,6 +33,8 @@ CHAT_ONLY = {
 def with_other_fields(translated: Fields, given: Fields, own_fields: Collection[str]) -> Fields:
     """Adds the fields of a request that its dialect leaves as they are."""
     translated = without_nulls(translated)
+    if "tools" not in translated and translated.get("tool_choice") in ("auto", "none"):
+        del translated["tool_choice"]  # It asks for nothing, but an engine's chat route refuses it.
     others = {name: value for name, value in given.items() if name not in own_fields}
     if twice := others.keys() & translated.keys():
         problem = (
@@ -60,6 +62,14 @@ class Block(Struct, array_like=True, gc=False):
     end: int | None = None
 
 
+def _is_json(arguments: str) -> bool:
+    """Whether those of one call, or of several in a row, are whole."""
+    try:
+        return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(arguments))
+    except (msgspec.DecodeError, RecursionError):
+        return False
+
+
 class BlockEncoder(ABC):
     """Decides when blocks begin and end. A dialect only spells them."""
 
@@ -71,7 +81,7 @@ class BlockEncoder(ABC):
         self._options = options
         self._said = said
         self._blocks: list[Block] = []  # The last is open.
-        self._has_calls = False
+        self._has_calls = False  # That its client should run.
         self._token_ids = b',"token_ids":[%b]' % HOLE if options.with_token_ids else b""
         if options.mark:
             packed = urlsafe_b64decode(options.mark + "==")
@@ -93,6 +103,9 @@ class BlockEncoder(ABC):
         before, text = list[bytes](), ""
         if not isinstance(event, Text):
             before, text = self._take_delta(event.message)
+            if event.finish and self._may_have_cut_a_call(event.finish):
+                last = self._blocks[-1]
+                self._has_calls = last.end != last.start and _is_json(self._said(Kind.CALL))
         elif event.tokens:
             before, text = [] if self._blocks else self._begin(Block(0, Kind.TEXT)), event.text
         self.tokenless_events += len(before) + (not event.tokens)
@@ -101,7 +114,7 @@ class BlockEncoder(ABC):
         if text and self.text_pattern:
             return Frame(self.text_pattern, to_json(text)[1:-1], b"".join(before))
         is_wanted = self._options.is_resumable or self._options.with_token_ids
-        return Frame(self._empty_pattern() if is_wanted else b":\n\n", b"", b"".join(before))
+        return Frame(self._empty_pattern(event, usage) if is_wanted else b":\n\n", b"", b"".join(before))
 
     def ending(self, finish: Finish, usage: Usage) -> bytes:
         events = [] if self._blocks else self._begin(Block(0, Kind.TEXT, end=0))
@@ -115,10 +128,15 @@ class BlockEncoder(ABC):
             (choice,) = reply.content
             finish = Finish(choice["finish_reason"], choice.get("stop_reason"))
             blocks = self._blocks_of(choice["message"])
+            if self._may_have_cut_a_call(finish):
+                self._has_calls = _is_json(blocks[-1][1])
         body = self._whole_body(blocks, finish, usage)
         if self._options.with_token_ids:
             return b'%b,"token_ids":%b}' % (body[:-1], to_json(reply.tokens.tolist()))
         return body
+
+    def _may_have_cut_a_call(self, finish: Finish) -> bool:
+        return self._has_calls and isinstance(finish.stop_reason, str)
 
     def _take_delta(self, message: dict[str, Any]) -> tuple[list[bytes], str]:
         """Returns the events that must come before a delta's text, and that text. It adds to one block at most."""
@@ -178,7 +196,7 @@ class BlockEncoder(ABC):
         """Returns the `Frame.pattern` that adds to that block, or None if its text is sent only at its end."""
 
     @abstractmethod
-    def _empty_pattern(self) -> bytes:
+    def _empty_pattern(self, event: ReplyEvent, usage: Usage) -> bytes:
         """Returns the pattern of an event that says nothing, and only carries an id or token ids."""
 
     @abstractmethod

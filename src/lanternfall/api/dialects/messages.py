@@ -9,10 +9,17 @@ from lanternfall.api.dialects.base import Dialect, Translation, to_json
 from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, read_json, without_nulls
-from lanternfall.api.options.conversation import call_fields, text_parts, tool_choice_of, tool_fields
+from lanternfall.api.options.conversation import (
+    call_fields,
+    check_callers,
+    described,
+    text_parts,
+    tool_choice_of,
+    tool_fields,
+)
 from lanternfall.api.options.fields import MAX_MESSAGES, Limit
 from lanternfall.native.events import HOLE
-from lanternfall.protocol.reply import Finish, Usage
+from lanternfall.protocol.reply import Finish, ReplyEvent, Usage
 
 # Requests.
 
@@ -51,6 +58,7 @@ class _ToolUse(Struct, tag="tool_use"):
     id: str
     name: str
     input: dict[str, Any] | None = None
+    toolset_name: None = None
 
 
 class _ToolReference(Struct, tag="tool_reference"):
@@ -60,11 +68,16 @@ class _ToolReference(Struct, tag="tool_reference"):
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
     content: str | list[_Text | _ToolReference] | None = None
+    is_error: bool | None = None
+    status: Literal["completed", "failed"] | None = None
+    toolset_name: None = None
 
 
 class _Message(Struct):
     role: Literal["user", "assistant", "system"]
     content: str | list[_Text | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
+    clear_at: Literal["never"] | None = None
+    output_config: None = None
 
 
 class _Tool(Struct):
@@ -74,6 +87,8 @@ class _Tool(Struct):
     input_schema: dict[str, Any] | None = None
     strict: bool | None = None
     defer_loading: bool | None = None
+    input_examples: list[dict[str, Any]] | None = None
+    allowed_callers: list[str] | None = None
 
 
 class _ToolChoice(Struct):
@@ -135,12 +150,16 @@ def _translate(fields: Fields) -> Translation:
             "type": form.type,
             "json_schema": {"name": form.type, "schema": form.schema},
         }
-    if body.thinking and body.thinking.type == "disabled":
+    if is_disabled := bool(body.thinking and body.thinking.type == "disabled"):
         chat["reasoning_effort"] = "none"
     elif body.thinking:
         chat["thinking_token_budget"] = body.thinking.budget_tokens
     has_later_system = any(message.role == "system" for message in body.messages)
-    return Translation(with_other_fields(chat, fields, OWN_FIELDS), may_join_system_messages=has_later_system)
+    return Translation(
+        with_other_fields(chat, fields, OWN_FIELDS),
+        may_join_system_messages=has_later_system,
+        wants_least_effort=is_disabled,
+    )
 
 
 def _instructions(content: str | list[_Text]) -> list[Fields]:
@@ -180,6 +199,8 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
 def _tool_messages(result: _ToolResult) -> list[Fields]:
     blocks = [_Text(result.content)] if isinstance(result.content, str) else result.content or []
     text = "\n".join([each.text for each in blocks if isinstance(each, _Text)])
+    if result.is_error or result.status == "failed":  # A chat has no field for it.
+        text = f"Error: {text}"
     names = [each.tool_name for each in blocks if isinstance(each, _ToolReference)]
     references = [[{"type": "tool_reference", "name": name} for name in names]] if names else []
     return [
@@ -195,7 +216,9 @@ def _chat_tool(tool: _Tool, number: int) -> Fields:
     if tool.input_schema is None:
         raise invalid(f"tools[{number}].input_schema", "is required", "missing_parameter")
     tool.input_schema.setdefault("type", "object")
-    return tool_fields(tool.name, tool.description, tool.input_schema, tool.strict, tool.defer_loading)
+    check_callers(tool.allowed_callers, f"tools[{number}]")
+    description = described(tool.description, {"Examples of its input": tool.input_examples})
+    return tool_fields(tool.name, description, tool.input_schema, tool.strict, tool.defer_loading)
 
 
 def _chat_tool_choice(choice: _ToolChoice) -> Fields:
@@ -215,6 +238,7 @@ _DELTAS = {
     Kind.CALL: b'"input_json_delta","partial_json"',
 }
 _SIGNATURE = "unsigned"  # Some clients drop thinking that has none. It is never checked.
+_GOES_ON = {"stop_reason": None, "stop_sequence": None}
 _ERROR_TYPES = {
     401: "authentication_error",
     404: "not_found_error",
@@ -232,9 +256,7 @@ def _event(name: bytes, members: bytes = b"") -> bytes:
 class MessagesEncoder(BlockEncoder):
     def _first_event(self, usage: Usage) -> bytes:
         """It leaves out the cache hit, which is not certain before the first token."""
-        message = self._message(
-            [], {"stop_reason": None, "stop_sequence": None}, Usage(usage.prompt_tokens, None, 0)
-        )
+        message = self._message([], _GOES_ON, Usage(usage.prompt_tokens, None, 0))
         return _event(b"message_start", b',"message":%b' % message)
 
     def _start_events(self, block: Block) -> list[bytes]:
@@ -248,8 +270,14 @@ class MessagesEncoder(BlockEncoder):
     def _delta_pattern(self, block: Block) -> bytes:
         return _delta(block, _DELTAS[block.kind], HOLE, self._token_ids)
 
-    def _empty_pattern(self) -> bytes:
-        return _event(b"ping", HOLE + self._token_ids)
+    def _empty_pattern(self, event: ReplyEvent, usage: Usage) -> bytes:
+        """Anthropic's SDKs drop a ping, so token ids go in a delta that adds nothing."""
+        if not (self._token_ids and event.tokens):
+            return _event(b"ping", HOLE)
+        if self._blocks:
+            return self._delta_pattern(self._blocks[-1])
+        members = b',"delta":%b,"usage":{"output_tokens":%d}' % (to_json(_GOES_ON), usage.completion_tokens)
+        return _event(b"message_delta", members + HOLE + self._token_ids)
 
     def _end_events(self, block: Block) -> list[bytes]:
         stop = _event(b"content_block_stop", b',"index":%d' % block.index)
@@ -282,10 +310,13 @@ class MessagesEncoder(BlockEncoder):
         reason, sequence = None, None
         if finish.reason == "length":
             reason = "max_tokens"
-        elif finish.reason in ("stop", "tool_calls") and isinstance(finish.stop_reason, str):
-            reason, sequence = "stop_sequence", finish.stop_reason
         elif finish.reason in ("stop", "tool_calls"):
-            reason = "tool_use" if self._has_calls else "end_turn"
+            if self._has_calls:
+                reason = "tool_use"
+            elif isinstance(finish.stop_reason, str):
+                reason, sequence = "stop_sequence", finish.stop_reason
+            else:
+                reason = "end_turn"
         return {"stop_reason": reason, "stop_sequence": sequence}
 
 
@@ -328,7 +359,7 @@ class _Errors(ErrorFormat):
         kind = _ERROR_TYPES.get(error.status, "api_error" if error.status >= 500 else "invalid_request_error")
         return to_json({"error": self._in_own_names(error).details | {"type": kind}, "type": "error"})
 
-    def event(self, error: ApiError, number: int = 0) -> bytes:
+    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
         return b"event: error\n" + super().event(error)
 
 

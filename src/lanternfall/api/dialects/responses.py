@@ -6,16 +6,23 @@ from functools import cached_property
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
 from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, without_nulls
-from lanternfall.api.options.conversation import call_fields, text_parts, tool_choice_of, tool_fields
+from lanternfall.api.options.conversation import (
+    call_fields,
+    check_callers,
+    described,
+    text_parts,
+    tool_choice_of,
+    tool_fields,
+)
 from lanternfall.api.options.fields import MAX_MESSAGES
 from lanternfall.native.events import HOLE, NUMBER
-from lanternfall.protocol.reply import Finish, Usage
+from lanternfall.protocol.reply import Finish, ReplyEvent, Usage
 
 # Requests.
 
@@ -36,8 +43,12 @@ _REFUSED = CHAT_ONLY | {
 _REFUSED_IN_REASONING = {
     "context": Refused("the chat template decides which earlier reasoning the model sees", ("auto",)),
     "mode": Refused("there is one mode", ("standard",)),
+    "experimental": Refused("there are no such settings", ({},)),
 }
-_LABELS = ("max_tool_calls",)  # It limits the tools that run on the server, and none does.
+_LABELS = (
+    "client_metadata",
+    "max_tool_calls",
+)  # The last limits the tools that run on the server, and none does.
 # A response repeats these fields of its request. A sampling setting that was left to the model is null.
 _REPEATED: Fields = {
     **dict.fromkeys(("instructions", "max_output_tokens", "reasoning", "temperature", "top_p", "user")),
@@ -56,10 +67,31 @@ _CUSTOM_PARAMETERS = {
 }
 
 
-class _Part(Struct):
-    type: Literal["input_text", "output_text", "text", "reasoning_text", "summary_text", "refusal"]
-    text: str = ""
-    refusal: str = ""
+class _Text(Struct, tag="text"):
+    text: str
+
+
+class _InputText(_Text, tag="input_text"):
+    pass
+
+
+class _OutputText(_Text, tag="output_text"):
+    pass
+
+
+class _ReasoningText(_Text, tag="reasoning_text"):
+    pass
+
+
+class _SummaryText(_Text, tag="summary_text"):
+    pass
+
+
+class _Refusal(Struct, tag="refusal"):
+    text: str = field(name="refusal")
+
+
+_Part = _Text | _InputText | _OutputText | _ReasoningText | _SummaryText | _Refusal
 
 
 class _Message(Struct, tag="message"):
@@ -117,6 +149,9 @@ class _Tool(Struct):
     strict: bool | None = None
     defer_loading: bool | None = None
     format: dict[str, Any] | None = None
+    output_schema: dict[str, Any] | None = None
+    allowed_callers: list[str] | None = None
+    is_async: bool | None = field(default=None, name="async")
 
 
 class _ToolOrNamespace(_Tool):
@@ -131,9 +166,15 @@ class _Tools(Struct):
         named: dict[str, tuple[str | None, _Tool]] = {}
         for number, entry in enumerate(self.tools):
             namespace = entry.name if entry.type == "namespace" else None
-            for tool in entry.tools if namespace else [entry]:
-                _check_tool(tool, f"tools[{number}]")
-                named[_chat_name(namespace, tool.name or "")] = namespace, tool
+            for index, tool in enumerate(entry.tools if namespace else [entry]):
+                place = f"tools[{number}].tools[{index}]" if namespace else f"tools[{number}]"
+                _check_tool(tool, place)
+                name = _chat_name(namespace, tool.name or "")
+                if namespace and not index:
+                    about = {f"About all the tools of `{namespace}`": entry.description}
+                    tool = msgspec.structs.replace(tool, description=described(tool.description, about))
+                if named.setdefault(name, (namespace, tool)) != (namespace, tool):
+                    raise invalid(f"{place}.name", f"gives two tools the name `{name[:100]}`")
         return named
 
 
@@ -240,7 +281,7 @@ def _chat_messages(body: _Body) -> list[Fields]:
 
 
 def _texts(content: str | list[_Part]) -> list[str]:
-    return [content] if isinstance(content, str) else [part.text or part.refusal for part in content]
+    return [content] if isinstance(content, str) else [part.text for part in content]
 
 
 def _chat_content(content: str | list[_Part]) -> str | list[Fields]:
@@ -253,18 +294,20 @@ def _chat_name(namespace: str | None, name: str) -> str:
 
 def _check_tool(tool: _Tool, place: str) -> None:
     if tool.type not in ("function", "custom"):
-        raise unsupported(
-            f"{place}.type", "no tool runs on the server, so each must be a function or a custom tool"
-        )
+        raise unsupported(f"{place}.type", f"no tool runs on the server, so leave out `{tool.type[:100]}`")
     if not tool.name:
         raise invalid(f"{place}.name", "is required", "missing_parameter")
     if tool.format and tool.format.get("type") != "text":
         raise unsupported(f"{place}.format", "engines cannot hold a custom tool's input to a grammar")
+    if tool.is_async:
+        raise unsupported(f"{place}.async", "a reply ends at its calls")
+    check_callers(tool.allowed_callers, place)
 
 
 def _chat_tool(name: str, tool: _Tool) -> Fields:
     parameters = _CUSTOM_PARAMETERS if tool.type == "custom" else tool.parameters
-    return tool_fields(name, tool.description, parameters, tool.strict, tool.defer_loading)
+    description = described(tool.description, {"The JSON schema of its output": tool.output_schema})
+    return tool_fields(name, description, parameters, tool.strict, tool.defer_loading)
 
 
 def _chat_format(form: _Format | None) -> Fields | None:
@@ -332,7 +375,7 @@ class ResponsesEncoder(BlockEncoder):
         """A custom tool's input is inside its arguments' JSON, so it is known only once those are whole."""
         return None if self._is_custom(block) else self._delta(block, HOLE, self._token_ids)
 
-    def _empty_pattern(self) -> bytes:
+    def _empty_pattern(self, event: ReplyEvent, usage: Usage) -> bytes:
         if self._blocks:
             return self._delta(self._blocks[-1], HOLE, self._token_ids)
         return self._progress(b"in_progress", HOLE + self._token_ids)
@@ -387,7 +430,8 @@ class ResponsesEncoder(BlockEncoder):
 
     def _items(self, blocks: list[tuple[Block, str]], finish: Finish) -> list[bytes]:
         items = [self._item(block, text, b"completed") for block, text in blocks[:-1]]
-        return [*items, self._item(*blocks[-1], _status(finish))]
+        is_cut_call = blocks[-1][0].kind is Kind.CALL and not self._has_calls
+        return [*items, self._item(*blocks[-1], b"incomplete" if is_cut_call else _status(finish))]
 
     def _item(self, block: Block, text: str | None, status: bytes) -> bytes:
         if block.kind is not Kind.CALL:
@@ -445,11 +489,22 @@ def _custom_input(arguments: str) -> str:
 
 
 class _Errors(ErrorFormat):
-    def event(self, error: ApiError, number: int = 0) -> bytes:
-        """It has a chat's `error` object too, without which OpenAI's SDKs would not raise."""
+    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
+        """Codex reads only `response.failed`. OpenAI's SDKs raise only at an event with a chat's `error` object."""
         details = self._in_own_names(error).details
-        event = {"error": details, **details, "type": "error", "sequence_number": number}
-        return b"event: error\ndata: %b\n\n" % to_json(event)
+        response = {
+            "id": request_id,
+            "object": "response",
+            "status": "failed",
+            "error": details,
+            "output": [],
+        }
+        failed = {"type": "response.failed", "response": response, "sequence_number": number}
+        event = {"error": details, **details, "type": "error", "sequence_number": number + 1}
+        return b"event: response.failed\ndata: %b\n\nevent: error\ndata: %b\n\n" % (
+            to_json(failed),
+            to_json(event),
+        )
 
 
 RESPONSES = Dialect(

@@ -175,7 +175,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             error = routed.on_refused(error, not isinstance(routed.serve, ApiError))
         if error.ends_stream_of:
             self.begin_events(error.ends_stream_of, b"", b"")
-            self.end_events(self._style.errors.event(error))
+            self.end_events(self._style.errors.event(error, request_id=error.ends_stream_of))
         else:
             self.respond(error.status, self._style.errors.body(error), request_id, error.headers)
 
@@ -412,7 +412,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         fields = b"".join(b"%b: %b\r\n" % field for field in request.headers.items())
         self._cancel_last_call()
         self._parser = httptools.HttpRequestParser(self)
-        self._parse(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
+        target = request.target + (request.query and b"?" + request.query)
+        self._parse(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, target, fields, rest))
 
     # What the event loop calls.
 

@@ -5,6 +5,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct, field
 
+from lanternfall.api.errors import unsupported
 from lanternfall.api.options.body import Fields, read_json, without_nulls
 
 
@@ -126,6 +127,19 @@ def tool_fields(
 ) -> Fields:
     function = Function(name, description, parameters, strict, is_deferred)
     return {"type": "function", "function": without_nulls(msgspec.structs.asdict(function))}
+
+
+def described(description: str | None, more: Fields) -> str | None:
+    """A chat's tool has one text for the model, so that also takes what a dialect says in other fields."""
+    notes = [f"{label}: {msgspec.json.encode(value).decode()}" for label, value in more.items() if value]
+    return "\n".join(filter(None, [description, *notes])) if notes else description
+
+
+def check_callers(allowed_callers: list[str] | None, place: str) -> None:
+    if allowed_callers is not None and "direct" not in allowed_callers:
+        raise unsupported(
+            f"{place}.allowed_callers", "no program runs on the server, so it must have `direct`"
+        )
 
 
 def tool_choice_of(name: str) -> Fields:

@@ -78,9 +78,13 @@ def template_inputs(options: RequestOptions) -> TemplateInputs:
     if options.documents:
         variables["documents"] = options.documents
     if effort := options.reasoning_effort:
-        variables = {"enable_thinking": effort != "none"} | variables | {"reasoning_effort": effort}
+        variables = _with_effort(variables, effort)
     tools = [_tool_as_dict(tool) for tool in convert(options.tools, list[Tool], "tools")]
     return TemplateInputs(tools or None, variables, options.continue_final_message)
+
+
+def _with_effort(variables: dict[str, Any], effort: str) -> dict[str, Any]:
+    return {"enable_thinking": effort != "none"} | variables | {"reasoning_effort": effort}
 
 
 def call_as_dict(call: ToolCall) -> dict[str, Any]:
@@ -107,6 +111,7 @@ Moment = float | datetime  # Unix seconds, to be read in this machine's zone, or
 
 class ChatEncoder(Protocol):
     takes_later_system_messages: bool
+    least_effort: str  # The `reasoning_effort` with which the model reasons least.
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         """What clocks read in the time zones where it would print something else. Ours may skip those readings."""
@@ -126,15 +131,19 @@ def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
     """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
     files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
     source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
+    is_known = source is not None
     if source is None:
         if not fleet.has_real_engines:
             return ChatTemplate(encoder)
         source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
     files.check_special_tokens(source)
     try:
-        return ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
+        template = ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
     except TemplateError as error:
         raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
+    if is_known and not template.can_turn_reasoning_off():
+        template.least_effort = "low"
+    return template
 
 
 Message = dict[str, Any]
@@ -160,6 +169,8 @@ class ModelTemplate:
     drop the text or print a Python list. Each is probed once for which kinds it can take for each role, and a
     message is converted only if it is of a kind that the template cannot take.
     """
+
+    least_effort = "none"
 
     def __init__(
         self, encoder: Encoder, source: str, special_tokens: dict[str, str], has_real_engines: bool = False
@@ -207,6 +218,18 @@ class ModelTemplate:
         )
         text = _up_to_marked_end(text) if inputs.continues_last else text
         return self._encoder.encode(text, add_special_tokens=add_special_tokens, scope=scope)
+
+    def can_turn_reasoning_off(self) -> bool:
+        """It cannot if it refuses the effort `none`, or takes that for some other effort."""
+
+        def prompt_for(effort: str) -> str | None:
+            inputs = TemplateInputs(variables=_with_effort({}, effort))
+            try:
+                return self._render([self._as_dict(ChatMessage("user", _PROBE))], True, 0.0, inputs)
+            except TemplateError:
+                return None
+
+        return prompt_for("none") not in [None, *map(prompt_for, ("low", "medium", "high", "xhigh", "max"))]
 
     def _as_dict(self, message: ChatMessage) -> Message:
         role, content = message.role, message.content
@@ -325,6 +348,7 @@ class ChatTemplate:
     """
 
     takes_later_system_messages = True
+    least_effort = "none"
 
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder

@@ -79,7 +79,7 @@ def source_for(parsed: ParsedRequest) -> Source:
         return DeltaSource(
             parsed.account.quota,
             sampling.choices,
-            Transcript(mark, keeps_text=parsed.repeats_reply),
+            Transcript(mark, keeps_text=parsed.streamed and parsed.dialect.has_blocks),
             is_resumable=parsed.is_resumable,
             in_blocks=parsed.dialect.has_blocks,
             end=end,

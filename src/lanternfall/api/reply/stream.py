@@ -274,7 +274,7 @@ class ResponseStream:
             told = error.for_a_resume() if self.parsed.resume_token else error
             errors = self.parsed.dialect.errors
             if self.parsed.streamed:
-                self.writer.end(errors.event(told, self.sse_encoder.number))
+                self.writer.end(errors.event(told, self.sse_encoder.number, self.parsed.request.id))
             else:
                 self.writer.end(b"status: %d\ndata: %b\n\n" % (told.status, errors.body(told)))
 

@@ -1,0 +1,15 @@
+# A stop sequence hid a whole tool call
+
+**Status:** fixed
+
+**Found by:** a model that tested the clients and dialects
+
+**How it showed.** A message with a whole call and then a stop sequence said `stop_sequence`, so an agent did not run the tool.
+
+**Cause.** The encoder looked at the stop string before the calls.
+
+**Fix.** `BlockEncoder` decides once, for both dialects, whether the calls are to be run. After a stop string they are if their arguments are whole JSON, as in vLLM. Responses marks any other call `incomplete`. The decision is in the event id, so a resume of the ending agrees.
+
+**Test.** `tests/engine/vllm/test_dialects.py`.
+
+**Cost.** A parsed stream of Messages keeps its text in memory, as one of Responses does.

@@ -1,0 +1,115 @@
+"""Whatever the shipped client or the front repeats is billed once, and neither ends a call that would go on."""
+
+import asyncio
+import gzip
+import json
+import re
+from collections import Counter
+
+import httpx2
+import openai
+import pytest
+
+from lanternfall.client import AsyncResumingTransport, ClientTimeouts
+from lanternfall.front.upstream import Schedulers
+from tests.api.rig import Heard, completion, expected
+from tests.api.test_front import Cutter, post
+from tests.api.test_front import start_front as start_front
+from tests.api.test_one_call import ASK, PATIENT, REPLY, both_clients, call_async, call_sync, text_of
+from tests.api.test_one_call import proxy as proxy
+
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+
+BATCH = ASK | {"prompt": [[1, 2, 3], [1, 2, 3]]}
+HASTY = ClientTimeouts(silence_s=0.05, admission_s=100)
+
+
+def lose_answers(proxy, count):
+    """Returns a list that will have the ids of the requests whose answers were lost."""
+    lost = []
+
+    async def lose(head, far, near):
+        lost.extend(re.findall(r'"request_id":"([^"]+)"', (await far.read()).decode()))
+        if proxy.posts >= count:
+            proxy.answer = proxy.pass_on
+
+    proxy.answer = lose
+    return lost
+
+
+async def waivers_of(rig, site, request_ids):
+    return Counter([bool((await rig.final(site, each)).get("waived")) for each in request_ids])
+
+
+@pytest.fixture(params=["blocking", "asyncio", "front"])
+def caller(request, start_front):
+    async def through_front(urls, ask, timeouts=PATIENT, **options):
+        front = await start_front(*urls, timeouts=timeouts)
+        async with openai.AsyncOpenAI(base_url=f"{front.url}/v1", api_key="ada", **options) as client:
+            reply = await client.completions.create(**ask)
+            return [chunk async for chunk in reply] if ask.get("stream") else [reply]
+
+    return {"blocking": call_sync, "asyncio": call_async, "front": through_front}[request.param]
+
+
+async def test_a_call_with_several_prompts_whose_answer_is_lost_is_billed_once(rig, site, proxy, caller):
+    lost = lose_answers(proxy, 1)
+    (reply,) = await caller([proxy.url], BATCH)
+    assert [choice.text for choice in reply.choices] == [REPLY, REPLY]
+    request_ids = [*lost, *(choice.request_id for choice in reply.choices)]
+    assert await waivers_of(rig, site, request_ids) == {False: 2, True: 2}
+
+
+async def test_a_front_that_gives_up_on_such_a_call_keeps_the_sdk_from_repeating_it(
+    rig, site, proxy, start_front
+):
+    lost, front = lose_answers(proxy, 100), await start_front(proxy.url)
+    async with openai.AsyncOpenAI(base_url=f"{front.url}/v1", api_key="ada") as client:
+        with pytest.raises(openai.InternalServerError):
+            await client.completions.create(**BATCH)
+    assert (await waivers_of(rig, site, lost))[False] == 2
+
+
+@both_clients
+async def test_the_client_keeps_its_callers_call_key(rig, site, call):
+    ask = ASK | {"extra_headers": {"X-Call-Key": "job 7"}}
+    request_ids = [(await call([site.url], ask))[0].id for _ in range(2)]
+    assert await waivers_of(rig, site, request_ids) == {False: 1, True: 1}
+
+
+async def test_a_stream_that_cannot_be_resumed_outlasts_a_silence(proxy, caller, monkeypatch):
+    async def pause(head, far, near):
+        near.write(head)
+        await asyncio.sleep(1.5)
+        await proxy.pass_on(b"", far, near)
+
+    monkeypatch.setattr("lanternfall.front.relay._UNPROMISED_SILENCE_S", 0.05)
+    monkeypatch.setattr(Schedulers, "is_unresponsive", lambda *_: True)
+    proxy.answer = pause
+    chunks = await caller([proxy.url], BATCH | {"stream": True}, HASTY)
+    assert text_of([chunk for chunk in chunks if chunk.choices[0].index]) == REPLY
+
+
+@pytest.mark.parametrize("prompt", [[[1, 2, 3]], ["Hello"]])
+async def test_the_front_resumes_a_list_of_one_prompt(site, start_front, prompt):
+    cutter, body = Cutter(), completion(60, prompt=prompt)
+    front, cutter.left_bytes = await start_front(await cutter.start(site.url)), 2500
+    heard = await Heard(await post(front, body)).until()
+    cutter.server.close()
+    assert cutter.left_bytes > 2500, "The connection should have been cut."
+    assert (heard.tokens, heard.ending) == ((await site.run(body)).tokens, "length")
+
+
+async def test_the_front_asks_again_for_a_count_of_tokens(proxy, start_front):
+    lose_answers(proxy, 1)
+    front = await start_front(proxy.url)
+    assert (await front.http.post(f"{front.url}/tokenize", json={"prompt": "Hello"})).json()["count"] > 0
+
+
+async def test_the_client_streams_and_resumes_a_gzipped_request(proxy):
+    proxy.cut_first_answer(b'"finish_reason":"length"')
+    headers = {"Authorization": "Bearer ada", "Content-Encoding": "gzip"}
+    content = gzip.compress(json.dumps(completion()).encode())
+    async with httpx2.AsyncClient(transport=AsyncResumingTransport([proxy.url], PATIENT)) as http:
+        response = await http.post(f"{proxy.url}/v1/completions", content=content, headers=headers)
+    assert ((await Heard(response).until()).tokens, proxy.posts) == (expected([1, 2, 3], 20), 2)
