@@ -13,8 +13,9 @@ from lanternfall.controller.policy import Traffic
 from lanternfall.controller.popularity import Popularity
 from lanternfall.controller.provider import EmulatedProvider
 from lanternfall.controller.sharing import Objective, Table, Weights, share_out
-from lanternfall.protocol.sizing import ListingPage
+from lanternfall.protocol.sizing import ListingPage, ModelDemand
 from lanternfall.runtime.cores import controller_for
+from lanternfall_lab.emulation.cloud import SetPrice
 from lanternfall_lab.studies.sizing.cost import PaperFleet
 from tests.controller.rig import Rig
 
@@ -342,3 +343,33 @@ def test_the_baseline_of_a_pool_for_each_model_rents_for_each_and_changes_no_pod
     assert max(rig.launches.values()) == 1
     assert serving(rig)["large"] > 3 * serving(rig)["small"]
     assert min(good_share(rig, model, 200) for model in rig.mix) > 0.99
+
+
+@pytest.mark.parametrize("factor", [1.5, 2.5, 5])
+def test_a_change_of_prices_leaves_every_wanted_model_a_serving_pod_throughout(factor):
+    fleet = load_fleet("laptop")
+    regions = tuple(
+        replace(region, prefill_pods=0, decode_pods=pods, min_decode_pods=1, min_prefill_pods=0, max_pods=6)
+        for region, pods in zip(fleet.regions, (3, 1), strict=False)
+    )
+    links = tuple(each for each in fleet.links if fleet.regions[2].name not in (each.source, each.target))
+    fleet = replace(fleet, regions=regions, links=links)
+    rig = dealt(dict.fromkeys("abcd", 0.25), "dpp", demand_pods=0.01, fleet=fleet, seconds=30)
+    rig.cloud.apply(SetPrice(at_s=0, region=regions[0].name, factor=factor))
+    for _ in range(600):
+        rig.run(2)
+        assert len(serving(rig, "decode")) == 4
+    assert rig.total() <= 5
+
+
+def test_a_model_keeps_its_last_pod_while_it_has_an_open_stream(monkeypatch):
+    def with_a_stream(*counts):
+        return ModelDemand(*counts, open_requests=1)
+
+    rig = dealt({"busy": 0.999, "rare": 0.001}, demand_pods=18)
+    monkeypatch.setattr("lanternfall_lab.studies.sizing.fluid.ModelDemand", with_a_stream)
+    rig.mix = {"busy": 1.0, "rare": 0.0}
+    rig.run(400)
+    rig.cloud.preempt([name for name, pod in rig.pods.items() if pod.model == "rare"], notice_s=0)
+    rig.run(160)
+    assert serving(rig)["rare"] == 1

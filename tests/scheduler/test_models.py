@@ -1,11 +1,18 @@
 """One scheduler with a pool for each model."""
 
+from itertools import permutations
+
 from msgspec.structs import replace
 
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Link, Region
 from lanternfall.config.models import Model
 from lanternfall.protocol.sizing import Prices
+from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.admission import unserved
-from tests.scheduler.rig import Rig, pod_of, text
+from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.fuzz.traffic import Ask
+from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
 MODELS = tuple(Model(name=name, max_context_tokens=256_000) for name in "abc")
 
@@ -79,3 +86,27 @@ def test_a_removed_model_finishes_its_streams_and_is_forgotten_after_its_last_po
     rig.cluster.kill(pod_of(client))
     rig.run_for(200)
     assert list(scheduler.pools) == list(scheduler.fleet_state.of_model) == ["a"]
+
+
+def test_the_controller_is_told_of_each_models_open_requests(monkeypatch):
+    rig, reports = Rig(models=MODELS[:2]), []
+    (scheduler,) = rig.schedulers()
+    ask(rig, "b", max_tokens=400)
+    rig.run_for(1)
+    monkeypatch.setattr(scheduler.io, "broadcast", lambda to, message: reports.append(message))
+    scheduler.demand.report(1.0)
+    assert {name: each.open_requests for name, each in reports[0].models.items()} == {"b": 1}
+
+
+def test_a_region_that_can_have_no_pod_does_not_count_towards_the_largest_one():
+    edge = Region(name="edge", cloud="any", prefill_pods=0, decode_pods=0, decode_profile="large")
+    (scheduler,) = Rig(memory_bytes=memory_of(100)).schedulers()
+    fleet = scheduler.config.fleet
+    links = [Link(source=a, target=b, reserved_gbps=10, rtt_ms=40) for a, b in permutations(("r0", "edge"))]
+    profiles = fleet.profiles | {"large": Profile()}
+    fleet = replace(fleet, regions=(*fleet.regions, edge), links=tuple(links), profiles=profiles)
+    stage = Stage(fleet, Cores(), 0)
+    stage.run_for(2.5)
+    client = stage.clients.send(Ask(0.0, "r0", "large", text(20_000), 5))
+    stage.run_for(1)
+    assert client.outcome == "context_length_exceeded"

@@ -158,7 +158,7 @@ class Leader:
         sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
         growth = {name: size.pods - observation.regions[name].rented.pods for name, size in sizes.items()}
         pools = plan.pools or dealer.shares(growth)
-        reconciler = self._reconciler(state)
+        reconciler = self._reconciler(state, dealer)
         for region in regions:
             name = region.name
             shares = {model: pods[name] for model, pods in pools.items()}
@@ -176,13 +176,14 @@ class Leader:
         self._dealt_s = now_s
         if len({*self._fleet.model_named, *[group.model for group in self._inventory.settled]}) == 1:
             return state
-        reconciler = self._reconciler(state)
+        dealer = self._dealer(now_s)
+        reconciler = self._reconciler(state, dealer)
         if isinstance(self._provider, EmulatedProvider):
-            for pod, model in self._dealer(now_s).changes():
+            for pod, model in dealer.changes():
                 reconciler.change_model(pod, model)
         else:
             listed = Counter({region: len(pods) for region, pods in self._inventory.by_region.items()})
-            for pod, model in self._dealer(now_s).replacements():
+            for pod, model in dealer.replacements():
                 region = self._fleet.region_named[pod.order.region]
                 if region.name not in listing.unseen:
                     listed[region.name] += 1
@@ -192,12 +193,14 @@ class Leader:
     def _dealer(self, now_s: float) -> Dealer:
         return Dealer(self._fleet, self._telemetry, self._inventory, now_s, Weights())
 
-    def _reconciler(self, state: State) -> Reconciler:
+    def _reconciler(self, state: State, dealer: Dealer) -> Reconciler:
         # Even with the store wiped, no name that the provider lists is used again.
         intents = replace(
             state.intents, next_serial=max(state.intents.next_serial, self._inventory.next_serial)
         )
-        return Reconciler(intents, self._change_roles, self._telemetry.ranks_by_emptiness())
+        return Reconciler(
+            intents, self._change_roles, self._telemetry.ranks_by_emptiness(), dealer.spare_pods()
+        )
 
     def _record(self, state: State, reconciler: Reconciler, doubts: list[str]) -> State:
         actions, decisions = reconciler.actions, state.snapshot.decisions

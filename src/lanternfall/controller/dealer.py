@@ -119,6 +119,11 @@ class Dealer:
         pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
         return int(pods[later.fewest >= 1].sum()) if self._listed > 1 else 0
 
+    def spare_pods(self) -> dict[str, int]:
+        """Returns how many of each model's serving decode pods may go. One that has yet to serve replaces none."""
+        spare = self._later.movable.sum(axis=1) - np.floor(self._later.fewest)
+        return dict(zip(self._models, spare.astype(int).tolist(), strict=True))
+
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
         later = self._later

@@ -87,8 +87,14 @@ class Reconciler:
     is short.
     """
 
-    def __init__(self, intents: Intents, change_roles: bool, ranks: Mapping[str, int]) -> None:
-        """`ranks` names the pods that would be missed least, which have the lowest."""
+    def __init__(
+        self, intents: Intents, change_roles: bool, ranks: Mapping[str, int], spare_pods: Mapping[str, int]
+    ) -> None:
+        """`ranks` names the pods that would be missed least, which have the lowest.
+
+        No step takes more serving decode pods from a model than its `spare_pods`, unless a quota requires it.
+        """
+        self._spare_pods = Counter(spare_pods)
         self.actions: list[str] = []
         self._launches = {order.name: order for order in intents.launch}
         self._retirements = list(intents.retire)
@@ -104,11 +110,16 @@ class Reconciler:
         return Intents(launch, tuple(self._retirements), self._turns, self._serial, self._changes)
 
     def change_model(self, pod: Rented, model: str) -> None:
+        if self._is_needed(pod):
+            return
+        self._spare_pods[pod.model] -= _decodes_now(pod)
         self._changes[pod.order.name] = model
         self.actions.append(f"change {pod.order.name} from {pod.model} to {model}")
 
     def replace(self, pod: Rented, model: str, has_room: bool) -> None:
         """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it."""
+        if self._is_needed(pod):
+            return
         self._order_retirement(pod)
         if has_room:
             self._order_launch(pod.order.region, pod.order.spot, pod.role, model)
@@ -132,10 +143,11 @@ class Reconciler:
         minimums, last_serial = _minimums(region), self._serial + seen.room_pods
         filled = math.ceil(traffic.decode_load_pods / _MAX_DECODE_FILL)
 
-        def retire(spot: bool | None, decode_pods: int) -> None:
+        def retire(spot: bool | None, decode_pods: int, *, must: bool = False) -> None:
             floors = minimums.copy()
             floors["decode"] = max(minimums["decode"], len(pods) > 1, decode_pods)
-            self._retire(pods, spot, "decode" if pods.count("decode") > usual else "prefill", floors, shares)
+            role: PodRole = "decode" if pods.count("decode") > usual else "prefill"
+            self._retire(pods, spot, role, floors, shares, must=must)
 
         def launch(spot: bool, role: PodRole) -> None:
             excess = pods.excess(role, shares)
@@ -147,7 +159,7 @@ class Reconciler:
             for _ in range(-change):
                 retire(spot, filled)
         for _ in range(len(pods) - region.quota_pods):  # It has been lowered.
-            retire(None, 0)
+            retire(None, 0, must=True)
         for spot, change in changes:
             for _ in range(change):
                 # Pods that are kept only until these can take their place do not count.
@@ -183,7 +195,11 @@ class Reconciler:
         self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'}) for {model}")
         return order
 
+    def _is_needed(self, pod: Rented) -> bool:
+        return _decodes_now(pod) and self._spare_pods[pod.model] < 1
+
     def _order_retirement(self, pod: Rented) -> None:
+        self._spare_pods[pod.model] -= _decodes_now(pod)
         self._retirements.append(pod.order.name)
         self.actions.append(f"retire {pod.order.name}")
 
@@ -194,6 +210,8 @@ class Reconciler:
         role: PodRole,
         floors: dict[PodRole, int],
         shares: Mapping[str, int],
+        *,
+        must: bool = False,
     ) -> None:
         """Retires a pod that does not serve, or else the emptiest of the richest model."""
         # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
@@ -212,7 +230,8 @@ class Reconciler:
         kinds = [
             kind for kind, each in pods.kinds.items() if each and kind.is_listed and spot in (None, kind.spot)
         ]
-        if kinds := [kind for kind in kinds if (kind.role, kind.sureness) in spare]:
+        kinds = [kind for kind in kinds if (kind.role, kind.sureness) in spare]
+        if kinds := [kind for kind in kinds if not self._is_needed(pods.kinds[kind][-1])] or kinds * must:
             self._order_retirement(pods.kinds[min(kinds, key=reluctance)].pop())
 
     def _turn(self, region: Region, pods: list[Rented], traffic: Traffic) -> None:
@@ -240,6 +259,10 @@ class Reconciler:
 def _minimums(region: Region) -> dict[PodRole, int]:
     decode_pods = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
     return {"decode": decode_pods, "prefill": region.min_pods - decode_pods}
+
+
+def _decodes_now(pod: Rented) -> bool:
+    return pod.role == "decode" and pod.takes_work and not pod.is_changing_model
 
 
 def _sureness(pod: Rented) -> int:

@@ -146,7 +146,7 @@ class Telemetry:
                 _add_counts(self._open_by_model[model][scheduler.region], earlier, counts)
             for each in self._open_by_model[model].values() if 0 < counts.flood_share <= 1 else ():
                 each.flood_share = counts.flood_share
-            if counts.unserved or counts.offered > earlier.offered:
+            if counts.unserved or counts.open_requests or counts.offered > earlier.offered:
                 self.popularity.note_asked(model, now_s)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:

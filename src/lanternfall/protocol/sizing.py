@@ -96,6 +96,7 @@ class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
     unserved: Amount = 0  # The requests that are waiting now for the model to get a pod.
     # Of the work on the model's pods now, the prefill of tenants that flood. The counts leave their requests out.
     flood_share: Quantity = 0.0
+    open_requests: Amount = 0  # They need a pod, however long ago they came.
 
 
 class Demand(Message, tag="Demand"):

@@ -3,6 +3,8 @@
 The controller has no connection to any pod, so pods' usage and its orders to drain pass through here too.
 """
 
+from collections import Counter
+
 from lanternfall.protocol.sizing import FRESH_S, AskRoster, Demand, DrainPods, ModelDemand, Prices, Usage
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.usage_digest import UsageDigest
@@ -49,6 +51,7 @@ class DemandReporter:
         deferred = [pool.flex.counters for pool in self._pools.values()]
         sequencer = self._sequencer
         ejected = self._fleet_state.ejected_pods()
+        open_requests = Counter([stream.pool for stream in sequencer.by_request.values()])
         demand = Demand(
             incarnation=self._io.me.incarnation,
             uptime_s=uptime_s,
@@ -64,7 +67,9 @@ class DemandReporter:
             hears={name: self._sees_serving(name) for name in self._asked_about},
             term=max(self._prices_term, self._digest.term),
             models={
-                name: _demand_for(pool) for name, pool in self._pools.items() if pool.offered or pool.unserved
+                name: _demand_for(pool, open_requests[pool])
+                for name, pool in self._pools.items()
+                if pool.offered or open_requests[pool]
             },
             cells=self._digest.summarise(self._io.now_s()),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
@@ -76,7 +81,7 @@ class DemandReporter:
         return bool(pod and self._io.now_s() - pod.heard_s < FRESH_S and (pod.load.open or pod.load.streams))
 
 
-def _demand_for(pool: Pool) -> ModelDemand:
+def _demand_for(pool: Pool, open_requests: int) -> ModelDemand:
     """Floods are left out. They fill whatever their model is given, so it would gain the other models' pods."""
     deferred = pool.flex.counters
     pool.reported_demand = max(pool.offered - deferred.offered - pool.offered_floods, pool.reported_demand)
@@ -86,4 +91,5 @@ def _demand_for(pool: Pool) -> ModelDemand:
         min(pool.late, pool.reported_demand),
         len(pool.unserved),
         pool.fair_share.flood_share,
+        open_requests,
     )

@@ -82,7 +82,7 @@ class Pool:
         self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
         # A decode pod's memory, by region. External engines declare none, and report a context window instead.
         fleet = state.fleet
-        declared = () if fleet.has_real_engines else state.regions
+        declared = [each.name for each in fleet.regions if each.quota_pods and not fleet.has_real_engines]
         self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
 
