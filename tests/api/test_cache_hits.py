@@ -136,11 +136,11 @@ async def test_nor_does_a_first_plan_that_was_given_up(rig):
     assert await final_hit(site, body, first.marks[0][0]) == (None, 0)
 
 
-async def test_nor_does_a_first_plan_that_made_no_token(rig):
+async def test_a_first_plan_gives_its_hit_to_the_resume_that_goes_on_with_it(rig):
     site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
     first = await (await site.open(body)).until(lambda heard: heard.marks)
     await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[0][0]) == (None, None)
+    assert await final_hit(site, body, first.marks[0][0]) == (None, PLACEMENT.cached_tokens)
 
 
 @pytest.mark.parametrize("streamed", [True, False])

@@ -340,7 +340,7 @@ async def test_without_the_store_a_failure_that_cannot_be_resumed_is_still_repor
     answer = (await other.look_up(heard.id)).json()
     rig.is_store_away = False
     assert (answer["status"], answer["decode_pod"]) == ("failed", PLACEMENT.decode_pod)
-    assert await rig.final(other, heard.id) == answer | {"final": True}
+    assert await rig.final(other, heard.id) == answer | {"final": True, "waived": True}
 
 
 @pytest.mark.parametrize("dropped", ["its first fact", "its facts and its verdict"])

@@ -17,7 +17,7 @@ from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.outcome import outcome as outcome_of
 from lanternfall.records.verdicts import verdict_of
 from tests.api.rig import FAR, PLACEMENT, Rig, completion, eventually
-from tests.api.test_outcomes import UNKNOWN, begun, hang_up, outcome, saved
+from tests.api.test_outcomes import OPERATOR, UNKNOWN, begun, hang_up, outcome, saved
 
 PAST_THE_DEADLINE_S = 1000
 
@@ -159,6 +159,7 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     assert await final(rig, near, heard) == ("completed", 20)
     assert (await far.look_up(heard.id)).status_code == 503
     assert await outcome(far, sole) == ("running", False, 0)
+    await asyncio.sleep(4)  # An end from the first moments of the cut might have reached the log.
     far.core.emit(11)
     far.core.emit(11)
     await sole.until()
@@ -293,7 +294,7 @@ def test_a_first_token_that_was_written_after_its_client_had_left_is_not_the_req
     other = leg(
         scheduler="other", leg=1, rank=1, opened_ms=1000, at_ms=9000, ending="completed", first_token_ms=1100
     )
-    verdict = verdict_of(outcome_of([frozen, other]), is_sure=True)
+    verdict = verdict_of(outcome_of([frozen, other]))
     steps = answer_of(request, verdict, is_final=True)["timeline"]
     assert [step["at"] for step in steps if step["event"] == "first_token"] == first_tokens
 
@@ -326,3 +327,13 @@ async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_ha
         await eventually(lambda: stream.closed)
         expected = ("completed", 20) if comes_back else ("failed", 5)
         assert await final(rig, site, site.core.last) == expected
+
+
+@pytest.mark.usefixtures("steady_clock")
+async def test_the_operator_is_not_told_that_a_cut_off_request_does_not_exist(rig):
+    near, far = await rig.start("a"), await rig.start("c", region=FAR)
+    await rig.final(near, (await far.run(completion())).id)
+    rig.cut_off = {FAR}
+    heard = await far.run(completion())
+    answer = (await near.look_up(heard.id, OPERATOR)).json()
+    assert answer["status"] == "unknown" and answer["unaccounted_for"]

@@ -49,6 +49,7 @@ class View(NamedTuple):
     lagging: tuple = ()
     stored_ms: int = 0
     starts_ms: dict | None = None
+    stored_nearby_ms: int = 0
 
 
 class Rig:

@@ -446,9 +446,6 @@ async def test_a_neighbour_stands_in_for_a_listed_node_that_settles_nothing(rig)
 
 @pytest.mark.parametrize("is_repeated", [True, False])
 async def test_a_dropped_try_that_cannot_be_resumed_waits_until_its_deadline_for_the_next(rig, is_repeated):
-    await rig.mark(
-        NOON_MS, OTHER_TRIO, OTHER_TRIO
-    )  # Its status depends on no trio, so this one may stay silent.
     await rig.ship(ended(REF, Resumes.NEVER, "cancelled", call=bytes(KEY_BYTES)))
     await pass_time(rig, None, NOON_MS, DEADLINE_MS - 1)
     if is_repeated:

@@ -61,6 +61,10 @@ def totals_add_up(record: Record) -> Iterator[str]:
     for exchange in _sent(record):
         if outcome := final_outcome(exchange):
             usage = outcome["usage"]
+            if outcome.get("waived"):
+                if usage["completion_tokens"] or outcome["status"] == "completed":
+                    yield f"{outcome['id']} is waived, though it repeats no call and its tokens were written"
+                continue
             cached_tokens = usage["prompt_tokens_details"]["cached_tokens"] or 0
             counts = 1, usage["prompt_tokens"], cached_tokens, usage["completion_tokens"]
             final.update(dict(zip(_TOTALS, counts, strict=True)))

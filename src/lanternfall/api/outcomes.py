@@ -66,7 +66,7 @@ class OutcomeRoute:
                 raise replace(_UNAVAILABLE, last_known=known.last_known) from None
             except StoreAway:
                 raise replace(_UNAVAILABLE) from None
-            if not (account or answer["tenant"]):
+            if not (account or answer["tenant"] or answer["unaccounted_for"]):
                 raise replace(_NOT_FOUND)
             charge_for(len(answer["timeline"]))
             connection.respond(200, msgspec.json.encode(answer))

@@ -4,7 +4,7 @@ A completion needs only its own fact. Any other status of a resumable request ne
 that is missing from the view may have completed the reply.
 
 Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer
-is given only if every such verdict must agree with the whole of it.
+is given only if the recorders' word shows that the log cannot have what a verdict needs.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from lanternfall.records.answers import Answer, answer_of, blank_answer
 from lanternfall.records.facts import Fact, RequestRef, Resumes
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
+from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
 from lanternfall.records.outcome import Outcome, outcome, standing
 from lanternfall.records.reading import PageCache
 from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdict_of
@@ -22,6 +23,7 @@ from lanternfall.records.views import View
 from lanternfall.runtime.store import StoreAway
 
 _STORE_S = 6.0
+_MARKS_TRAIL_MS = TRAIL_MS + 1000 * MARK_EVERY_S  # At most, while a recorder reaches the store.
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
 _UNRECORDED_FOR_MS = 47 * 3600 * 1000
@@ -91,11 +93,16 @@ class Lookups:
     def _without_store(self, request: RequestRef, view: View, running: list[Fact]) -> Answer:
         if not view.facts:
             raise StoreAway
-        answer = _before_verdict(request, _outcome_of(view, running), view, is_running=bool(running))
+        found = _outcome_of(view, running)
+        answer = _before_verdict(request, found, view, is_running=bool(running))
         if answer and view.facts[0].resumes is Resumes.NEVER:
             # It has one leg, and a verdict does without that leg's end only once marks have passed the deadline.
-            if min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms:
+            is_early = min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms
+            is_unshipped = view.stored_nearby_ms + _MARKS_TRAIL_MS < found.deciding.at_ms
+            if is_early and (running or is_unshipped):
                 return answer
+            if is_early and found.status == "completed":
+                raise PartlyKnown(answer)
         elif answer and view.stored_ms < request.arrived_ms and _has_first_open(view.facts):
             # Even so, a scheduler that reaches only the store may have completed it too, on other pods.
             raise PartlyKnown(answer)
@@ -119,7 +126,7 @@ class Lookups:
             view = await self._view(request)
             open_legs = _open_legs(view.facts)
             running = await ask_running(open_legs) if open_legs else []
-            if is_last or running or (view.facts and not open_legs):
+            if is_last or running or (view.facts and not open_legs and not outcome(view.facts).lacks_receipt):
                 break
             await asyncio.sleep(self._retry_s)
         return view, running
@@ -129,8 +136,10 @@ class Lookups:
         age_s = self._clock.now_s() - found.deciding.at_ms / 1000
         now_s = asyncio.get_running_loop().time
         until_s = now_s() + self._await_verdict_s - max(age_s, 0)
+        awaits_receipt = found.lacks_receipt and found.deciding.resumes is not Resumes.ANY_REPLY
+        is_due = awaits_receipt or due_of(found).covered_ms == 0
         with suppress(StoreAway, TimeoutError):
-            while due_of(found).covered_ms == 0 and now_s() + self._retry_s < until_s:
+            while is_due and now_s() + self._retry_s < until_s:
                 await asyncio.sleep(self._retry_s)
                 # A peek costs the store's leader nothing, but only a sure read shows which verdict is the first.
                 async with asyncio.timeout_at(until_s):
@@ -142,18 +151,15 @@ class Lookups:
 
 def _before_verdict(request: RequestRef, found: Outcome, view: View, *, is_running: bool) -> Answer | None:
     """Returns `None` if the status is not known."""
-    resumes = found.deciding.resumes
-    if found.status == "completed":
-        is_sure = view.is_complete or resumes is not Resumes.ANY_REPLY
-        answer = answer_of(request, verdict_of(found, is_sure=is_sure), is_final=False)
-        return answer | ({"unaccounted_for": _missing(view, found)} if "usage_in_doubt" in answer else {})
-    if not view.is_complete and resumes is not Resumes.NEVER:
-        return None
-    if is_running:
-        return _unsettled(request, found) | _RUNNING
+    if is_running and found.status != "completed":
+        is_sole_leg = view.is_complete or found.deciding.resumes is Resumes.NEVER
+        return _unsettled(request, found) | _RUNNING if is_sole_leg else None
+    found = outcome(found.legs, view.starts_ms, has_every_leg=view.is_complete)
     if found.status == "unknown":
         return None
-    return answer_of(request, verdict_of(found, is_sure=True), is_final=False)
+    answer = answer_of(request, verdict_of(found), is_final=False)
+    is_doubted = found.is_in_doubt and found.status == "completed"
+    return answer | ({"unaccounted_for": _missing(view, found)} if is_doubted else {})
 
 
 def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:
@@ -186,11 +192,13 @@ def _others(facts: Sequence[Fact], running: Sequence[Fact]) -> list[Fact]:
 def _missing(view: View, found: Outcome, running: Sequence[Fact] = ()) -> list[str]:
     """Names the schedulers whose legs have no end, and the recorders whose word the view lacks."""
     schedulers = {leg.scheduler for leg in _others(found.legs, running) if not leg.ending}
+    if found.lacks_receipt:
+        schedulers.add(found.deciding.scheduler)
     return sorted(schedulers | {*view.lagging})
 
 
 def _unsettled(request: RequestRef, found: Outcome) -> Answer:
-    answer = answer_of(request, verdict_of(found, is_sure=True), is_final=False)
+    answer = answer_of(request, verdict_of(found), is_final=False)
     caveats = ("usage_in_doubt", "last_known", "unaccounted_for")
     return {name: value for name, value in answer.items() if name not in caveats}
 

@@ -1,10 +1,11 @@
-"""The one rule that turns a request's facts into its status and usage.
+"""The one rule that turns a request's facts into its status, its usage, its doubt and its bill.
 
 Look-ups, resumes and the settler all apply it. It is a function of the set of facts, so their order and any
 repeats make no difference.
 """
 
 from collections.abc import Iterable, Mapping
+from enum import Enum, auto
 from typing import Literal
 
 from msgspec import Struct
@@ -16,14 +17,35 @@ from lanternfall.records.log import is_page_of
 Status = Literal["completed", "failed", "cancelled", "unknown"]
 
 
-class Outcome(Struct, frozen=True, gc=False):
+# Why a connection ends, if its client chose that, and if its client could have brought it about.
+_HUNG_UP = frozenset({"client_disconnected", "reply_not_read", "superseded"})
+_PROVOKED = frozenset({"deadline_exceeded", "resume_mismatch"})
+_REJECTED = frozenset({"engine_rejected", "context_length_exceeded"})
+
+
+class Bill(Enum):
+    """What a request costs its tenant, unless it repeats a call."""
+
+    USAGE = auto()  # Its prompt, and the tokens that were written.
+    # Nothing while the tenant has credit for waivers. With no such bound, it could have prompts cached for free.
+    FROM_CREDIT = auto()
+    NOTHING = auto()
+    NO_REQUEST = auto()  # It was refused before its `200`, so no total counts it.
+
+
+class Outcome(Struct, frozen=True, gc=False, kw_only=True):
     status: Status
     completion_tokens: int
-    is_in_doubt: bool  # A missing end or a rival reply could change the status or the usage.
-    deciding: Fact  # The leg whose plan, cache hit and reason are reported.
+    cached_tokens: int | None
+    is_in_doubt: bool  # A missing fact or a rival reply could change the status or the usage.
+    bill: Bill
+    call: bytes  # As in `Fact`.
+    deciding: Fact  # The leg whose plan and reason are reported.
     legs: tuple[Fact, ...]  # The last fact of every recorded leg, by rank.
     # Every end that matters, and that will ever be recorded, was sent by then. `None` while one may yet come.
-    ends_sent_by_ms: int | None = 0
+    ends_sent_by_ms: int | None
+    lacks_receipt: bool  # It is completed, but no fact says that its ending was written.
+    may_have_rival: bool  # It is completed, but its client may have had another reply.
 
 
 def legs_of(facts: Iterable[Fact]) -> list[Fact]:
@@ -77,28 +99,87 @@ def winning_completion(legs: Iterable[Fact]) -> Fact | None:
     return min(completions, key=lambda leg: (-leg.rank, leg.position), default=None)
 
 
-def outcome(facts: Iterable[Fact], starts_ms: Mapping[str, int] | None = None) -> Outcome:
-    """Decides what one request's facts add up to, if none is missing. There must be at least one.
+def outcome(
+    facts: Iterable[Fact], starts_ms: Mapping[str, int] | None = None, *, has_every_leg: bool = True
+) -> Outcome:
+    """Decides what one request's facts add up to. There must be at least one.
 
     `starts_ms` says when each scheduler last started. A leg that it had open before then will never end.
+    Unless the caller `has_every_leg`, a resume that it has not seen may have completed the reply.
     """
     recorded = tuple(legs_of(facts))
     legs = standing(with_first_leg(list(recorded)))
     winner = winning_completion(legs)
+    resumes = recorded[0].resumes
     # An open first leg cannot change a completion, since the client left it for the leg that completed.
     lowest_that_matters = max(latest_rank(legs), 1 if winner else 0)
     unended = [leg for leg in legs if not leg.ending and leg.rank >= lowest_that_matters]
     lost_by_ms = [_lost_by_ms(leg, starts_ms or {}) for leg in unended]
     ends_sent_by_ms = max(lost_by_ms, default=0) if all(lost_by_ms) else None
+    status: Status
     if winner:
-        is_in_doubt = winner.resumes is Resumes.ANY_REPLY and (bool(unended) or _has_rival(winner, legs))
-        return Outcome("completed", winner.position, is_in_doubt, winner, recorded, ends_sent_by_ms)
-    furthest = max(leg.position for leg in legs)
-    last = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
-    # The client went on from each leg that was lost. It may have had more tokens there, so the usage is in doubt.
-    has_gone_on = ends_sent_by_ms is not None and all(leg.opened_ms <= last.opened_ms for leg in unended)
-    status: Status = last.ending if last.ending and has_gone_on else "unknown"
-    return Outcome(status, furthest, status == "unknown" or bool(unended), last, recorded, ends_sent_by_ms)
+        status, deciding, tokens = "completed", winner, winner.position
+        lacks_receipt = not any(is_receipt(leg) and leg.position == tokens for leg in legs)
+        may_differ = not has_every_leg or bool(unended) or _has_rival(winner, legs)
+        may_have_rival = winner.resumes is Resumes.ANY_REPLY and may_differ
+        is_in_doubt = lacks_receipt or may_have_rival
+    else:
+        deciding = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
+        tokens = max(leg.position for leg in legs)
+        lacks_receipt = may_have_rival = False
+        # The client went on from each leg that was lost. It may have had more tokens there, so usage is in doubt.
+        has_gone_on = all(lost_by_ms) and all(leg.opened_ms <= deciding.opened_ms for leg in unended)
+        is_known = has_gone_on and (has_every_leg or resumes is Resumes.NEVER or deciding.is_refused)
+        status = deciding.ending if deciding.ending and is_known else "unknown"
+        is_in_doubt = status == "unknown" or bool(unended)
+    return Outcome(
+        status=status,
+        completion_tokens=tokens,
+        cached_tokens=_cache_hit(deciding, recorded),
+        is_in_doubt=is_in_doubt,
+        bill=_bill(deciding, recorded),
+        call=next((leg.call for leg in recorded if leg.call), b""),
+        deciding=deciding,
+        legs=recorded,
+        ends_sent_by_ms=ends_sent_by_ms,
+        lacks_receipt=lacks_receipt,
+        may_have_rival=may_have_rival,
+    )
+
+
+def is_receipt(fact: Fact) -> bool:
+    """Whether it says that a completion's ending was written, so that it can no longer be withdrawn."""
+    return fact.ending == "completed" and not fact.is_unsent
+
+
+def _bill(last: Fact, legs: tuple[Fact, ...]) -> Bill:
+    if any(leg.position or leg.ending == "completed" for leg in legs):
+        return Bill.USAGE
+    if last.is_refused:
+        return Bill.NO_REQUEST
+    if last.reason in _HUNG_UP:
+        return Bill.FROM_CREDIT if last.is_unsent else Bill.USAGE
+    # Another prompt of its call was rejected, perhaps after this one had been read.
+    is_bystander = last.ending == "cancelled" and last.reason in _REJECTED
+    return Bill.FROM_CREDIT if last.reason in _PROVOKED or is_bystander else Bill.NOTHING
+
+
+def _cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
+    """Returns the hit of the attempt that made the first token."""
+    if deciding.cached_tokens is not None:
+        return deciding.cached_tokens
+    for leg in standing(list(legs)):
+        if leg.first_token_ms and leg.cached_tokens is not None:
+            return leg.cached_tokens
+    # A resume made that token. Its pod may have had less than the first, or more, if the request had left it there.
+    made_ms = min((leg.first_token_ms for leg in legs if leg.first_token_ms), default=deciding.at_ms)
+    plans = [
+        plan for leg in legs for plan in leg.plans if plan.predicted_s is not None and plan.at_ms <= made_ms
+    ]
+    is_traced = not legs[0].leg and not all(leg.start_position for leg in legs[1:])
+    if not is_traced or any(plan.estimated or plan.awaits_prefix for plan in plans):
+        return None
+    return min((plan.cached_tokens or 0 for plan in plans), default=None)
 
 
 def _last_try(legs: list[Fact]) -> Fact:

@@ -10,7 +10,7 @@ finds its verdict in the same way. A request that arrived after all those outsid
 a new page is begun without reading it.
 """
 
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -21,9 +21,9 @@ from msgspec.structs import replace
 from lanternfall.records.facts import Fact, RequestRef, pack
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, CoverageState, decode_mark
-from lanternfall.records.outcome import Outcome, outcome
+from lanternfall.records.outcome import Outcome, is_receipt, outcome
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
-from lanternfall.records.waivers import Calls, Credits
+from lanternfall.records.waivers import Calls, Claim, Waivers
 
 MAX_HELD = (
     2_000_000  # A settled id counts as one, and a pending fact as `_FACT_SIZE`. Each takes about 150 bytes.
@@ -83,11 +83,27 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
 @dataclass(slots=True)
 class _Pending:
     facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
-    has_completion: bool = False
+    call: bytes = b""  # Any of its legs may have it.
+    completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
     is_lone_open: bool = False  # Its only fact is of the first leg, which has not ended.
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
+
+    @property
+    def has_claimed(self) -> bool:
+        return bool(self.call) and self.completed_tokens is not None
+
+    def note(self, fact: Fact) -> Claim | None:
+        """Returns the request's claim on its call, if this fact is the last that it took."""
+        if self.has_claimed:
+            return None
+        self.call = self.call or fact.call
+        if self.completed_tokens is None and is_receipt(fact):
+            self.completed_tokens = fact.prompt_tokens + fact.position
+        if self.call and self.completed_tokens is not None:
+            return Claim(fact.request.id, fact.tenant, self.call, self.completed_tokens)
+        return None
 
 
 @dataclass(slots=True)
@@ -102,8 +118,7 @@ class _Page:
     size: int = 0
     settled: set[str] = field(default_factory=set)
     pending: dict[str, _Pending] = field(default_factory=dict)
-    # The requests whose verdicts have yet to be read back, and whether each has a completion.
-    decided: dict[str, bool] = field(default_factory=dict)
+    decided: dict[str, _Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
 
     def knows_requests_in(self, entry: Entry) -> bool:
         """Whether it can tell which of them are settled."""
@@ -131,17 +146,13 @@ class Settler:
         self.expired_facts = 0
         self._patient_until_ms = start.patient_until_ms
         self._skipped = start.skipped.copy()
-        self._credits = Credits(start.credits)
-        self._repeats = start.repeats.copy()  # The pending requests whose completions are to be waived.
+        self._waivers = Waivers(calls, start.credits, start.repeats)
         self._pages: OrderedDict[int, _Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._max_held = max_held
         self._unheld_until_ms = (
             start.last_arrival_ms if start.through else 0
         )  # The last arrival outside memory.
-        # Waivers that have not been read back, and so not paid for: by request, and their sums by tenant.
-        self._promises: dict[str, tuple[str, int]] = {}
-        self._promised_tokens = Counter[str]()
         self._covered_from: dict[int, int] = {}  # It lasts for one round.
 
     @property
@@ -165,8 +176,8 @@ class Settler:
             coverage=self.coverage.state(),
             open_pages={number: replace(page) for number, page in self.open_pages.items()},
             patient_until_ms=self._patient_until_ms,
-            credits=dict(self._credits.shares),
-            repeats=self._repeats.copy(),
+            credits=dict(self._waivers.credits.shares),
+            repeats=self._waivers.repeats.copy(),
             call_chunks=(self.calls.first_chunk, self.calls.end_chunk),
             calls=bytes(self.calls.tail),
             skipped=self._skipped.copy(),
@@ -236,11 +247,12 @@ class Settler:
         else:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:
-                for completion in self._file_facts(page, entry.body):
-                    self._claim_call(completion)
+                for claim in self._file_facts(page, entry.body):
+                    self._waivers.claim(claim)
             else:
                 for verdict in self._file_verdicts(page, entry.body):
-                    self._count(entry.sequence, verdict)
+                    self.uncounted.append((entry.sequence, verdict))
+                    self._waivers.count(verdict)
             self._note_change(entry.page, page)
         self.through = entry.sequence
 
@@ -269,8 +281,9 @@ class Settler:
         ]
         for verdict in verdicts:
             pending = page.pending.pop(verdict.id)
-            page.decided[verdict.id] = pending.has_completion
+            page.decided[verdict.id] = pending
             self._resize(page, 1 - _FACT_SIZE * len(pending.facts))
+            pending.facts = []
         if not page.decided:  # Otherwise it stays due, since a successor may have to write those verdicts.
             opened.covered_ms = min(each.covered_ms for each in requests)
             opened.latest_ms = min(each.latest_ms for each in requests)
@@ -322,9 +335,8 @@ class Settler:
         else:
             self.open_pages.pop(number, None)
 
-    def _file_facts(self, page: _Page, body: bytes) -> list[Fact]:
-        """Returns the facts that are the first completions of their requests."""
-        completions: list[Fact] = []
+    def _file_facts(self, page: _Page, body: bytes) -> list[Claim]:
+        claims: list[Claim] = []
         filed = 0
         for packed in _split(body):
             fact = _decode_fact(packed)
@@ -334,9 +346,8 @@ class Settler:
             if request.id in page.settled:
                 continue
             if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
-                if fact.ending == "completed" and not page.decided[request.id]:
-                    page.decided[request.id] = True
-                    completions.append(fact)
+                if claim := page.decided[request.id].note(fact):
+                    claims.append(claim)
                 continue
             if request.arrived_ms < page.whole_since_ms:
                 self.expired_facts += 1
@@ -355,11 +366,10 @@ class Settler:
                     pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
             filed += 1
-            if fact.ending == "completed" and not pending.has_completion:
-                pending.has_completion = True
-                completions.append(fact)
+            if claim := pending.note(fact):
+                claims.append(claim)
         self._resize(page, _FACT_SIZE * filed)
-        return completions
+        return claims
 
     def _file_verdicts(self, page: _Page, body: bytes) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
@@ -382,31 +392,6 @@ class Settler:
         page.size += change
         self._held += change
 
-    def _claim_call(self, completion: Fact) -> None:
-        if not completion.call:
-            return
-        tokens = completion.prompt_tokens + completion.position
-        if completion.call not in self.calls:
-            self.calls.add(completion.call)
-        elif tokens <= self._credits.tokens(completion.tenant):
-            self._credits.spend(completion.tenant, tokens)
-            self._repeats.add(completion.request.id)
-
-    def _count(self, sequence: int, verdict: Verdict) -> None:
-        self.uncounted.append((sequence, verdict))
-        tokens = verdict.prompt_tokens + verdict.completion_tokens
-        if promise := self._promises.pop(verdict.id, None):
-            tenant, promised_tokens = promise
-            self._promised_tokens[tenant] -= promised_tokens
-            if not self._promised_tokens[tenant]:
-                del self._promised_tokens[tenant]
-        if verdict.id in self._repeats:
-            self._repeats.remove(verdict.id)
-        elif verdict.is_waived:
-            self._credits.spend(verdict.tenant, tokens)
-        else:
-            self._credits.earn(verdict.tenant, tokens)
-
     def _is_due(self, waiting: OpenPage | _Pending) -> bool:
         return waiting.covered_ms <= self.covered_ms or self._is_past(waiting.latest_ms)
 
@@ -419,7 +404,9 @@ class Settler:
         covered_ms, pending.latest_ms = due_of(found)
         is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
-            verdict = verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
+            if not is_sure:
+                found = outcome(found.legs, self.coverage.starts_ms, has_every_leg=False)
+            verdict = verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))
             return replace(verdict, is_in_doubt=True) if pending.may_be_counted else verdict
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
@@ -445,17 +432,3 @@ class Settler:
         return (
             reached_ms if reached_ms >= arrived_ms else self.coverage.covered_through_ms(arrived_ms)
         ) >= through_ms
-
-    def _waives(self, pending: _Pending, found: Outcome) -> bool:
-        """A try that never completed is waived too, if by now another has."""
-        leg = found.deciding
-        if pending.has_completion or not leg.call:
-            return leg.request.id in self._repeats
-        tokens = leg.prompt_tokens + found.completion_tokens
-        if leg.request.id not in self._promises:
-            unpromised_tokens = self._credits.tokens(leg.tenant) - self._promised_tokens[leg.tenant]
-            if leg.call not in self.calls or tokens > unpromised_tokens:
-                return False
-            self._promises[leg.request.id] = leg.tenant, tokens
-            self._promised_tokens[leg.tenant] += tokens
-        return True

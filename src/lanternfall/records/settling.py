@@ -82,6 +82,10 @@ class Progress:
     waived: int = 0
     expired_facts: int = 0
 
+    def count(self, verdicts: list[Verdict]) -> None:
+        self.verdicts.update((each.status, each.is_in_doubt) for each in verdicts)
+        self.waived += sum(each.is_waived for each in verdicts)
+
     def status(self) -> list[SettlerStatus]:
         now_s = asyncio.get_running_loop().time()
         return [
@@ -292,10 +296,7 @@ class PartitionRunner:
         stored, revision = await read_checkpoint(self._table, self._partition)
         if stored.through < self._saved_through:
             raise _Restored
-        await add_usage(self._table, self._partition, verdicts, checkpoint.through)
-        for _, verdict in verdicts:
-            self._progress.verdicts[verdict.status, verdict.is_in_doubt] += 1
-            self._progress.waived += verdict.is_waived
+        await add_usage(self._table, self._partition, verdicts, checkpoint.through, self._progress.count)
         del settler.uncounted[: len(verdicts)]
         self._progress.expired_facts += settler.expired_facts
         settler.expired_facts = 0

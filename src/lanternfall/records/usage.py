@@ -9,7 +9,7 @@ import asyncio
 import re
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -94,12 +94,20 @@ def read_time_s(text: str, name: str) -> float:
 
 
 async def add_usage(
-    table: Table, partition: int, verdicts: Iterable[tuple[int, Verdict]], through: int
+    table: Table,
+    partition: int,
+    verdicts: Iterable[tuple[int, Verdict]],
+    through: int,
+    note_added: Callable[[list[Verdict]], None] = lambda _: None,
 ) -> None:
-    """Adds first verdicts, each with its sequence number. They are all from the last checkpoint to `through`."""
+    """Adds first verdicts, each with its sequence number. They are all from the last checkpoint to `through`.
+
+    `note_added` is given those that no other call had added.
+    """
     by_key: defaultdict[tuple[int, int], list[tuple[int, Verdict]]] = defaultdict(list)
-    for numbered in verdicts:
-        by_key[numbered[1].arrived_ms // _HOUR_MS, _group_of(numbered[1].tenant)].append(numbered)
+    for sequence, verdict in verdicts:
+        if not verdict.is_refused:
+            by_key[verdict.arrived_ms // _HOUR_MS, _group_of(verdict.tenant)].append((sequence, verdict))
 
     async def list_day(day: int) -> None:
         if not (await table.get(f"days.{day}")).revision:
@@ -113,9 +121,11 @@ async def add_usage(
             totals = _decode_totals(zlib.decompress(entry.value)) if entry.revision else _Totals()
             if totals.through >= through:
                 return
-            _add(totals, (verdict for sequence, verdict in by_key[place] if sequence > totals.through))
+            new = [verdict for sequence, verdict in by_key[place] if sequence > totals.through]
+            _add(totals, new)
             totals.through = through
             if await table.put(key, zlib.compress(pack(totals), 1), revision=entry.revision):
+                note_added(new)
                 return
 
     await map_concurrently(list_day, {hour // 24 for hour, _ in by_key})

@@ -10,14 +10,16 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw, Struct
 
-from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Fact, Resumes, pack
+from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Resumes, pack
 from lanternfall.records.log import Kind, Log
-from lanternfall.records.outcome import Outcome, Status, standing
+from lanternfall.records.outcome import Bill, Outcome, Status
 
 # How long a request waits for a missing end or a missing mark, which may never come, before it is billed.
 MAX_DOUBT_MS = 6 * 3600 * 1000
 # A leg renews its event ids while it runs. One that has been open for this long has surely lost its scheduler.
 _LONGEST_LEG_MS = 7 * 24 * 3600 * 1000
+# A completion is billed with or without its receipt, so it waits only this long for a silent scheduler.
+AWAIT_RECEIPT_MS = 30_000
 _MAX_LEGS = 256
 _ENTRY_BYTES = 2**20
 _NO_LEGS = Raw(pack([]))
@@ -36,12 +38,14 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=
     cached_tokens: int | None
     completion_tokens: int
     is_in_doubt: bool = False
-    is_waived: bool = False  # It repeats a call that is billed under another id.
+    is_waived: bool = False  # Its usage is on no bill.
     deciding_leg: int = 0
     legs: Raw = _NO_LEGS  # The last fact of each, for `decode_facts`. Only look-ups need them.
     answer: bytes = (
         b""  # The JSON that an earlier release gave for the request. It takes the place of `legs`.
     )
+    is_free: bool = False  # It is waived at no cost to its tenant's credit.
+    is_refused: bool = False  # It got no `200`, so no total counts it.
 
 
 decode_verdicts = msgspec.msgpack.Decoder(list[Verdict]).decode
@@ -57,27 +61,25 @@ class Due(NamedTuple):
 def due_of(found: Outcome) -> Due:
     leg = found.deciding
     is_complete = found.status == "completed"
+    receipt_by_ms = leg.at_ms + AWAIT_RECEIPT_MS if found.lacks_receipt else 0
     if is_complete and leg.resumes is not Resumes.ANY_REPLY:
+        return Due(receipt_by_ms, receipt_by_ms + MAX_DOUBT_MS) if receipt_by_ms else Due(0, 0)
+    # A try of a call is waived if the next completes, so it waits for that as others wait for a resume.
+    awaits_next_try = found.call and found.bill in (Bill.USAGE, Bill.FROM_CREDIT)
+    if leg.is_refused or (leg.resumes is Resumes.NEVER and leg.ending and not awaits_next_try):
         return Due(0, 0)
-    if _is_whole_story(leg):  # But a try of a call is waived if the next completes, so it waits for that.
-        due_ms = min(leg.request.deadline_ms, leg.at_ms + RESUMABLE_FOR_MS) if leg.call else 0
-        return Due(due_ms, due_ms)
-    if is_complete and not found.is_in_doubt:
+    if is_complete and not found.may_have_rival:
         wait_ms = LATEST_WITHIN_MS
     else:
         wait_ms = RESUMABLE_FOR_MS if all(each.ending for each in found.legs) else _LONGEST_LEG_MS
     closed_ms = min(leg.request.deadline_ms, max(each.at_ms for each in found.legs) + wait_ms)
-    return Due(max(closed_ms, found.ends_sent_by_ms or 0), closed_ms + MAX_DOUBT_MS)
+    return Due(max(closed_ms, receipt_by_ms, found.ends_sent_by_ms or 0), closed_ms + MAX_DOUBT_MS)
 
 
-def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Verdict:
-    """Unless the caller `is_sure` that no fact is missing, a resume may have completed any unfinished reply."""
+def verdict_of(found: Outcome, *, is_from_credit: bool = False) -> Verdict:
+    """`is_from_credit` says that the tenant's credit pays for it, which only its settler knows."""
     leg, legs = found.deciding, found.legs
-    is_sure = is_sure or _is_whole_story(leg)
-    status = found.status if is_sure or found.status == "completed" else "unknown"
-    knowing = [leg]
-    if leg.cached_tokens is None:  # The hit of a leg that made no token was only planned.
-        knowing += [each for each in standing(list(legs)) if each.first_token_ms]
+    is_free = found.bill in (Bill.NOTHING, Bill.NO_REQUEST)
     if len(legs) > _MAX_LEGS:
         shown = {*legs[: _MAX_LEGS // 2], *legs[-_MAX_LEGS // 2 :], leg}
         legs = tuple(each for each in legs if each in shown)
@@ -86,20 +88,18 @@ def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Ver
         arrived_ms=leg.request.arrived_ms,
         tenant=leg.tenant,
         model=leg.model,
-        status=status,
-        reason="" if status == "unknown" else leg.reason,
+        status=found.status,
+        reason="" if found.status == "unknown" else leg.reason,
         prompt_tokens=leg.prompt_tokens,
-        cached_tokens=next((each.cached_tokens for each in knowing if each.cached_tokens is not None), None),
+        cached_tokens=found.cached_tokens,
         completion_tokens=found.completion_tokens,
-        is_in_doubt=found.is_in_doubt or not is_sure,
-        is_waived=is_waived,
+        is_in_doubt=found.is_in_doubt,
+        is_waived=is_free or is_from_credit,
         deciding_leg=leg.leg,
         legs=Raw(pack(legs)),
+        is_free=is_free,
+        is_refused=found.bill is Bill.NO_REQUEST,
     )
-
-
-def _is_whole_story(leg: Fact) -> bool:
-    return leg.resumes is Resumes.NEVER and leg.ending is not None
 
 
 async def append_verdicts(log: Log, page: int, verdicts: Iterable[Verdict]) -> int:

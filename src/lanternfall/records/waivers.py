@@ -1,15 +1,19 @@
 """Bills a call once, though its client sent it several times and each try became a request.
 
-All tries of a call are in one partition. The first whose completion is in the log claims the call, and the others
+All tries of a call are in one partition. The first whose receipt is in the log claims the call, and the others
 are waived. That depends on the log's order alone, so two settlers that overlap cannot each bill a different try.
 
 Waivers are paid from a tenant's credit, which grows with what it is billed. Otherwise one call key would buy any
-number of samples.
+number of samples. The same credit pays for prompts that got no token for a reason that a tenant can bring about.
 """
 
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
+from typing import NamedTuple
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.records.facts import decode_facts
+from lanternfall.records.outcome import Bill, Outcome
+from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
 CHUNK_BYTES = 8192 * KEY_BYTES
@@ -92,3 +96,76 @@ class Credits:
 
     def _share(self, tenant: str) -> int:
         return self.shares.get(tenant, FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED)
+
+
+class Claim(NamedTuple):
+    """A try of a call, whose whole reply was written."""
+
+    request_id: str
+    tenant: str
+    call: bytes
+    tokens: int
+
+
+class Waivers:
+    """Decides which of one partition's requests are paid for from credit."""
+
+    def __init__(self, calls: Calls, shares: dict[str, int], repeats: set[str]) -> None:
+        self.credits = Credits(shares)
+        self.repeats = repeats.copy()  # The pending requests whose completions are to be waived.
+        self._calls = calls
+        # Waivers that have not been read back, and so not paid for: by request, and their sums by tenant.
+        self._promises: dict[str, int] = {}
+        self._promised_tokens = Counter[str]()
+        # By request, the calls that verdicts will claim once they are read back, for want of a receipt.
+        self._claiming: dict[str, bytes] = {}
+
+    def claim(self, claim: Claim) -> None:
+        if not self._is_claimed(claim.call, claim.request_id):
+            self._calls.add(claim.call)
+        elif claim.tokens <= self.credits.tokens(claim.tenant):
+            self.credits.spend(claim.tenant, claim.tokens)
+            self.repeats.add(claim.request_id)
+
+    def grant(self, found: Outcome, has_claimed: bool) -> bool:
+        """Returns whether credit pays for a request that is being settled."""
+        request_id, tenant = found.deciding.request.id, found.deciding.tenant
+        if has_claimed:
+            return request_id in self.repeats
+        if request_id in self._promises:
+            return True
+        is_repeat = bool(found.call) and self._is_claimed(found.call, request_id)
+        if found.call and found.lacks_receipt and not is_repeat:
+            self._claiming[request_id] = found.call
+        if not (found.bill is Bill.FROM_CREDIT or (found.bill is Bill.USAGE and is_repeat)):
+            return False
+        tokens = found.deciding.prompt_tokens + found.completion_tokens
+        if tokens > self.credits.tokens(tenant) - self._promised_tokens[tenant]:
+            return False
+        self._promises[request_id] = tokens
+        self._promised_tokens[tenant] += tokens
+        return True
+
+    def count(self, verdict: Verdict) -> None:
+        """Takes a request's first verdict, as it is read from the log."""
+        tenant, tokens = verdict.tenant, verdict.prompt_tokens + verdict.completion_tokens
+        self._claiming.pop(verdict.id, None)
+        if promised_tokens := self._promises.pop(verdict.id, 0):
+            self._promised_tokens[tenant] -= promised_tokens
+            if not self._promised_tokens[tenant]:
+                del self._promised_tokens[tenant]
+        if verdict.id in self.repeats:
+            self.repeats.remove(verdict.id)
+        elif not verdict.is_waived:
+            self.credits.earn(tenant, tokens)
+            if verdict.is_in_doubt and verdict.status == "completed":
+                for leg in decode_facts(verdict.legs):
+                    if leg.call and leg.call not in self._calls:
+                        self._calls.add(leg.call)
+        elif not verdict.is_free:
+            self.credits.spend(tenant, tokens)
+
+    def _is_claimed(self, call: bytes, request_id: str) -> bool:
+        """Whether another request than that one carries the call's bill."""
+        is_claiming = call in self._claiming.values() and request_id not in self._claiming
+        return is_claiming or call in self._calls

@@ -13,6 +13,7 @@ from lanternfall.records import lookups, settler
 from lanternfall.records.answers import answer_of
 from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
+from lanternfall.records.waivers import Waivers
 from lanternfall.records.writer import Writer
 from lanternfall.scheduler.streams import recovery
 from lanternfall_lab.fuzz.api.run import (
@@ -68,9 +69,8 @@ def forget_hang_ups(self, fact, record=Writer.record):
         record(self, fact)
 
 
-def count_twice(self, sequence, verdict, count=Settler._count):
-    count(self, sequence, verdict)
-    self.uncounted.append((sequence, verdict))
+def count_twice(self, page, body, file=Settler._file_verdicts):
+    return 2 * file(self, page, body)
 
 
 def call_all_final(request, verdict, is_final):
@@ -104,8 +104,8 @@ PLANTED = {
     "a request is settled at its first fact": ("untrue", SIMULATED, settler, "due_of", lambda _: Due(0, 0)),
     "hang-ups are not recorded": ("doubt", CALM, Writer, "record", forget_hang_ups),
     "marks are ignored": ("unsettled", CALM, Settler, "_covers", lambda *_: False),
-    "a verdict is counted twice": ("usage", SIMULATED, Settler, "_count", count_twice),
-    "a repeated call is billed again": ("billed", SIMULATED, Settler, "_claim_call", lambda *_: None),
+    "a verdict is counted twice": ("usage", SIMULATED, Settler, "_file_verdicts", count_twice),
+    "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
 # Each of these shows only after one order of faults, so it takes tens of seeds to find.
 SUBTLE = {

@@ -123,10 +123,18 @@ def calls(clients: list[Client], finals: list[Answer], trouble: Trouble) -> Iter
         # A completion earns the waiver even if the client then went on with another branch of that request.
         may_branch = client.world.engines and client.habit.resumes
         steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
-        if any(final.get("waived") for final in tries) and not (
+        written = [final for final in tries if final["usage"]["completion_tokens"] or final in completed]
+        if any(final.get("waived") for final in written) and not (
             billed or (may_branch and "completed" in steps)
         ):
             yield f"billed: {client.id} has a try that is waived, and no billed one that completed"
+        for final in tries:
+            reasons = {step.get("reason") for step in final["timeline"]}
+            is_unearned = (
+                final["status"] == "failed" and final not in written and "client_disconnected" not in reasons
+            )
+            if is_unearned and not (final.get("waived") or may_branch):
+                yield f"billed: {final['id']} failed before any token, and is billed"
         if any(final["tenant"] != client.tenant for final in tries):
             yield f"billed: {client.id} is on another tenant's bill"
         if (

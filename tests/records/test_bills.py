@@ -1,0 +1,201 @@
+"""What each request costs its tenant, and how little a tenant can get for nothing."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.records.facts import Resumes
+from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
+from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
+from lanternfall.runtime.store import StoreAway
+from tests.records.rig import DEADLINE_MS, NOON_MS, PLAN, Rig, View, ended, opened, request
+
+REF, NEXT = request(), request(1)
+CALL = b"call-key"
+
+
+@pytest.fixture
+async def rig():
+    """Its settlers are past the patience that they have at first."""
+    rig = Rig()
+    await rig.mark(NOON_MS - 1800_000)
+    return rig
+
+
+def unfinished(ending, reason, position=0, ref=REF, **fields):
+    return ended(ref, Resumes.NEVER, ending, reason=reason, position=position, **fields)
+
+
+async def billed(rig, through_ms=DEADLINE_MS):
+    await rig.mark(through_ms)
+    await rig.settle()
+    rows = await rig.usage()
+    return [(row.requests, row.prompt_tokens, row.completion_tokens, row.waived_requests) for row in rows]
+
+
+PROMPT, WAIVED = [(1, 100, 0, 0)], [(0, 0, 0, 1)]
+BILLS = {
+    "a hang-up before any token": (unfinished("cancelled", "client_disconnected"), PROMPT),
+    "a reply that was left unread": (unfinished("cancelled", "reply_not_read"), PROMPT),
+    "a drain before any token": (unfinished("cancelled", "scheduler_draining"), WAIVED),
+    "an engine's failure before any token": (unfinished("failed", "engine_error"), WAIVED),
+    "a prompt that its engine rejects": (unfinished("failed", "engine_rejected"), WAIVED),
+    "a deadline before any token": (unfinished("failed", "deadline_exceeded"), WAIVED),
+    "a failure after some tokens": (unfinished("failed", "engine_error", 3), [(1, 100, 3, 0)]),
+    "a mismatch after some tokens": (unfinished("failed", "resume_mismatch", 3), [(1, 100, 3, 0)]),
+    "an empty reply": (ended(REF, position=0), PROMPT),
+    "a refusal whose open was saved": (unfinished("failed", "ledger_unavailable", is_refused=True), []),
+}
+
+
+@pytest.mark.parametrize(("end", "totals"), BILLS.values(), ids=BILLS)
+async def test_the_bill_follows_from_what_was_written_and_who_ended_it(rig, end, totals):
+    await rig.ship(end)
+    assert await billed(rig) == totals
+    answer = await rig.look_up(REF)
+    assert (answer["usage"]["prompt_tokens"], "waived" in answer) == (100, totals in (WAIVED, []))
+
+
+UNSENT = ended(REF, Resumes.NEVER, is_unsent=True)
+HUNG_UP = replace(UNSENT, step=2, ending="cancelled", reason="client_disconnected")
+LAST_WORDS = {
+    "a receipt": ([replace(UNSENT, step=2, is_unsent=False)], "completed", False, [(1, 100, 10, 0)]),
+    "a stream's withdrawal": ([HUNG_UP], "cancelled", False, [(1, 100, 10, 0)]),
+    "a whole reply's withdrawal": ([replace(HUNG_UP, position=0)], "cancelled", False, WAIVED),
+    "neither": ([], "completed", True, [(1, 100, 10, 0)]),
+}
+
+
+@pytest.mark.parametrize(("facts", "status", "is_in_doubt", "totals"), LAST_WORDS.values(), ids=LAST_WORDS)
+async def test_a_saved_completion_waits_to_hear_of_its_ending(rig, facts, status, is_in_doubt, totals):
+    await rig.ship(UNSENT)
+    assert await billed(rig, UNSENT.at_ms + AWAIT_RECEIPT_MS - 1) == []
+    await rig.ship(*facts)
+    assert await billed(rig, UNSENT.at_ms + AWAIT_RECEIPT_MS) == totals
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.is_in_doubt) == (status, is_in_doubt)
+
+
+@pytest.mark.parametrize("is_next_unsent", [False, True])
+@pytest.mark.parametrize("is_settled_between", [False, True])
+async def test_a_call_with_a_doubtful_completion_has_one_bill(rig, is_settled_between, is_next_unsent):
+    await rig.ship(replace(UNSENT, call=CALL))
+    if is_settled_between:
+        await billed(rig, DEADLINE_MS - 1)
+    await rig.ship(ended(NEXT, call=CALL, is_unsent=is_next_unsent))
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+async def test_a_withdrawn_completion_does_not_make_the_next_try_free(rig):
+    await rig.ship(
+        replace(UNSENT, call=CALL), ended(NEXT, call=CALL), replace(HUNG_UP, call=CALL, position=0)
+    )
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_resume_need_not_repeat_its_call_key(rig, order):
+    await rig.ship(ended(REF, ending="cancelled", call=CALL))
+    await rig.ship(*[opened(NEXT, call=CALL), ended(NEXT, leg=7, rank=1)][::order])
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+async def test_a_dropped_try_waits_for_a_cut_off_region_in_which_the_next_completed(rig):
+    far = ("x", "y", "z")
+    await rig.mark(NOON_MS, far, far)
+    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
+    assert await billed(rig, DEADLINE_MS + 60_000) == []
+    await rig.ship(ended(NEXT, call=CALL))
+    await rig.mark(DEADLINE_MS, far, far)
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log's order decides which try is billed.")
+async def test_the_try_that_completed_first_is_the_one_that_is_billed(rig):
+    await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    await rig.settle()
+    await rig.ship(ended(REF, call=CALL))
+    await rig.settle()
+    assert not rig.verdicts()[REF.id].is_waived
+
+
+HITS = {"the same attempt": (None, 64), "a cold pod": (0, 0), "what the request itself had cached": (96, 64)}
+
+
+@pytest.mark.parametrize(("second_hit", "hit"), HITS.values(), ids=HITS)
+async def test_a_resume_from_before_the_first_token_keeps_the_cache_hit(rig, second_hit, hit):
+    first = ended(REF, ending="cancelled", position=0, plans=(replace(PLAN, cached_tokens=64),))
+    plans = () if second_hit is None else (replace(PLAN, cached_tokens=second_hit, number=7),)
+    await rig.ship(
+        first, ended(REF, leg=7, rank=1, cached_tokens=None, first_token_ms=NOON_MS + 9, plans=plans)
+    )
+    await rig.settle()
+    assert rig.verdicts()[REF.id].cached_tokens == hit
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_hang_ups_repeats_and_hopeless_deadlines_gain_no_more_than_the_credit(rig, seed):
+    rng, runner, used_tokens = Random(seed), rig.runner(), 0
+    tricks = [
+        ("cancelled", "client_disconnected"),
+        ("cancelled", "engine_rejected"),
+        ("failed", "deadline_exceeded"),
+        ("failed", "resume_mismatch"),
+        ("completed", "stop"),
+    ]
+    for number in range(400):
+        end = unfinished(
+            *rng.choice(tricks),
+            position=rng.choice((0, 500)),
+            ref=request(number),
+            prompt_tokens=20_000,
+            call=rng.choice((b"", CALL)),
+            is_unsent=rng.random() < 0.3,
+        )
+        used_tokens += end.prompt_tokens + end.position
+        await rig.ship(end)
+        if rng.random() < 0.05:
+            await rig.settle(runner := rng.choice((runner, rig.runner())))
+    [(requests, prompt_tokens, reply_tokens, waived)] = await billed(rig)
+    paid_tokens = prompt_tokens + reply_tokens
+    assert requests + waived == 400
+    assert (
+        FIRST_CREDIT_TOKENS
+        < used_tokens - paid_tokens
+        <= FIRST_CREDIT_TOKENS + paid_tokens / BILLED_PER_WAIVED
+    )
+
+
+async def test_tries_that_are_all_hung_up_on_are_each_billed(rig):
+    await rig.ship(
+        *(unfinished("cancelled", "client_disconnected", 9, request(n), call=CALL) for n in range(3))
+    )
+    assert await billed(rig) == [(3, 300, 27, 0)]
+
+
+async def test_our_own_failures_use_up_no_credit(rig):
+    size = {"prompt_tokens": FIRST_CREDIT_TOKENS}
+    await rig.ship(*(unfinished("failed", "engine_error", ref=request(n), **size) for n in range(2, 5)))
+    await rig.settle()
+    await rig.ship(ended(REF, call=CALL), ended(NEXT, call=CALL))
+    assert await billed(rig) == [(1, 100, 10, 4)]
+
+
+async def test_a_settler_that_wakes_does_not_count_what_its_successor_did(rig):
+    paused, successor = rig.runner(), rig.runner()
+    await rig.settle(paused)
+    await rig.ship(ended(REF))
+    for runner in (successor, paused):
+        await rig.settle(runner)
+    assert [each._progress.verdicts.total() for each in (successor, paused)] == [1, 0]
+
+
+async def test_without_the_store_an_end_that_may_have_a_verdict_is_not_described(rig):
+    async def away(*_, **__):
+        raise StoreAway
+
+    rig.log.read_page = away
+    view = View([ended(REF, Resumes.NEVER)], False, False, stored_nearby_ms=NOON_MS)
+    with pytest.raises(StoreAway):
+        await rig.look_up(REF, view)
