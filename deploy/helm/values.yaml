@@ -6,6 +6,11 @@ region: main
 existingSecret: "" # A Secret with the key SECRET. By default the chart makes one, and keeps it.
 storageClass: "" # Its disks must sync quickly.
 
+tls:
+  enabled: true # On every hop, the API's included. It cannot change while the release is installed.
+  # A Secret whose tls.crt is self-signed, and names the API. By default the chart makes one, and keeps it.
+  existingSecret: ""
+
 # Required. Each has a `name`, and its `folder` in `modelVolume`. It may have its own `engine` settings, and any
 # other key of a fleet file's `models`, such as `min_pods`.
 models: []

@@ -4,6 +4,8 @@ global:
   scrape_interval: 15s
 scrape_configs:
   - job_name: lanternfall
+    scheme: https
+    tls_config: { ca_file: /etc/prometheus/lanternfall-tls/tls.crt, server_name: api.lanternfall.svc }
     kubernetes_sd_configs:
       - role: pod
         namespaces: { names: [lanternfall] }

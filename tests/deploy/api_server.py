@@ -43,7 +43,8 @@ class ApiServer(kmock.KubernetesEmulator):
         self.set_status(name, phase="Running", conditions=[{"type": "Ready", "status": "True"}])
 
     def evict(self, name: str) -> None:
-        self.objects[PODS, NAMESPACE, name].patch(metadata={"deletionTimestamp": "2027-01-01T00:00:00Z"})
+        deletion = {"deletionTimestamp": "2027-01-01T00:00:00Z", "deletionGracePeriodSeconds": 310}
+        self.objects[PODS, NAMESPACE, name].patch(metadata=deletion)
 
     def remove(self, name: str) -> None:
         self.objects[PODS, NAMESPACE, name].delete()

@@ -46,7 +46,8 @@ class Container:
                 await asyncio.sleep(0.2)
                 with suppress(aiohttp.ClientError):
                     async with session.get(
-                        f"http://{self.address}:{self.port(probe['port'])}{probe['path']}"
+                        f"{probe.get('scheme', 'http').lower()}://{self.address}:{self.port(probe['port'])}{probe['path']}",
+                        ssl=False,
                     ) as answer:
                         self.ready = answer.ok
 

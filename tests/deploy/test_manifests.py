@@ -53,8 +53,35 @@ def test_every_service_and_budget_selects_something():
     ]
     for each in objects:
         if each["kind"] in ("Service", "PodDisruptionBudget"):
-            selector = each["spec"]["selector"].get("matchLabels", each["spec"]["selector"])
-            assert any(selector.items() <= t["metadata"]["labels"].items() for t in templates), each
+            assert any(selects(each["spec"]["selector"], template) for template in templates), each
+
+
+def selects(selector, template):
+    labels = template["metadata"]["labels"]
+    if expressions := selector.get("matchExpressions"):
+        return all(each["operator"] == "In" and labels[each["key"]] in each["values"] for each in expressions)
+    return selector.get("matchLabels", selector).items() <= labels.items()
+
+
+def test_every_container_uses_tls():
+    objects = [o for o in rendered("us-east") if o["kind"] in ("PodTemplate", "StatefulSet", "Job")]
+    assert len(objects) == 6
+    for each in objects:
+        (container,) = (each.get("template") or each["spec"]["template"])["spec"]["containers"]
+        assert "LANTERNFALL_TLS" in [variable["name"] for variable in container.get("env", ())]
+
+
+def test_a_regions_recorders_have_lasting_disks_on_separate_machines_and_are_evicted_one_at_a_time():
+    hosts = [manifest("us-east", "StatefulSet", name)["spec"] for name in ("scheduler", "gate")]
+    budgets = [each["spec"] for each in rendered("us-east") if each["kind"] == "PodDisruptionBudget"]
+    (budget,) = [each for each in budgets if any(selects(each["selector"], h["template"]) for h in hosts)]
+    assert budget["maxUnavailable"] == 1
+    for host in hosts:
+        assert [claim["metadata"]["name"] for claim in host["volumeClaimTemplates"]] == ["state"]
+        apart = host["template"]["spec"]["affinity"]["podAntiAffinity"]
+        (term,) = apart["requiredDuringSchedulingIgnoredDuringExecution"]
+        assert all(selects(term["labelSelector"], other["template"]) for other in hosts)
+        assert selects(budget["selector"], host["template"])
 
 
 @pytest.mark.parametrize("region", REGIONS)

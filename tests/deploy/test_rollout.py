@@ -20,7 +20,7 @@ from tests.api.rig import TOKENIZER, expected, tenant
 from tests.cluster.live import small_fleet
 from tests.deploy.api_server import ApiServer, api_server
 from tests.deploy.kubelet import Container, Kubelet
-from tests.deploy.manifests import REGIONS, manifest
+from tests.deploy.manifests import REGIONS, manifest, self_signed
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
 
@@ -132,7 +132,8 @@ async def test_every_node_is_replaced_by_a_later_release_under_load_and_no_strea
     tmp_path, monkeypatch
 ):
     monkeypatch.setenv("LANTERNFALL_DRAIN_SECONDS", "15")
-    fleet, secrets = two_regions(), secrets_in(tmp_path)
+    fleet, secrets = two_regions(), secrets_in(tmp_path) | self_signed(tmp_path)
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "tls.crt"))
     async with AsyncExitStack() as stack:
         kubelet = stack.enter_context(closing(Kubelet(tmp_path, secrets)))
         apis = {
@@ -142,7 +143,7 @@ async def test_every_node_is_replaced_by_a_later_release_under_load_and_no_strea
             f"{n} = {toml(msgspec.to_builtins(p))}" for n, (_, p) in apis.items()
         )
         services = [await kubelet.serve(name) for name in apis]
-        urls = [f"http://127.0.0.1:{service.sockets[0].getsockname()[1]}" for service in services]
+        urls = [f"https://127.0.0.1:{service.sockets[0].getsockname()[1]}" for service in services]
         clients = [connect_async(order, secrets["API_KEY"], max_retries=0) for order in (urls, urls[::-1])]
         for each in services:
             stack.callback(each.close)

@@ -156,9 +156,9 @@ class RunningPod:
         with suppress(OSError, aiohttp.ClientError):
             async with asyncio.timeout(probe["timeoutSeconds"]):
                 match probe:
-                    case {"httpGet": {"port": port, "path": path}}:
+                    case {"httpGet": {"port": port, "path": path, "scheme": scheme}}:
                         async with aiohttp.request(
-                            "GET", f"http://{self.address}:{ports[port]}{path}"
+                            "GET", f"{scheme.lower()}://{self.address}:{ports[port]}{path}", ssl=False
                         ) as answer:
                             return answer.ok
                     case {"tcpSocket": {"port": port}}:
@@ -208,7 +208,8 @@ class RunningPod:
                 folder = self.kubelet.folder / name
             case {"secret": {"secretName": name}}:
                 data = (await api.get(Secret, name, namespace=self.namespace)).data
-                files = {key: b64decode(value).decode() for key, value in data.items()}
+                items = volume["secret"].get("items") or [{"key": key, "path": key} for key in data]
+                files = {each["path"]: b64decode(data[each["key"]]).decode() for each in items}
             case {"configMap": {"name": name}}:
                 data = (await api.get(ConfigMap, name, namespace=self.namespace)).data
                 files = {key: await self._with_account(value) for key, value in data.items()}

@@ -3,7 +3,9 @@
 import asyncio
 import json
 import os
+import ssl
 import time
+from base64 import b64decode
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
@@ -11,6 +13,7 @@ from pathlib import Path
 from random import choice, randrange
 
 import aiohttp
+import httpx2
 import openai
 
 from lanternfall_lab.studies.peers.tiny_model import write_model
@@ -30,9 +33,14 @@ async def until(condition: Callable[[], object], within_s: float = 600) -> None:
             await asyncio.sleep(0.5)
 
 
-async def reply_of(address: str, key: str, model: str, prompt: str) -> str:
+def client_of(address: str, key: str, tls: ssl.SSLContext | None, **options) -> openai.AsyncOpenAI:
+    url, http = f"{'https' if tls else 'http'}://{address}/v1", httpx2.AsyncClient(verify=tls or True)
+    return openai.AsyncOpenAI(base_url=url, api_key=key, http_client=http, timeout=600, **options)
+
+
+async def reply_of(address: str, key: str, model: str, prompt: str, tls: ssl.SSLContext | None = None) -> str:
     options = {"max_tokens": 200, "temperature": 0, "stream": True, "extra_body": {"ignore_eos": True}}
-    async with openai.AsyncOpenAI(base_url=f"http://{address}/v1", api_key=key, max_retries=0) as client:
+    async with client_of(address, key, tls, max_retries=0) as client:
         chunks = await client.completions.create(model=model, prompt=prompt, **options)
         return "".join([chunk.choices[0].text async for chunk in chunks])
 
@@ -41,6 +49,7 @@ class Site:
     def __init__(self, plane: ControlPlane, kubelet: Kubelet) -> None:
         self.plane, self.kubelet, self.ready = plane, kubelet, kubelet.ready
         self.key = ""
+        self.tls: ssl.SSLContext | None = None
         self.completed = 0
         self._expected: dict[str, str] = {}
 
@@ -59,16 +68,23 @@ class Site:
     async def ask(self, model: str, prompt: str = _PROMPTS[0], key: str = "") -> str:
         """Through the `api` Service, which gives each connection to any scheduler that is ready."""
         return await reply_of(
-            f"{choice(self.ready('scheduler')).address}:8000", key or self.key, model, prompt
+            f"{choice(self.ready('scheduler')).address}:8000", key or self.key, model, prompt, self.tls
         )
 
     async def learn_replies(self, engine: str) -> None:
         """Also waits until every scheduler can serve."""
         self._expected = {prompt: await reply_of(engine, "none", "tiny", prompt) for prompt in _PROMPTS}
         self.key = dict(line.split("=") for line in (await self.lanternfall("keys")).split())["API_KEY"]
+        if "LANTERNFALL_TLS" in str(self.ready("scheduler")[0].spec):
+            certificate = b64decode(self.plane.get("secret", "lanternfall-tls")["data"]["tls.crt"])
+            self.tls = ssl.create_default_context(cadata=certificate.decode())
+            self.tls.check_hostname = False  # It names the Service, which is not routed here.
+        scheme = "https" if self.tls else "http"
         async with asyncio.timeout(120), aiohttp.ClientSession() as session:
             for pod in self.ready("scheduler"):
-                while not (await session.get(f"http://{pod.address}:8000/health")).ok:
+                while not (
+                    await session.get(f"{scheme}://{pod.address}:8000/health", ssl=self.tls or True)
+                ).ok:
                     await asyncio.sleep(0.5)
 
     @asynccontextmanager
@@ -100,8 +116,8 @@ class Site:
         """Six clients send long, new prompts, one after another."""
 
         async def keep_asking() -> None:
-            url = f"http://{choice(self.ready('scheduler')).address}:8000/v1"
-            async with openai.AsyncOpenAI(base_url=url, api_key=self.key) as client:
+            address = f"{choice(self.ready('scheduler')).address}:8000"
+            async with client_of(address, self.key, self.tls) as client:
                 while not is_over():
                     prompt = prompt_of(randrange(2**32), 1000)
                     with suppress(openai.RateLimitError):

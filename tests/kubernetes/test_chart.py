@@ -25,6 +25,7 @@ VALUES = {
         "objectives": {"tpot_ms": 500, "ttft_base_ms": 10_000},
         "profiles": {"default": msgspec.to_builtins(CPU_ENGINE) | {"engine": "server"}},
     },
+    "tls": {"enabled": False},  # A test that puts {} here has the default.
     "pods": {"max": 3},
     "controller": {"sizer": "fixed"},
     "engine": {
@@ -47,12 +48,15 @@ def evict(site: Site, name: str) -> str:
 
 
 async def test_a_release_serves_through_a_drain_and_upgrades(tmp_path_factory):
-    values = deepcopy(VALUES)
+    values = deepcopy(VALUES) | {"tls": {}}
     async with new_site(tmp_path_factory.mktemp("k")) as site:  # Short, since sockets go in it.
         assert not await site.helm(values)
         await until(lambda: len(site.ready("pod")) == 2)
         first, second = site.ready("pod")
         await site.learn_replies(f"{first.address}:8001")
+        assert site.tls and "tls.enabled=true" in await site.helm(values, "--set=tls.enabled=false")
+        assert first.metadata["ownerReferences"][0]["kind"] == "PodDisruptionBudget"
+        assert "pre-rollback" in site.plane.run("helm", "get", "hooks", "test").stdout
 
         async with site.under_load("drain"):
             await site.kubectl("drain", first.spec["nodeName"], "--delete-emptydir-data", "--timeout=300s")
@@ -141,7 +145,7 @@ def engines(name: str) -> dict:
 
 async def test_engines_with_a_label_are_served_as_they_come_and_go(tmp_path_factory):
     discovery = {"selector": {"role": "vllm"}, "namespace": "default", "url": "http://{host}:8000?device=cpu"}
-    values = deepcopy(VALUES) | {"discovery": discovery, "store": {"replicas": 1}}
+    values = deepcopy(VALUES) | {"discovery": discovery, "tls": {}, "store": {"replicas": 1}}
     async with new_site(tmp_path_factory.mktemp("k")) as site:
         for name in ("tiny", "other"):
             await site.kubectl("create", "--namespace=default", "--filename=-", stdin=engines(name))
@@ -162,3 +166,17 @@ async def test_engines_with_a_label_are_served_as_they_come_and_go(tmp_path_fact
         async with site.under_load("new engines"):
             await site.kubectl("rollout", "restart", "deployment/tiny", "--namespace=default")
             await until(lambda: tiny.processes["vllm"].returncode is not None)
+
+
+async def test_the_chart_refuses_what_it_could_not_carry_out(tmp_path_factory):
+    values = deepcopy(VALUES) | {"discovery": {"selector": {"role": "vllm"}, "replicas": 1}}
+    async with new_site(tmp_path_factory.mktemp("k")) as site:
+        assert "--data-parallel-size" in await site.helm(VALUES | {"engine": {"args": ["-dp", "2"]}})
+        tenants = [{"name": f"tenant-{n}", "key_sha256": [f"{n:064}"]} for n in range(3000)]
+        assert "fleet.tenants" in await site.helm(VALUES | {"fleet": {"tenants": tenants}})
+        assert not await site.helm(values)
+        await site.kubectl("cordon", "a", "b", "c")
+        await site.kubectl("delete", "pod", "store-0")
+        assert "store-0 is not ready" in await site.helm(values | {"image": "lanternfall:second"})
+        values["fleet"]["tenants"] = [{"name": "default"}, {"name": "new"}]
+        assert not await site.helm(values, "--wait=hookOnly")

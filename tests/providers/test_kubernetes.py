@@ -219,3 +219,20 @@ async def test_a_region_that_stays_away_delays_a_new_leader_but_does_not_stop_th
     await new.settle(order(2, "eu-west"))  # Ordered in ignorance of the pod that is there.
     assert new.states == {"us-east-pod-1": "booting", "eu-west-pod-0": "booting"}
     assert not new.listing.unseen
+
+
+async def test_a_pod_that_outlasts_its_grace_period_holds_up_neither_a_successor_nor_an_upgrade(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0), order(1))
+    rig.east.evict("us-east-pod-0")
+    await leader.settle()
+    leader.now_s += 300
+    assert not (await leader.settle()).endings
+    rig.east.set_ready("us-east-pod-1")
+    leader.now_s += 11
+    assert (await leader.settle()).endings == {"us-east-pod-0": "preempted"}
+    await leader.settle(order(2))
+    rig.east.set_ready("us-east-pod-2")
+    rig.east.objects[TEMPLATES, NAMESPACE, "pod"].patch(template={"metadata": {"labels": {"new": "yes"}}})
+    await leader.wait_a_while()
+    assert sorted(leader.states.values()) == ["noticed", "running"]

@@ -25,6 +25,11 @@
 {{- omit (include "fleet" . | fromJson) "models" "aliases" "tenants" "objectives" "sizing" | toJson | sha256sum | quote -}}
 {{- end }}
 
+{{/* It changes with all that restarts the store's nodes. */}}
+{{- define "storeDigest" -}}
+{{- list .Chart.Version (pick .Values "image" "imagePullSecrets" "existingSecret" "tls" "store") | toJson | sha256sum -}}
+{{- end }}
+
 {{/* A model's name may be any text, and an object's may not. */}}
 {{- define "templateName" -}}
 pod-{{ regexReplaceAll "[^a-z0-9]+" (lower .name) "-" | trunc 40 }}-{{ sha256sum .name | trunc 6 }}

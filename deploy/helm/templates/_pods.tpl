@@ -21,6 +21,19 @@ topologySpreadConstraints:
   {{- end }}
 {{- end }}
 
+{{/* Schedulers and controllers host the recorders, no two of which should be lost together. */}}
+{{- define "recordersApart" -}}
+affinity:
+  podAntiAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: {{ include "recorders" . }} }
+{{- end }}
+
+{{- define "recorders" -}}
+{ matchLabels: { app: lanternfall }, matchExpressions: [{ key: role, operator: In, values: [scheduler, controller] }] }
+{{- end }}
+
 {{/* The start of each of our containers. It ends inside `env`, so more variables may follow. */}}
 {{- define "container" -}}
 image: {{ required "`image` must name your build of deploy/Dockerfile" .Values.image | quote }}
@@ -33,16 +46,30 @@ env:
   - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
   - { name: LANTERNFALL_STORE, value: {{ include "stores" (list . 0) | quote }} }
   - { name: LANTERNFALL_SECRET_FILE, value: /etc/lanternfall/secret/SECRET }
+  {{- if .Values.tls.enabled }}
+  - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
+  {{- end }}
 {{- end }}
 
 {{- define "mounts" -}}
 - { name: state, mountPath: /var/lib/lanternfall }
 - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+{{- if .Values.tls.enabled }}
+- { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
+{{- end }}
 {{- end }}
 
 {{- define "secretVolume" -}}
 - { name: secret, secret: { secretName: {{ .Values.existingSecret | default "lanternfall" | quote }} } }
+{{- if .Values.tls.enabled }}
+- name: tls
+  secret:
+    secretName: {{ .Values.tls.existingSecret | default "lanternfall-tls" | quote }}
+    items: [{ key: tls.crt, path: ca.pem }, { key: tls.crt, path: cert.pem }, { key: tls.key, path: key.pem }]
 {{- end }}
+{{- end }}
+
+{{- define "scheme" }}{{ ternary "HTTPS" "HTTP" .Values.tls.enabled }}{{ end }}
 
 {{- define "modelVolume" -}}
 - {{ merge (dict "name" "models") (.Values.modelVolume | default (dict "persistentVolumeClaim" (dict "claimName" "models" "readOnly" true))) | toJson }}
@@ -60,8 +87,8 @@ ports:
   - { name: http, containerPort: 8000 }
   - { name: peers, containerPort: 7000 }
 {{- /* /live depends on no other node, so their outage restarts nothing. */}}
-startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 150 }
-livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+startupProbe: { httpGet: { path: /live, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, failureThreshold: 150 }
+livenessProbe: { httpGet: { path: /live, port: http, scheme: {{ include "scheme" $ }} }, timeoutSeconds: 5, failureThreshold: 6 }
 {{- end }}
 
 {{/* A StatefulSet's disk. Takes the root, and the size. */}}
@@ -76,7 +103,7 @@ volumeClaimTemplates:
       {{- end }}
 {{- end }}
 
-{{/* Lets one of a role's pods be evicted at a time. */}}
+{{/* Lets one of a role's pods be evicted at a time. The schedulers' budget covers every recorder. */}}
 {{- define "budget" -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -87,5 +114,9 @@ spec:
   maxUnavailable: 1
   {{- end }}
   unhealthyPodEvictionPolicy: AlwaysAllow
+  {{- if eq . "scheduler" }}
+  selector: {{ include "recorders" . }}
+  {{- else }}
   selector: { matchLabels: { app: lanternfall, role: {{ . }} } }
+  {{- end }}
 {{- end }}

@@ -17,6 +17,7 @@ spec:
     spec:
       {{- include "pod" . | nindent 6 }}
       {{- include "spread" "controller" | nindent 6 }}
+      {{- include "recordersApart" . | nindent 6 }}
       serviceAccountName: controller
       containers:
         - name: node
@@ -28,7 +29,7 @@ spec:
             - --sizer={{ .Values.controller.sizer }}
             - --kubernetes=/etc/lanternfall/places/places.json
           {{- include "node" . | indent 10 }}
-          readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+          readinessProbe: { httpGet: { path: /health, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, timeoutSeconds: 2 }
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts:
             {{- include "mounts" . | nindent 12 }}
@@ -38,8 +39,6 @@ spec:
         - { name: places, configMap: { name: places } }
   {{- /* The first controller hosts a recorder. */}}
   {{- include "disk" (list . .Values.controller.storage) | nindent 2 }}
----
-{{ include "budget" "controller" }}
 ---
 apiVersion: v1
 kind: ServiceAccount

@@ -2,6 +2,9 @@
 {{ include "budget" "pod" }}
 {{- range .Values.models }}
 {{- $engine := mergeOverwrite (deepCopy $.Values.engine) (.engine | default dict) }}
+{{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
+{{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
+{{- end }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1
@@ -70,7 +73,7 @@ template:
           - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay
         {{- include "node" $ | indent 8 }}
         # Ready means that the engine works and has the model's identity, and that the pod is not draining.
-        readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+        readinessProbe: { httpGet: { path: /health, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, timeoutSeconds: 2 }
         resources: {{ toJson $.Values.pods.resources }}
         volumeMounts:
           {{- include "mounts" $ | nindent 10 }}

@@ -17,6 +17,7 @@ spec:
     spec:
       {{- include "pod" . | nindent 6 }}
       {{- include "spread" "scheduler" | nindent 6 }}
+      {{- include "recordersApart" . | nindent 6 }}
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: {{ add .Values.scheduler.drainSeconds 20 }} # With the sleep, and its last records.
       containers:
@@ -30,7 +31,7 @@ spec:
           {{- include "node" . | indent 10 }}
           # It listens only once it has the keys and the pods. With /health, the loss of every engine would empty
           # the Service, and clients would get no answer in place of a 503.
-          readinessProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+          readinessProbe: { httpGet: { path: /live, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, timeoutSeconds: 2 }
           lifecycle:
             preStop: { sleep: { seconds: 5 } } # For load balancers to notice.
           resources: {{ toJson .Values.scheduler.resources }}
@@ -49,6 +50,6 @@ metadata:
 spec:
   selector: { app: lanternfall, role: scheduler }
   ports:
-    - { name: http, port: 80, targetPort: http }
+    - { name: {{ include "scheme" . | lower }}, port: {{ ternary 443 80 .Values.tls.enabled }}, targetPort: http }
 ---
 {{ include "budget" "scheduler" }}

@@ -11,6 +11,8 @@ spec:
   template:
     metadata:
       labels: { app: lanternfall, role: store }
+      annotations:
+        lanternfall/settings-digest: {{ include "storeDigest" . | quote }}
     spec:
       {{- include "pod" . | nindent 6 }}
       {{- include "spread" "store" | nindent 6 }}

@@ -21,14 +21,15 @@ spec:
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
           ports:
             - { name: http, containerPort: 8000 }
             - { name: peers, containerPort: 7000 }
           # /live does not depend on the store or on other nodes, so their outage restarts nothing. It also decides
           # readiness: a region's schedulers lose their pods together, and must still give streams an explicit ending.
-          startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 60 }
-          readinessProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
-          livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+          startupProbe: { httpGet: { path: /live, port: http, scheme: HTTPS }, periodSeconds: 2, failureThreshold: 60 }
+          readinessProbe: { httpGet: { path: /live, port: http, scheme: HTTPS }, periodSeconds: 2, timeoutSeconds: 2 }
+          livenessProbe: { httpGet: { path: /live, port: http, scheme: HTTPS }, timeoutSeconds: 5, failureThreshold: 6 }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -36,6 +37,11 @@ spec:
           volumeMounts:
             - { name: state, mountPath: /var/lib/lanternfall }
             - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+            - { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
       volumes:
         - name: secret
           secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
+        - name: tls
+          secret:
+            secretName: lanternfall-tls
+            items: [{ key: tls.crt, path: ca.pem }, { key: tls.crt, path: cert.pem }, { key: tls.key, path: key.pem }]

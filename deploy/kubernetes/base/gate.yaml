@@ -13,11 +13,11 @@ spec:
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
-      topologySpreadConstraints:
-        - topologyKey: kubernetes.io/hostname
-          maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector: { matchLabels: { role: link } }
+      affinity: # Schedulers and gates host the recorders, so no machine may have two.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: { matchExpressions: [{ key: role, operator: In, values: [scheduler, link] }] }
       containers:
         - name: node
           args:
@@ -35,14 +35,8 @@ spec:
           resources:
             requests: { cpu: 250m, memory: 256Mi }
             limits: { memory: 1280Mi }
-      volumes:
-        - { name: state, emptyDir: {} }
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: gate
-spec:
-  maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow
-  selector: { matchLabels: { role: link } }
+  volumeClaimTemplates: # The first gate hosts a recorder.
+    - metadata: { name: state }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 5Gi } }

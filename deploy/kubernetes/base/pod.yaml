@@ -36,14 +36,15 @@ template:
         env:
           - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
           - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+          - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
           - { name: ROLE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['lanternfall/first-role']" } } }
         ports:
           - { name: http, containerPort: 8000 }
           - { name: peers, containerPort: 7000 }
         # Only readiness depends on the engine, which a restart of the agent would not mend.
-        startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 150 }
-        readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
-        livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+        startupProbe: { httpGet: { path: /live, port: http, scheme: HTTPS }, periodSeconds: 2, failureThreshold: 150 }
+        readinessProbe: { httpGet: { path: /health, port: http, scheme: HTTPS }, periodSeconds: 2, timeoutSeconds: 2 }
+        livenessProbe: { httpGet: { path: /live, port: http, scheme: HTTPS }, timeoutSeconds: 5, failureThreshold: 6 }
         resources:
           requests: { cpu: 500m, memory: 512Mi }
           limits: { memory: 2Gi }
@@ -54,10 +55,15 @@ template:
         volumeMounts:
           - { name: state, mountPath: /var/lib/lanternfall }
           - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+          - { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
     volumes:
       - { name: state, emptyDir: {} }
       - name: secret
         secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
+      - name: tls
+        secret:
+          secretName: lanternfall-tls
+          items: [{ key: tls.crt, path: ca.pem }, { key: tls.crt, path: cert.pem }, { key: tls.key, path: key.pem }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

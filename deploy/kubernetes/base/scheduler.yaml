@@ -14,11 +14,11 @@ spec:
       automountServiceAccountToken: false
       # 5 s for load balancers to notice, 15 s for streams to finish, and 3 s to ship their records.
       terminationGracePeriodSeconds: 315 # Its streams have up to 300 s to finish.
-      topologySpreadConstraints:
-        - topologyKey: kubernetes.io/hostname
-          maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector: { matchLabels: { role: scheduler } }
+      affinity: # Schedulers and gates host the recorders, so no machine may have two.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: { matchExpressions: [{ key: role, operator: In, values: [scheduler, link] }] }
       containers:
         - name: node
           args:
@@ -52,7 +52,7 @@ metadata:
 spec:
   selector: { role: scheduler }
   ports:
-    - { name: http, port: 80, targetPort: http }
+    - { name: https, port: 443, targetPort: http }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -61,4 +61,4 @@ metadata:
 spec:
   maxUnavailable: 1
   unhealthyPodEvictionPolicy: AlwaysAllow
-  selector: { matchLabels: { role: scheduler } }
+  selector: { matchExpressions: [{ key: role, operator: In, values: [scheduler, link] }] } # Every recorder's host.

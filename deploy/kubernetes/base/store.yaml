@@ -33,6 +33,8 @@ spec:
             - --state=/var/lib/lanternfall
           envFrom:
             - configMapRef: { name: region }
+          env:
+            - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
           ports:
             - { name: clients, containerPort: 4222 }
             - { name: routes, containerPort: 6222 }
@@ -55,10 +57,15 @@ spec:
             - { name: state, mountPath: /var/lib/lanternfall }
             - { name: fleet, mountPath: /etc/lanternfall/fleet, readOnly: true }
             - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+            - { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
       volumes:
         - { name: fleet, configMap: { name: fleet } }
         - name: secret
           secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
+        - name: tls
+          secret:
+            secretName: lanternfall-tls
+            items: [{ key: tls.crt, path: ca.pem }, { key: tls.crt, path: cert.pem }, { key: tls.key, path: key.pem }]
   volumeClaimTemplates:
     - metadata: { name: state }
       spec:

@@ -27,6 +27,9 @@ spec:
             - --secret-file=/etc/lanternfall/secret/secret
           envFrom:
             - configMapRef: { name: region }
+          env:
+            - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
+            - { name: LANTERNFALL_ALLOW_SILENT, value: "1" } # Or one dead node would fail the job.
           resources:
             requests: { cpu: 100m, memory: 256Mi }
             limits: { memory: 1Gi }
@@ -37,7 +40,12 @@ spec:
           volumeMounts:
             - { name: fleet, mountPath: /etc/lanternfall/fleet, readOnly: true }
             - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+            - { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
       volumes:
         - { name: fleet, configMap: { name: fleet } }
         - name: secret
           secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
+        - name: tls
+          secret:
+            secretName: lanternfall-tls
+            items: [{ key: tls.crt, path: ca.pem }, { key: tls.crt, path: cert.pem }, { key: tls.key, path: key.pem }]

@@ -41,11 +41,15 @@ Stores = Annotated[
     ),
 ]
 # --tls. Gain: prompts and keys cannot be read on the network. Live, a small message cost 11.5 to 11.8 µs of CPU,
-# against 7.2 to 10.1 without. Why off: it needs a certificate for each address. Turn on: beyond loopback, unless
+# against 7.2 to 10.1 without. Why off: it needs a certificate. Turn on: beyond loopback, unless
 # the network is encrypted already. See journal/the-socket-port.md.
 TlsDirectory = Annotated[
     Path | None,
-    Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
+    Option(
+        metavar="DIR",
+        envvar="LANTERNFALL_TLS",
+        help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem.",
+    ),
 ]
 
 RunningState = Annotated[

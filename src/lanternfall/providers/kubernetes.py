@@ -255,8 +255,9 @@ class RegionPool:
       that was read afterwards, has been ended, and deleting it is right whoever leads by then.
     - A pod that is made late, after a new leader has ended it, is just such a stray, and goes in the next round.
 
-    They are not a Deployment's pods, because the controller chooses which one goes, and drains it first. Their
-    template owns them, so `kubectl drain` evicts them, and they go when it is deleted.
+    They are not a Deployment's pods, because the controller chooses which one goes, and drains it first. They
+    need an owner, so that `kubectl drain` evicts them, and so that they go with the release. That is the budget, if
+    this keeps one, since a template goes as soon as its model is removed. Otherwise it is their template.
     """
 
     def __init__(
@@ -268,6 +269,7 @@ class RegionPool:
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
         self._now_s = now_s
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
+        self._gone_by_s: dict[str, float] = {}  # And every grace period.
         self._made: list[str] = []
         self._refused: dict[str, Ending] = {}
         self._settling_s = (
@@ -280,9 +282,7 @@ class RegionPool:
         self, term: int, launches: Collection[LaunchOrder], terminations: Collection[str]
     ) -> None:
         """Raises `ApiFailure`, after which the orders may or may not have been taken."""
-        pods = {
-            pod["metadata"]["name"]: pod for pod in await self._api.find("pods", {RENTED_LABEL: exists()})
-        }
+        pods = await self._pods()
         desired, version = await self._read()
         now, before = time.time(), msgspec.json.encode(desired)
         is_settled = False
@@ -319,6 +319,17 @@ class RegionPool:
             )
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
             await self._update_budget(is_settled)
+
+    async def _pods(self) -> dict[str, Object]:
+        """Leaves out those whose grace period is over. On a dead machine, one stays listed until its Node goes."""
+        listed = {p["metadata"]["name"]: p for p in await self._api.find("pods", {RENTED_LABEL: exists()})}
+        now_s = self._now_s()
+        self._gone_by_s = {
+            name: self._gone_by_s.get(name, now_s + pod["metadata"]["deletionGracePeriodSeconds"])
+            for name, pod in listed.items()
+            if is_terminating(pod)
+        }
+        return {name: pod for name, pod in listed.items() if now_s <= self._gone_by_s.get(name, now_s)}
 
     async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
         orders = [rental.order for name, rental in desired.rentals.items() if name in pods]
@@ -389,13 +400,15 @@ class RegionPool:
 
     async def _make(self, orders: list[LaunchOrder]) -> None:
         templates = await self._templates(orders[:_MAX_CALLS])
+        has_budget = templates and self._place.max_unavailable is not None
+        budget = await self._api.get("poddisruptionbudgets", BUDGET) if has_budget else None
         for order in orders[:_MAX_CALLS]:
             if not (template := templates.get(order.model)):
                 log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
                 self._refused[order.name] = "boot-failure"
                 continue
             try:
-                await self._api.create("pods", self._pod_for(order, template))
+                await self._api.create("pods", self._pod_for(order, template, budget or template))
             except ApiFailure as failure:
                 if failure.status in (400, 403, 422):
                     log.warning("Kubernetes refused a pod: %s", failure, extra={"pod": order.name})
@@ -403,12 +416,12 @@ class RegionPool:
                 elif failure.status != 409:  # An earlier round made it.
                     raise
 
-    def _pod_for(self, order: LaunchOrder, template: Object) -> Object:
+    def _pod_for(self, order: LaunchOrder, template: Object, parent: Object) -> Object:
         metadata, spec = template["template"].get("metadata", {}), template["template"]["spec"]
         labels = metadata.get("labels", {}) | {RENTED_LABEL: "spot" if order.spot else "on-demand"}
         labels |= {ROLE_LABEL: order.role, TEMPLATE_LABEL: _digest(template)}
-        owner = {"apiVersion": "v1", "kind": "PodTemplate", "controller": True}
-        owner |= {key: template["metadata"][key] for key in ("name", "uid")}
+        owner = {"apiVersion": parent["apiVersion"], "kind": parent["kind"], "controller": True}
+        owner |= {key: parent["metadata"][key] for key in ("name", "uid")}
         nodes = self._place.spot_nodes if order.spot else self._place.on_demand_nodes
         # Kubernetes expands `$(NAME)` in a value, and reads `$$` as one dollar sign.
         model = {"name": "LANTERNFALL_MODEL", "value": order.model.replace("$", "$$")}

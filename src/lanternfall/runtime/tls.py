@@ -62,7 +62,14 @@ class Tls:
 
     @cached_property
     def dialling(self) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+        context = self._context(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = not self.is_own_authority
+        return context
+
+    @property
+    def is_own_authority(self) -> bool:
+        """Then only nodes can have a certificate that is trusted, so it need not name their addresses."""
+        return self.cert_file.read_bytes().strip() in self.ca_file.read_bytes()
 
     @cached_property
     def for_peers(self) -> ssl.SSLContext:

@@ -172,6 +172,8 @@ class Pacer:
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(authority)
         context.load_cert_chain(certificate, key)
+        if Path(certificate).read_bytes().strip() in Path(authority).read_bytes():  # As in `Tls.dialling`.
+            context.check_hostname = False
         return context
 
 
