@@ -1,7 +1,6 @@
 """The commands that copy what the store holds: `store backup`, `store restore` and `migrate`."""
 
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -26,6 +25,7 @@ def backup(
     import asyncio
 
     from lanternfall.cluster.store.archive.places import open_place
+    from lanternfall.cluster.store.archive.shelf import Kind
     from lanternfall.cluster.store.backup import Incomplete, back_up
 
     found = find_cluster(state, store, secret_file, tls)
@@ -41,8 +41,15 @@ def backup(
     except (Incomplete, OSError) as error:
         raise failure(f"the backup to {url} is not complete: {error}") from None
     print(f"Backed up store {done.store_id} to {url}: {done.files} new files, {done.size_bytes:,} bytes.")
-    for stream, span in done.lost:
-        print(f"The store has no copy of numbers {span.first} to {span.last} of {stream}.")
+    if done.folder != done.store_id:
+        print(
+            f"The store has been rolled back since its first backup there, so this one is in {done.folder}."
+        )
+    for stream, span in done.lacking:
+        fate = "has dropped" if span.kind is Kind.DROPPED else "has no copy of"
+        print(f"The store {fate} numbers {span.first} to {span.last} of {stream}, so the backup lacks them.")
+    for rank in done.unheard:
+        print(f"The archive of node {rank} did not answer, and may have them. Back up again once it does.")
 
 
 def restore(
@@ -87,11 +94,15 @@ def restore(
     except OSError as error:
         raise failure(f"nothing was restored: {error}") from None
     for each in streams:
-        newest = datetime.fromtimestamp(each.newest_at_ns // 10**9, UTC)
-        until = f", up to {newest:%Y-%m-%d %H:%M:%S} UTC" if each.newest_at_ns else ""
+        until = f", up to {restoring.time_of(each.newest_at_ns)}" if each.newest_at_ns else ""
         print(f"{each.stream}: {each.count:,} {'keys' if each.is_table else 'messages'}{until}")
+        for first, last in each.dropped:
+            print(
+                f"  No source has numbers {first} to {last}. They were settled, and their requests now expire."
+            )
+        effect = " A key that was last written then is missing, or has an older value." * each.is_table
         for first, last in each.gaps:
-            print(f"  No source has numbers {first} to {last}.")
+            print(f"  No source has numbers {first} to {last}.{effect}")
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."
     )

@@ -8,6 +8,7 @@ for good, even in a store that was restored, so a reader needs only the last num
 import asyncio
 import base64
 import calendar
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import datetime
@@ -31,9 +32,11 @@ NEAREST = (
 ORIGIN = "origin"  # In a restored stream's metadata: the number that the log began with, in its first store.
 BATCH_BYTES = 2**20
 NO_LIMIT = 2**63 - 1
+LEAP = 2**32  # A restore skips so many numbers or more: more than a store can have taken since its last copy.
 _BATCH_MESSAGES = 1024
 _ARCHIVER_S = 5.0
 _BEHIND_S = 0.02
+_SILENT_S = 30.0  # For so long after an archiver has let a call time out, it is asked only if it is needed.
 # JetStream adds these to each message of a direct read.
 _ADDED_HEADERS = frozenset(
     f"Nats-{name}" for name in ("Stream", "Subject", "Sequence", "Time-Stamp", "Num-Pending", "Last-Sequence")
@@ -88,6 +91,11 @@ class LiveState(NamedTuple):
 
 def origin_of(config: Mapping[str, Any]) -> int:
     return int(config.get("metadata", {}).get(ORIGIN) or config.get("first_seq") or 1)
+
+
+def is_skipped(first: int, last: int) -> bool:
+    """Whether a range that is marked as lost is the one that a restore passed over."""
+    return last - first + 2 >= LEAP
 
 
 def is_table(config: Mapping[str, Any]) -> bool:
@@ -169,13 +177,13 @@ class LiveLog:
             raise StoreAway
         return messages, int(headers.get("Nats-Num-Pending", 0))
 
-    async def from_leader(self, seq: int) -> Message | None:
+    async def from_leader(self, seq: int, *, or_later: bool = False) -> Message | None:
         await self._connection.confirm_leader(self._stream)
-        query = msgspec.json.encode({"seq": seq})
+        query = msgspec.json.encode({"seq": seq} | ({"next_by_subj": ">"} if or_later else {}))
         reply = await self._connection.ask(f"$JS.API.STREAM.MSG.GET.{self._stream}", query)
         if found := reply.get("message"):
             headers, body = (base64.b64decode(found.get(part, "")) for part in ("hdrs", "data"))
-            return Message(seq, _nanoseconds(found["time"]), found["subject"], headers, body)
+            return Message(found["seq"], _nanoseconds(found["time"]), found["subject"], headers, body)
         if reply["error"].get("err_code") != NO_MESSAGE:
             raise StoreAway
         return None
@@ -203,6 +211,7 @@ class LogReader:
         self._connection, self._stream = connection, stream
         self._live = LiveLog(connection, stream, batch_bytes)
         self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
+        self._silent_until_s: dict[int | str, float] = {}  # By rank.
 
     async def read(self, after: int, subject: str | None = None, through: int = NO_LIMIT) -> Batch:
         """Returns the next messages, in order. `subject` may have wildcards.
@@ -278,12 +287,43 @@ class LogReader:
         return Batch(through, messages, is_at_end=True)
 
     async def _read_archived(self, query: ArchiveQuery) -> Batch:
-        for rank in (NEAREST, *range(await self._connection.ask_copies())):
-            with suppress(StoreAway):
-                if batch := (await ask_archiver(self._connection, "read", rank, query, ArchiveAnswer)).batch:
-                    return batch
+        """Believes that messages are gone only if most archives say that they lack them, and none has them."""
+        ranks = range(await self._connection.ask_copies())
+        nearest = await self._ask(NEAREST, query)
+        if nearest and nearest.batch and (len(ranks) == 1 or _needs_no_other(nearest.batch)):
+            return nearest.batch
+        silent = [rank for rank in ranks if time.monotonic() < self._silent_until_s.get(rank, 0)]
+        answers: list[ArchiveAnswer] = []
+        for some in ([rank for rank in ranks if rank not in silent], silent):
+            answers += filter(None, await asyncio.gather(*(self._ask(rank, query) for rank in some)))
+            batches = [answer.batch for answer in answers if answer.batch]
+            if whole := next(filter(_needs_no_other, batches), None):
+                return whole
+            if batches and 2 * len(answers) > len(ranks):
+                return _least_absence(batches, min(answer.next_held for answer in answers) - 1)
         self._state = None
         raise StoreAway
+
+    async def _ask(self, rank: int | str, query: ArchiveQuery) -> ArchiveAnswer | None:
+        asked_s = time.monotonic()
+        with suppress(StoreAway):
+            return await ask_archiver(self._connection, "read", rank, query, ArchiveAnswer)
+        if time.monotonic() - asked_s > _ARCHIVER_S / 2:
+            self._silent_until_s[rank] = time.monotonic() + _SILENT_S
+        return None
+
+
+def _needs_no_other(batch: Batch) -> bool:
+    return not batch.dropped and all(is_skipped(*each) for each in batch.lost)
+
+
+def _least_absence(batches: list[Batch], through: int) -> Batch:
+    """Returns the batch that ends first, cut off at that number, after which some archive has messages again."""
+    batch = min(batches, key=lambda batch: (batch.through, batch.kept_since_ms))
+    if through < batch.through:
+        batch.through, batch.messages = through, [each for each in batch.messages if each.seq <= through]
+        batch.lost = [(first, min(last, through)) for first, last in batch.lost if first <= through]
+    return batch
 
 
 def consecutive(messages: list[Message], after: int) -> list[Message]:

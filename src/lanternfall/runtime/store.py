@@ -40,7 +40,7 @@ UNOPENED = "unopened"  # The first word of the only subject of a stream that is 
 _RETRY_S = 0.2
 _BATCH = 500
 _RETRY_NEAREST_S = 30.0
-_WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
+_WRONG_LAST_SEQUENCE, _KEY_IS_BEING_WRITTEN, NO_MESSAGE, _NO_STREAM = 10071, 10164, 10037, 10059
 # NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
 # ensure that it deletes nothing.
 PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
@@ -559,8 +559,15 @@ class Table:
         headers = length_header(value) | ({"Nats-TTL": f"{keep_s}s"} if keep_s else {})
         if revision is not None:
             headers["Nats-Expected-Last-Subject-Sequence"] = str(revision)
-        reply = await self.connection.ask(self._subject(key), value, headers)
-        error = reply.get("error")
+        give_up_at_s = time.monotonic() + TIMEOUT_S
+        while error := (reply := await self.connection.ask(self._subject(key), value, headers)).get("error"):
+            # Nothing was written in either case. A write that is under way may yet fail, so it proves no lost race.
+            may_repeat = time.monotonic() < give_up_at_s
+            if not (may_repeat and error.get("err_code") in (_NO_STREAM, _KEY_IS_BEING_WRITTEN)):
+                break
+            if is_missing := error["err_code"] == _NO_STREAM:
+                await self.create()
+            await rest(_RETRY_S if is_missing else _RETRY_S / 10)
         if error is None:
             return int(reply["seq"])
         if error.get("err_code") == _WRONG_LAST_SEQUENCE:
@@ -568,8 +575,6 @@ class Table:
                 # Every disk was lost. A lease would otherwise wait for ever on a revision that is gone.
                 return await self.put(key, value, revision=0, keep_s=keep_s)
             return 0
-        if error.get("err_code") == _NO_STREAM:
-            await self.create()
         raise StoreAway
 
     async def commit_nothing(self) -> None:

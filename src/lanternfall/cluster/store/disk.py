@@ -220,6 +220,12 @@ def snapshot_seq(group: Path) -> int:
     return _last_seq_in(_read_snapshot(group)[2])
 
 
+def snapshot_count(group: Path) -> int:
+    """How many messages a stream had at its snapshot."""
+    state = _read_snapshot(group)[2]
+    return next(_varints(state[2:12]), 0) if state.startswith(_STREAM_STATE) else 0
+
+
 def _last_seq_in(snapshot_state: bytes) -> int:
     if not snapshot_state.startswith(_STREAM_STATE):
         return 0

@@ -2,7 +2,8 @@
 
 NATS's monitor asks for no key, tells a great deal, and holds over a megabyte for each caller, however many there
 are. Here a few may stay, with a few kilobytes each, and the oldest makes way. NATS is asked one question at a
-time.
+time. A node with peers is healthy only if its archiver also says that the archive is whole, since a peer's disk
+may then be replaced.
 
 Like `watchdog`, this runs as a script, in an interpreter of its own that imports nothing else of ours.
 """
@@ -11,6 +12,7 @@ import asyncio
 import signal
 import socket
 import sys
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -19,6 +21,13 @@ SET_ASIDE_LABELS = "damaged", "half-learned"  # How the names of such folders be
 SET_ASIDE_METRIC = "lanternfall_store_set_aside_copies"
 SET_ASIDE_HELP = (
     "Copies of the store's data that this node has set aside, and not yet found to be kept elsewhere."
+)
+# Empty files that the archiver keeps on the disk. It touches the second whenever its bucket has everything.
+WHOLE_MARK, UPLOADED_MARK = "archive.whole", "archive.uploaded"
+UPLOAD_AGE_METRIC = "lanternfall_store_upload_age_seconds"
+UPLOAD_AGE_HELP = "Time since the place of --archive last had every file of this node's archive."
+_LACKS_ARCHIVE = (
+    b'HTTP/1.0 503 Service Unavailable\r\n\r\n{"status":"unavailable","error":"the archive is not whole"}'
 )
 _HEAD_BYTES, _STAY_S, _REUSE_S = 4096, 5.0, 0.1
 _NOT_FOUND, _UNAVAILABLE = (
@@ -34,7 +43,8 @@ def hang_up(writer: asyncio.StreamWriter) -> None:
 
 
 class Monitor:
-    def __init__(self, nats_port: int, disk: Path) -> None:
+    def __init__(self, nats_port: int, disk: Path, has_peers: bool = True) -> None:
+        self._has_peers = has_peers
         self._disk = disk
         self._nats_port = nats_port
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
@@ -64,8 +74,11 @@ class Monitor:
 
     def _metrics(self) -> bytes:
         count = sum(len(list(self._disk.glob(f"{label}-*"))) for label in SET_ASIDE_LABELS)
-        name = SET_ASIDE_METRIC
-        body = f"# HELP {name} {SET_ASIDE_HELP}\n# TYPE {name} gauge\n{name} {count}\n"
+        gauges = [(SET_ASIDE_METRIC, SET_ASIDE_HELP, count)]
+        with suppress(FileNotFoundError):
+            age_s = round(time.time() - (self._disk / UPLOADED_MARK).stat().st_mtime)
+            gauges.append((UPLOAD_AGE_METRIC, UPLOAD_AGE_HELP, age_s))
+        body = "".join(f"# HELP {name} {what}\n# TYPE {name} gauge\n{name} {n}\n" for name, what, n in gauges)
         return f"HTTP/1.0 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\n\r\n{body}".encode()
 
     async def _health(self, caller: asyncio.StreamWriter) -> bytes:
@@ -79,6 +92,8 @@ class Monitor:
 
     async def _ask_nats(self) -> bytes:
         await asyncio.sleep(_REUSE_S)  # All who call meanwhile share the answer.
+        if self._has_peers and not (self._disk / WHOLE_MARK).exists():
+            return _LACKS_ARCHIVE
         with suppress(OSError):
             async with asyncio.timeout(_STAY_S):
                 reader, writer = await asyncio.open_connection("127.0.0.1", self._nats_port)
@@ -95,4 +110,5 @@ if __name__ == "__main__":
         signal.SIGHUP,
     ):  # If it ended first, it would kill the server.
         signal.signal(number, signal.SIG_IGN)
-    asyncio.run(Monitor(int(sys.argv[1]), Path(sys.argv[2])).serve(socket.socket(fileno=sys.stdin.fileno())))
+    monitor = Monitor(int(sys.argv[1]), Path(sys.argv[2]), has_peers=int(sys.argv[3]) > 0)
+    asyncio.run(monitor.serve(socket.socket(fileno=sys.stdin.fileno())))

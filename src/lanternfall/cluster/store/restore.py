@@ -10,8 +10,9 @@ import heapq
 import re
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
@@ -22,17 +23,17 @@ from lanternfall.cluster.local.layout import lock
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import parquet, shelf
 from lanternfall.cluster.store.archive.archiver import MAX_FILE_BYTES, is_intact
-from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span, missing_from
+from lanternfall.cluster.store.archive.ranges import Ranges, merged, without
+from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.sources import Config, Source
 from lanternfall.config.errors import InputError
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
-from lanternfall.runtime.archive import ORIGIN, Message, is_table, origin_of, release_subject
+from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 
-_LEAP = 2**32  # More messages than a store can have taken since its last copy.
 _EXPECTED_REVISION = re.compile(rb"\r\nNats-Expected-Last-Subject-Sequence: (\d+)\r")
 
 
@@ -45,7 +46,8 @@ class Restored:
     count: int = 0
     last: int = 0
     newest_at_ns: int = 0
-    gaps: list[tuple[int, int]] = field(default_factory=list)  # Numbers before `last` that no source has.
+    gaps: Ranges = field(default_factory=list)  # Numbers up to `last` that no source has.
+    dropped: Ranges = field(default_factory=list)  # The same, of a log's start, which had been released.
 
     def note(self, message: Message) -> None:
         self.count += 1
@@ -56,7 +58,7 @@ class Restored:
 class _Disagreement(Exception):
     def __init__(self, earlier: Source, later: Source, what: str) -> None:
         super().__init__(f"{earlier.label} and {later.label} {what}")
-        self.later = later
+        self.earlier, self.later = earlier, later
 
 
 def restore(
@@ -73,12 +75,32 @@ def restore(
             return _Merge(sources, folder, warn).write_to(target)
         except _Disagreement as disagreement:
             shutil.rmtree(folder, ignore_errors=True)
+            earlier, later = disagreement.earlier, disagreement.later
+            if earlier is later:
+                raise InputError(
+                    f"{disagreement}, so it mixes two histories; remove the files of one"
+                ) from None
+            if earlier.url == later.url and type(earlier) is type(later):  # Nobody has put one of them first.
+                choices = "".join(f"\n  {_described(each)}" for each in sources if each.url == later.url)
+                raise InputError(
+                    f"{disagreement}; name with --from only what you want of these:{choices}"
+                ) from None
             if not first_wins:
                 raise InputError(
                     f"{disagreement}; name only what you want, or put it first and add --first-wins"
                 ) from None
             warn(f"{disagreement}, so the second is left out")
             sources = [source for source in sources if source is not disagreement.later]
+
+
+def _described(source: Source) -> str:
+    tables = [name for name in source.streams() if is_table(source.config(name) or {})]
+    at_ns = max((each.at_ns for name in tables for each in source.table(name).messages), default=0)
+    return f"{source.label}, last written {time_of(at_ns)}" if at_ns else source.label
+
+
+def time_of(at_ns: int) -> str:
+    return f"{datetime.fromtimestamp(at_ns // 10**9, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
 def _require_empty(target: Path) -> None:
@@ -106,13 +128,13 @@ class _Merge:
         configs = {stream: self._config(stream) for stream in streams}
         if CONTROL_TABLE not in configs:
             raise InputError(f"no source has the table `{CONTROL_TABLE}`, which holds the fleet and its keys")
-        results = [self._merge_table(name) for name in streams if is_table(configs[name])]
+        results = [self._merge_table(name, configs[name]) for name in streams if is_table(configs[name])]
         results += [self._merge_log(name, configs[name]) for name in streams if not is_table(configs[name])]
         for result in results:
             config = configs[result.stream]
             metadata = {k: v for k, v in config.get("metadata", {}).items() if not k.startswith("_nats")}
             last = max(result.last, origin_of(config) - 1)
-            first_seq = max(time.time_ns() // 1000, last + _LEAP)
+            first_seq = max(time.time_ns() // 1000, last + LEAP)
             if not result.is_table:
                 Shelf(self._folder / result.stream).add(Span(last + 1, first_seq - 1, Kind.LOST))
                 metadata[ORIGIN] = str(origin_of(config))
@@ -134,13 +156,13 @@ class _Merge:
                 raise _Disagreement(first, source, f"have different streams named `{stream}`")
         return max((each for _, each in found), key=itemgetter("max_bytes"))
 
-    def _messages(self, stream: str) -> Iterator[Message]:
-        """Yields each number's message once, in order."""
+    def _messages(self, stream: str, by_source: Sequence[Sequence[Iterable[Message]]]) -> Iterator[Message]:
+        """Merges each source's runs, and yields each number's message once, in order."""
 
-        def ranked(rank: int, run: Iterator[Message]) -> Iterator[tuple[int, int, Message]]:
+        def ranked(rank: int, run: Iterable[Message]) -> Iterator[tuple[int, int, Message]]:
             return ((message.seq, rank, message) for message in run)
 
-        runs = [ranked(n, run) for n, source in enumerate(self._sources) for run in source.runs(stream)]
+        runs = [ranked(n, run) for n, its_runs in enumerate(by_source) for run in its_runs]
         for seq, copies in groupby(heapq.merge(*runs, key=itemgetter(0, 1)), itemgetter(0)):
             first_rank, first = 0, None
             for _, rank, copy in copies:
@@ -164,21 +186,27 @@ class _Merge:
         tails = [source.unapplied(result.stream, result.newest_at_ns) for source in self._sources]
         return max(tails, key=lambda tail: tail[-1].at_ns if tail else 0)
 
-    def _merge_table(self, table: str) -> Restored:
+    def _merge_table(self, table: str, config: Config) -> Restored:
         result, keys = Restored(table, is_table=True), dict[str, Message]()
-        for message in self._messages(table):
+        copies = [source.table(table) for source in self._sources]
+        for message in self._messages(table, [[copy.messages] for copy in copies]):
             keys[message.subject] = message
             result.note(message)
-        snapshot_last, in_snapshot = max(
-            (source.snapshot(table) for source in self._sources), key=itemgetter(0)
-        )
+        snapshot_last, in_snapshot = max((copy.snapshot for copy in copies), key=itemgetter(0))
         keys = {name: each for name, each in keys.items() if each.seq > snapshot_last or name in in_snapshot}
         result.last = max(result.last, snapshot_last)
+        applied = result.last
         for write in self._unapplied(result):
             expected, current = _EXPECTED_REVISION.search(write.headers), keys.get(write.subject)
             if not expected or int(expected[1]) == (current.seq if current else 0):
                 keys[write.subject] = replace(write, seq=result.last + 1)
                 result.note(keys[write.subject])
+        held = merged([(applied + 1, result.last), *(each for copy in copies for each in copy.held)])
+        result.last = max(result.last, self._end(table))
+        if table != MEMBERS_TABLE:
+            result.gaps = without([(origin_of(config), result.last)], held)
+        if not config.get("allow_msg_ttl") and (count := max(copy.key_count for copy in copies)) > len(keys):
+            self._warn(f"`{table}` had at least {count:,} keys, and the sources have only {len(keys):,}")
         # Nodes list themselves again, and one that has left must not come back.
         kept = (
             [] if table == MEMBERS_TABLE else [k for k in keys.values() if _lives_at(k, result.newest_at_ns)]
@@ -189,23 +217,31 @@ class _Merge:
 
     def _merge_log(self, stream: str, config: Config) -> Restored:
         result, files = Restored(stream, is_table=False), _FileWriter(Shelf(self._folder / stream), config)
-        for message in self._messages(stream):
+        for message in self._messages(stream, [source.runs(stream) for source in self._sources]):
             files.append(message)
             result.note(message)
         for write in filter(is_intact, self._unapplied(result)):
             files.append(message := replace(write, seq=max(result.last + 1, origin_of(config))))
             result.note(message)
         files.close()
-        result.last = max(result.last, self._settled_through(stream))
+        result.last = max(result.last, self._settled_through(stream), self._end(stream))
         release = self._keys.get(release_subject(stream))
         released_before = int(release.body) if release else 0
-        for first, last in list(missing_from(files.shelf.spans, origin_of(config), result.last)):
-            if first == origin_of(config) and last < released_before:
-                files.shelf.add(Span(1, last, Kind.DROPPED))
-            else:
+        missing = without([(origin_of(config), result.last)], files.shelf.accounted_for)
+        gaps = without(missing, merged(each for source in self._sources for each in source.skipped(stream)))
+        held_from = files.shelf.spans[0].first if files.shelf.spans else result.last + 1
+        if origin_of(config) < held_from <= released_before:
+            files.shelf.add(Span(1, held_from - 1, Kind.DROPPED))
+        result.gaps = without(gaps, files.shelf.accounted_for)
+        result.dropped = without(gaps, result.gaps)
+        # What earlier restores skipped is marked apart from the gaps, since it is known by its width.
+        for ranges in (result.gaps, missing):
+            for first, last in without(ranges, files.shelf.accounted_for):
                 files.shelf.add(Span(first, last, Kind.LOST))
-                result.gaps.append((first, last))
         return result
+
+    def _end(self, stream: str) -> int:
+        return max(source.end(stream) for source in self._sources)
 
     def _settled_through(self, stream: str) -> int:
         """One disk's usage table may be ahead of its log, and then shows that the log's end is missing."""

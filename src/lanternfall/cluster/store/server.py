@@ -121,6 +121,7 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
         ports = FreePorts(LOOPBACK)  # The child holds it, or another program could take it before the server.
         nats_port = ports.take()
         command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port), str(site.disk)]
+        command.append(str(len(site.peers)))
         with lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
             subprocess.Popen(
                 command,

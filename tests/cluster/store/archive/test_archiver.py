@@ -216,4 +216,4 @@ async def test_files_of_a_history_that_the_store_has_left_are_set_aside(rig):
     await rig.append(8)
     await rig.flush_all()
     assert {each.seq: (each.subject, each.body) for each in archived(rig, 0)} == rig.written
-    assert len(list(rig.disk_of(0).rglob("*.left-*"))) == 1
+    assert sorted(path.parent.name for path in rig.disk_of(0).rglob("*.left-*")) == ["control", "log"]

@@ -3,6 +3,8 @@
 import os
 import shutil
 import threading
+import time
+import zlib
 from email.utils import formatdate
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -174,11 +176,16 @@ async def test_a_damaged_file_is_mended_before_it_is_mirrored(rig, tmp_path):
     assert result.count == 5 and not warnings
 
 
+def tag_of(content):
+    return f'"{zlib.crc32(content):x}"'
+
+
 class MockBucket(BaseHTTPRequestHandler):
     """As much of S3 as obstore uses here."""
 
     def do_PUT(self):
         content = self.rfile.read(int(self.headers["Content-Length"]))
+        time.sleep(self.server.delay_s)
         if not self.server.is_refusing:
             self.server.objects[self._key()] = content
         self._answer(403 if self.server.is_refusing else 200)
@@ -193,13 +200,19 @@ class MockBucket(BaseHTTPRequestHandler):
 
     def do_GET(self):
         if self._key():
+            self.server.downloads.append(self._key())
             return self._answer(200, self.server.objects[self._key()])
-        prefix = parse_qs(urlsplit(self.path).query).get("prefix", [""])[0]
-        rows = "".join(
-            f"<Contents><Key>{key}</Key><Size>{len(content)}</Size>"
+        query = parse_qs(urlsplit(self.path).query)
+        prefix = query.get("prefix", [""])[0]
+        found = {key: each for key, each in sorted(self.server.objects.items()) if key.startswith(prefix)}
+        deeper = {key for key in found if "delimiter" in query and "/" in key.removeprefix(prefix)}
+        folders = {key[: key.index("/", len(prefix)) + 1] for key in deeper}
+        rows = "".join(f"<CommonPrefixes><Prefix>{each}</Prefix></CommonPrefixes>" for each in folders)
+        rows += "".join(
+            f"<Contents><Key>{key}</Key><Size>{len(content)}</Size><ETag>{tag_of(content)}</ETag>"
             "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
-            for key, content in sorted(self.server.objects.items())
-            if key.startswith(prefix)
+            for key, content in found.items()
+            if key not in deeper
         )
         return self._answer(200, f"<ListBucketResult>{rows}</ListBucketResult>".encode())
 
@@ -216,7 +229,7 @@ class MockBucket(BaseHTTPRequestHandler):
         self.send_response(status)
         for header in (
             ("Content-Length", len(content)),
-            ("ETag", '"1"'),
+            ("ETag", tag_of(self.server.objects.get(self._key(), b""))),
             ("Last-Modified", formatdate(usegmt=True)),
         ):
             self.send_header(*header)
@@ -228,7 +241,7 @@ class MockBucket(BaseHTTPRequestHandler):
 def bucket(monkeypatch):
     """With an endpoint and a key of its own, so that obstore looks nowhere else for either."""
     with ThreadingHTTPServer(("127.0.0.1", 0), MockBucket) as server:
-        server.objects, server.is_refusing = {}, False
+        server.objects, server.is_refusing, server.downloads, server.delay_s = {}, False, [], 0
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         settings = {

@@ -1,7 +1,8 @@
 """Copies every stream of the store to this node's archive, and makes room in the live logs and in the archive.
 
 A log's numbers are copied from the live log while it has them, and otherwise from a peer's archive. A range is
-marked as lost only when every peer has said that it has no copy either.
+marked as lost or dropped only when every peer has said that it has no copy either. The node is healthy only while
+its archive accounts for all that has left the live logs. A table is copied again from its first missing revision.
 
 A log that refuses writes when it is full (`discard: new`) is purged from its start, but only of what two archives
 have. An archive drops only what the log's reader has released.
@@ -17,15 +18,21 @@ import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import TypeVar
 
 import msgspec
 
+from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manifest, is_of_this_history, pack
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
+from lanternfall.cluster.store.archive.ranges import merged, missing_from, reach
+from lanternfall.cluster.store.archive.scrub import scrub
 from lanternfall.cluster.store.archive.service import Extent, Flushed
-from lanternfall.cluster.store.archive.shelf import Kind, Span, missing_from
+from lanternfall.cluster.store.archive.shelf import Kind, Span
+from lanternfall.cluster.store.archive.tables import read_keys
+from lanternfall.cluster.store.monitor import UPLOADED_MARK, WHOLE_MARK
 from lanternfall.runtime.archive import (
     ArchiveAnswer,
     ArchiveQuery,
@@ -34,11 +41,12 @@ from lanternfall.runtime.archive import (
     Message,
     ask_archiver,
     consecutive,
+    is_skipped,
     is_table,
     released_before,
     stream_names,
 )
-from lanternfall.runtime.process import rest
+from lanternfall.runtime.process import rest, write_if_room
 from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
@@ -50,6 +58,8 @@ MAX_FILE_BYTES = 32 * 2**20
 _FILE_SHARE, _TRIM_ABOVE, _TRIM_TO = 1 / 16, 3 / 4, 9 / 16
 _ZLIB_STARTS = (b"\x78\x01", b"\x78\x5e", b"\x78\x9c", b"\x78\xda")
 _SPARE_BYTES = 2**30  # With less than this free, released files make room whatever the archive's size.
+_FILLING_S = 3.0  # A log's holes then wait for the next look, so that they hold up no newer message.
+_AUDIT_SHARE = 0.02  # Of the time, at most, in which the mirror's files are being checked.
 
 
 @dataclass(frozen=True)
@@ -77,13 +87,15 @@ class Archiver:
         mirror: Mirror | None = None,
     ) -> None:
         """`peers` are the other nodes' ranks."""
-        self._connection, self._archive, self._peers = connection, archive, peers
+        self._connection, self._archive, self._peers = connection, archive, list(peers)
         self._max_bytes, self._timings, self._mirror = max_bytes, timings, mirror
         self._working = asyncio.Lock()
         self._logs: list[str] = []
         self._tables: list[str] = []
         self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
-        self._turn = 0  # Which file is next to be read through.
+        self._manifest: Manifest = {}  # As of the last flush.
+        self._compared: set[str] = set()  # The tables whose files are known to be of the store's history.
+        self._disk = archive.folder.parents[1]
 
     async def keep_archiving(self) -> None:
         copy_at_s = time.monotonic() + self._timings.copy_every_s
@@ -94,8 +106,7 @@ class Archiver:
                 else:
                     await self.flush()
                     copy_at_s = time.monotonic() + self._timings.copy_every_s
-                    await self._scrub()
-            except StoreAway:
+            except (StoreAway, Unreadable):
                 pass
             except OSError as error:
                 log.error("the archive cannot be written: %s", error)
@@ -107,9 +118,34 @@ class Archiver:
             await rest(self._timings.look_every_s)
             try:
                 await self.make_room()
+            except (StoreAway, Unreadable):
+                pass
             except OSError as error:
                 log.error("the archive cannot be copied to its bucket, or drop a file: %s", error)
                 await rest(self._timings.copy_every_s)
+
+    async def keep_scrubbing(self) -> None:
+        while True:
+            await rest(self._timings.copy_every_s)
+            try:
+                await asyncio.to_thread(scrub, self._archive)
+            except OSError as error:
+                log.error("the archive cannot be read: %s", error)
+
+    async def keep_auditing(self) -> None:
+        took_s = 0.0
+        while self._mirror:
+            await rest(max(self._timings.copy_every_s / 2, took_s / _AUDIT_SHARE))
+            began_s, took_s = time.monotonic(), 0.0
+            try:
+                await self.audit_mirror()
+                took_s = time.monotonic() - began_s
+            except OSError as error:
+                log.error("the archive's bucket cannot be checked: %s", error)
+
+    async def audit_mirror(self) -> None:
+        if self._mirror:
+            await asyncio.to_thread(self._mirror.audit)
 
     async def flush(self) -> Flushed:
         """Copies all that the live store has.
@@ -118,38 +154,77 @@ class Archiver:
         no archive has a table that is ahead of its log.
         """
         async with self._working:
+            await asyncio.to_thread(self._archive.forget_vanished)
             states = await self._list_streams()
+            for name in self._logs:
+                released = await released_before(self._connection, name)
+                self._droppable[name] = min(released, states[name].first) - 1
+                await self._leave_other_history(name, states[name])
             tables = {name: await self._read_table(name, states[name]) for name in self._tables}
             are_whole = await _each(self._copy_log(name, is_due=True) for name in self._logs)
             if None in are_whole:
                 raise StoreAway
             for name, files in tables.items():
                 await asyncio.to_thread(self._write_table, name, files, states[name])
-            return Flushed(all(are_whole), self._tables)
+            await asyncio.to_thread(self._write_manifest, states)
+            self._say_if_whole(all(are_whole))
+            return Flushed(all(are_whole), self._tables, {name: states[name].last for name in tables})
 
     async def look(self) -> None:
         """Copies what cannot wait for the next flush."""
         async with self._working:
+            await asyncio.to_thread(self._archive.forget_vanished)
             if not self._logs:
                 await self._list_streams()
-            states = await _each(self._live(name).unconfirmed_state() for name in self._logs)
-            pressing = [
-                name for name, s in zip(self._logs, states, strict=True) if s and self._is_pressing(name, s)
-            ]
+            found = await _each(self._live(name).unconfirmed_state() for name in self._logs)
+            states = {name: state for name, state in zip(self._logs, found, strict=True) if state}
+            has_holes = any(self._holes(name, state) for name, state in states.items())
+            if has_holes or None not in found:
+                self._say_if_whole(not has_holes)
+            pressing = [name for name, state in states.items() if self._is_pressing(name, state)]
             await _each(self._copy_log(name, is_due=False) for name in pressing)
 
     async def make_room(self) -> None:
-        """Drops the oldest released files while the archive is too large, once the mirror has them."""
-        droppable = {name: min(seq, self._archive.shelf(name).last) for name, seq in self._droppable.items()}
-        if self._mirror and self._tables:
-            await asyncio.to_thread(self._mirror.update, self._tables)
-        while await asyncio.to_thread(self._is_full):
-            oldest = [(*found, name) for name in droppable if (found := self._archive.oldest(name))]
-            if not (candidates := [each for each in oldest if each[1].last <= droppable[each[2]]]):
-                return
-            _, span, name = min(candidates)
-            async with self._working:
-                await asyncio.to_thread(self._drop_through, name, span.last)
+        """Updates the mirror, and drops the oldest released files that it has while the archive is too large."""
+        try:
+            if self._mirror and self._manifest:
+                await self._mirror.update(self._connection, self._manifest)
+                (self._disk / UPLOADED_MARK).touch()
+        finally:
+            while found := await asyncio.to_thread(self._next_to_drop):
+                async with self._working:
+                    await asyncio.to_thread(self._drop_through, *found)
+
+    def _next_to_drop(self) -> tuple[str, int] | None:
+        candidates = []
+        for name, last in list(self._droppable.items()) if self._is_full() else ():
+            if found := self._archive.oldest(name):
+                at_ns, span = found
+                if span.last <= last and (not self._mirror or self._mirror.has(name, span)):
+                    candidates.append((at_ns, name, span.last))
+        return min(candidates)[1:] if candidates else None
+
+    def _holes(self, name: str, state: LiveState) -> list[tuple[int, int]]:
+        """Returns what has left the live log, and the archive does not account for."""
+        return list(missing_from(self._archive.shelf(name).accounted_for, state.origin, state.whole_from - 1))
+
+    def _say_if_whole(self, is_whole: bool) -> None:
+        """Tells the node's `/healthz`."""
+        mark = self._disk / WHOLE_MARK
+        if is_whole and not mark.exists():
+            mark.touch()
+            log.info("the archive is whole")
+        elif mark.exists() and not is_whole:
+            mark.unlink()
+            log.warning("the archive lacks messages, and the node is not healthy until it has fetched them")
+
+    def _write_manifest(self, states: dict[str, LiveState]) -> None:
+        self._manifest = {
+            name: Expected(state.config, shelf.last, [span.range for span in shelf.spans if span.is_skipped])
+            for name, state in states.items()
+            if (shelf := self._archive.shelf(name)).last >= state.origin
+        }
+        write_if_room(self._archive.folder / MANIFEST, pack(self._manifest), durably=True)
 
     async def _list_streams(self) -> dict[str, LiveState]:
         states = {name: await self._live(name).state() for name in await stream_names(self._connection)}
@@ -161,60 +236,48 @@ class Archiver:
         return LiveLog(self._connection, stream)
 
     def _is_pressing(self, name: str, state: LiveState) -> bool:
-        missing = missing_from(self._archive.shelf(name).spans, state.origin, state.last)
+        missing = missing_from(self._archive.shelf(name).accounted_for, state.origin, state.last)
         return _needs_trimming(state) or any(_cannot_wait(first, last, state) for first, last in missing)
 
     async def _read_table(self, name: str, state: LiveState) -> list[tuple[Span, list[Message]]]:
-        """Reads on to the very end, since a key that is written meanwhile moves there.
-
-        Nothing shows that a key has expired, so a table in which they can is copied whole each time.
-        """
-        shelf = self._archive.shelf(name)
-        while shelf.last > state.last:
-            await asyncio.to_thread(self._leave, name, max(shelf.spans, key=lambda span: span.last))
-        whole_through = min([shelf.last, *(span.first - 1 for span in shelf.damaged())])
-        if whole_through == state.last:
+        """Nothing shows that a key has expired, so a table in which they can is copied whole each time."""
+        present = await asyncio.to_thread(self._archive.table, name)
+        if present and (name not in self._compared or self._archive.shelf(name).last > state.last):
+            messages = await asyncio.to_thread(self._archive.read, name, newest := list(present)[-1])
+            if not await is_of_this_history(self._connection, name, newest, messages):
+                await asyncio.to_thread(self._leave_tables, [name])
+                present = {}
+        self._compared.add(name)
+        whole_through = reach(merged(each for file in present.values() for each in file.ranges), 1)
+        if whole_through >= state.last:
             return []
-        after = through = 0 if state.config.get("allow_msg_ttl") else whole_through
-        latest: dict[str, Message] = {}
-        pending = 1
-        while pending:
-            messages, pending = await self._live(name).read(through)
-            latest |= {message.subject: message for message in messages}
-            through = messages[-1].seq if messages else through
-            if pending and not messages:
-                raise StoreAway
-        if through < state.last and await self._live(name).from_leader(state.last):
-            raise StoreAway  # That replica is behind.
-        files = in_files(sorted(latest.values(), key=lambda message: message.seq), MAX_FILE_BYTES)
-        lasts = [*(messages[-1].seq for messages in files[:-1]), max(through, state.last)]
+        after = 0 if state.config.get("allow_msg_ttl") else whole_through
+        keys, through = await read_keys(self._live(name), after, state)
+        files = in_files(keys, MAX_FILE_BYTES)
+        lasts = [*(messages[-1].seq for messages in files[:-1]), through]
         firsts = [seq + 1 for seq in (after, *lasts[:-1])]
         return list(zip(map(Span, firsts, lasts), files or [[]], strict=True))
 
     def _write_table(self, name: str, files: list[tuple[Span, list[Message]]], state: LiveState) -> None:
         for span, messages in files:
-            self._write(name, span, messages, state)
-        if files:
-            self._archive.shelf(name).forget_damage(from_seq=files[0][0].first)
-            for span in self._archive.superseded(name):
-                self._archive.remove(name, span)
+            self._require_room(messages)
+            self._archive.add_to_table(name, span, messages, state.config)
 
     async def _copy_log(self, name: str, *, is_due: bool) -> bool:
         """Returns whether the archive accounts for all that has left the live log."""
         state = await self._live(name).state()
         shelf = self._archive.shelf(name)
-        if is_due or shelf.last > state.last:
+        if not is_due:  # A flush has just done so.
             await self._leave_other_history(name, state)
         # The live log comes first, since a peer that is away may keep an older hole open.
-        for first, last in list(missing_from(shelf.spans, state.whole_from, state.last)):
+        for first, last in list(missing_from(shelf.accounted_for, state.whole_from, state.last)):
             if is_due or _cannot_wait(first, last, state):
                 await self._copy_live(name, first, last, state)
         await self._trim(name, state)
-        if is_due:
-            self._droppable[name] = min(await released_before(self._connection, name), state.first) - 1
-        holes = list(missing_from(shelf.spans, state.origin, state.whole_from - 1))
-        await _each(self._fill_hole(name, first, last, state) for first, last in holes)
-        return not any(missing_from(shelf.spans, state.origin, state.whole_from - 1))
+        until_s = time.monotonic() + _FILLING_S
+        holes = self._holes(name, state)
+        await _each(self._fill_hole(name, first, last, state, until_s) for first, last in holes)
+        return not self._holes(name, state)
 
     async def _copy_live(self, name: str, first: int, last: int, state: LiveState) -> None:
         async def read(after: int) -> list[Message]:
@@ -231,7 +294,9 @@ class Archiver:
             await self._fill_hole(name, first, through, state)
             first = through + 1
 
-    async def _fill_hole(self, name: str, first: int, last: int, state: LiveState) -> None:
+    async def _fill_hole(
+        self, name: str, first: int, last: int, state: LiveState, until_s: float = math.inf
+    ) -> None:
         """Copies that range from the peers' archives, or from what a damaged live log still has of it."""
 
         async def ask(rank: int, after: int) -> ArchiveAnswer | None:
@@ -246,11 +311,12 @@ class Archiver:
             for rank in self._peers:
                 answers.append(answer := await ask(rank, after))
                 if answer and answer.batch and answer.batch.messages:
+                    self._peers.sort(key=rank.__ne__)  # A frozen peer would cost seconds for each batch.
                     return consecutive(answer.batch.messages, after)
             return []
 
         answers: list[ArchiveAnswer | None] = []
-        while (first := await self._copy(name, first, last, state, read)) <= last:
+        while (first := await self._copy(name, first, last, state, read, until_s)) <= last:
             live = (await self._live(name).read(first - 1))[0] if last >= state.first else []
             if rest_of_live := consecutive([each for each in live if is_intact(each)], first - 1):
                 span = Span(first, min(rest_of_live[-1].seq, last))
@@ -272,8 +338,12 @@ class Archiver:
         last: int,
         state: LiveState,
         read: Callable[[int], Awaitable[list[Message]]],
+        until_s: float = math.inf,
     ) -> int:
-        """Writes files for as long as `read` gives the next messages. Returns the first number that it did not."""
+        """Writes files for as long as `read` gives the next messages. Returns the first number that it did not.
+
+        Past `until_s`, it raises `StoreAway` once it has finished a file.
+        """
         messages: list[Message] = []
         size_bytes = 0
         while True:
@@ -288,20 +358,25 @@ class Archiver:
                 for file in files:
                     await asyncio.to_thread(self._write, name, Span(first, file[-1].seq), file, state)
                     first += len(file)
+                if files and more and time.monotonic() > until_s:
+                    raise StoreAway
             if not more:
                 return first
 
     def _write(self, name: str, span: Span, messages: list[Message], state: LiveState) -> None:
+        self._require_room(messages)
+        self._archive.add(name, span, messages, state.config)
+
+    def _require_room(self, messages: list[Message]) -> None:
         if shutil.disk_usage(self._archive.folder).free < 2 * MIN_FREE_BYTES + sum(
             map(live_bytes_of, messages)
         ):
             raise OSError(errno.ENOSPC, "the little room that is left on its disk is kept for the server")
-        self._archive.add(name, span, messages, state.config)
 
     async def _trim(self, name: str, state: LiveState) -> None:
         if not _needs_trimming(state):
             return
-        through = next(missing_from(self._archive.shelf(name).spans, state.first, state.last + 1))[0] - 1
+        through = reach(self._archive.shelf(name).accounted_for, state.first)
         if self._peers:
             question = Extent(name, state.first)
             extents = await _each(
@@ -327,24 +402,24 @@ class Archiver:
                 live = await self._live(name).from_leader(span.last)
                 if not live or span.kind is not Kind.MESSAGES:
                     return
-                with suppress(Unreadable):
-                    subjects = self._archive.find(name, live.subject, span.last - 1).get(span, set())
-                    ours = await asyncio.to_thread(self._archive.read, name, span, subjects)
-                    if ours and (ours[-1].seq, ours[-1].at_ns) == (live.seq, live.at_ns):
-                        return
+                try:
+                    ours = await asyncio.to_thread(self._archive.read, name, span, {live.subject})
+                except Unreadable:
+                    continue
+                if ours and (ours[-1].seq, ours[-1].at_ns) == (live.seq, live.at_ns):
+                    return
+            await asyncio.to_thread(self._leave_tables, self._tables)
             await asyncio.to_thread(self._leave, name, span)
+
+    def _leave_tables(self, names: list[str]) -> None:
+        for name in names:
+            for span in self._archive.shelf(name).spans:
+                self._leave(name, span)
 
     def _leave(self, name: str, span: Span) -> None:
         facts = {"file": str(self._archive.shelf(name).path(span))}
         log.error("the store has gone back, so this file of the archive is set aside", extra=facts)
         self._archive.set_aside(name, span, f"left-{time.time_ns()}")
-
-    async def _scrub(self) -> None:
-        """Reads one file through, in turn, so that damage is mended while a peer still has a good copy."""
-        if files := [(name, span) for name, shelf in self._archive.shelves.items() for span in shelf.files]:
-            self._turn = (self._turn + 1) % len(files)
-            with suppress(Unreadable):
-                await asyncio.to_thread(self._archive.read, *files[self._turn])
 
     def _is_full(self) -> bool:
         is_short = shutil.disk_usage(self._archive.folder).free < _SPARE_BYTES
@@ -352,9 +427,12 @@ class Archiver:
 
     def _drop_through(self, name: str, last: int) -> None:
         shelf = self._archive.shelf(name)
-        older, marker = [span for span in shelf.spans if span.last <= last], Span(1, last, Kind.DROPPED)
+        older, marker = (
+            list(takewhile(lambda span: span.last <= last, shelf.spans)),
+            Span(1, last, Kind.DROPPED),
+        )
         shelf.add(marker)
-        for span in older:
+        for span in reversed(older):
             if span != marker:
                 self._archive.remove(name, span)
 
@@ -394,7 +472,7 @@ def _needs_trimming(state: LiveState) -> bool:
 def _unrecoverable(first: int, last: int, answers: list[ArchiveAnswer | None]) -> Span:
     """Returns the marker for the start of a hole, given that no peer sent its first message."""
     batches = [answer.batch for answer in answers if answer and answer.batch]
-    if None in answers and not batches:
+    if None in answers and not any(is_skipped(*each) for batch in batches for each in batch.lost):
         raise StoreAway  # The peer that is away may have it.
     ends = [answer.batch.through if answer.batch else answer.next_held - 1 for answer in answers if answer]
     if (last := min([last, *ends])) < first:

@@ -1,55 +1,99 @@
 """Keeps a second copy of a node's archive, in a bucket or a directory.
 
-A log's files stay there when the node drops its own, so the bucket's lifecycle rules decide how long they last.
+A log's files stay there when the node drops its own, and the bucket's lifecycle rules then decide their fate.
 Several nodes may share a bucket, since a restore takes files that overlap.
 """
 
-from collections.abc import Collection
+import asyncio
+import logging
 
-from lanternfall.cluster.store.archive import parquet
+from lanternfall.cluster.store.archive.copies import Copy, open_copy
+from lanternfall.cluster.store.archive.holdings import Manifest
 from lanternfall.cluster.store.archive.index import Archive
-from lanternfall.cluster.store.archive.places import Place, open_place
+from lanternfall.cluster.store.archive.parquet import Unreadable
+from lanternfall.cluster.store.archive.places import open_place
+from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Span
+from lanternfall.runtime.archive import is_table
+from lanternfall.runtime.store import StoreConnection
+
+log = logging.getLogger(__name__)
+
+_MAX_FAILURES = 3  # Of one stream's files in a row. It is then the place that fails, and not a file.
 
 
 class Mirror:
     def __init__(self, archive: Archive, url: str) -> None:
         self._archive, self._url = archive, url
-        self._place: Place | None = None
-        self._there: set[str] = set()
-        self._table_files: set[str] = set()  # This node has had them, and deletes them there once replaced.
+        self._copy: Copy | None = None
+        self._there: dict[str, set[Span]] = {}  # By stream.
+        self._table_files: dict[
+            str, set[Span]
+        ] = {}  # This node has had them, and deletes them once replaced.
+        self._announced: Manifest = {}
 
-    def update(self, tables: Collection[str]) -> None:
-        """Uploads each file that is not there yet. It blocks, and raises `OSError` if it does not finish."""
-        store_id, shelves = self._archive.folder.name, dict(self._archive.shelves)
+    def has(self, stream: str, span: Span) -> bool:
+        return span in self._there.get(stream, ())
+
+    async def update(self, connection: StoreConnection, manifest: Manifest) -> None:
+        """Uploads each file that is not there. Raises `OSError`, once it has tried the rest, if any has failed."""
+        if not self._copy:
+            self._copy = await open_copy(connection, open_place(self._url), self._archive.folder.name)
+        await asyncio.to_thread(self._update, self._copy, manifest)
+
+    def audit(self) -> None:
+        """Finds the files that the place has lost or spoiled, for the next update to upload again. It blocks."""
+        for stream, there in list(self._there.items()):
+            assert self._copy
+            ours = there & set(self._archive.shelf(stream).files)
+            if gone := (ours - self._copy.survey(stream, ours).keys()) & there:
+                facts = {"stream": stream, "files": len(gone)}
+                log.error("the archive's bucket has lost files, which are uploaded again", extra=facts)
+                there -= gone
+                self._announced = {}
+
+    def _update(self, copy: Copy, manifest: Manifest) -> None:
+        for stream in manifest.keys() - self._there.keys():
+            self._there[stream] = set(copy.listed(stream))
+        if manifest != self._announced:
+            copy.expect(manifest)
+            self._announced = manifest
         # Tables are listed first and uploaded last, so that no table there is ahead of its log.
-        spans = {name: shelves[name].files for name in sorted(shelves, key=lambda name: name not in tables)}
-        table_files = set[str]()
-        for stream in reversed(spans):
-            for span in spans[stream]:
-                name = f"{store_id}/{stream}/{span.name}"
-                place = self._open()
-                if name not in self._there:
-                    self._check(stream, span)
-                    place.put(name, shelves[stream].path(span).read_bytes())
-                    self._there.add(name)
-                if stream in tables:
-                    table_files.add(name)
-        for name in self._table_files - table_files:
-            self._open().delete(name)
-            self._there.discard(name)
-        self._table_files = table_files
+        tables = {name: self._archive.table(name) for name, each in manifest.items() if is_table(each.config)}
+        logs = {name: self._archive.shelf(name).files for name in manifest if name not in tables}
+        errors = [error for name, files in logs.items() for error in self._upload(copy, name, files)]
+        if all(self.has(name, span) for name, files in logs.items() for span in files[-1:]):
+            for name, current in tables.items():
+                errors += self._upload(copy, name, list(current))
+                held = merged(
+                    r for span, file in current.items() if self.has(name, span) for r in file.ranges
+                )
+                had = self._table_files.setdefault(name, set())
+                had.update(current)
+                for span in had - current.keys():
+                    if not without(
+                        [span.range], held
+                    ):  # Otherwise the node has lost it, and not replaced it.
+                        self._there[name].discard(span)
+                        copy.delete(name, span)
+                        had.discard(span)
+        if errors:
+            raise errors[0]
 
-    def _open(self) -> Place:
-        if not self._place:
-            place = open_place(self._url)
-            self._there = set(place.names(self._archive.folder.name))
-            self._place = place
-        return self._place
-
-    def _check(self, stream: str, span: Span) -> None:
-        """A damaged file is set aside as it is read, so the next update finds a good copy in its place."""
-        try:
-            self._archive.read(stream, span)
-        except parquet.Unreadable as error:
-            raise OSError(f"{stream}/{span.name} is damaged: {error}") from None
+    def _upload(self, copy: Copy, stream: str, files: list[Span]) -> list[OSError]:
+        errors: list[OSError] = []
+        in_a_row, there = 0, self._there[stream]
+        for span in [span for span in files if span not in there]:
+            try:
+                with self._archive.setting_aside_if_unreadable(stream, span):
+                    content = self._archive.shelf(stream).path(span).read_bytes()
+                copy.put(stream, span, content)
+                there.add(span)
+            except Unreadable as error:
+                self._archive.check(stream, span)
+                errors.append(OSError(f"{stream}/{span.name} is damaged: {error}"))
+            except OSError as error:
+                errors.append(error)
+            if (in_a_row := 0 if span in there else in_a_row + 1) == _MAX_FAILURES:
+                break
+        return errors

@@ -35,6 +35,8 @@ class Summary(Struct):
     row_groups: list[tuple[str, str, int]]
     first_at_ns: int
     live_bytes: int  # What these messages take in the live log.
+    # Of a table: the revisions of older files in which, with this one, no key has its latest value any more.
+    replaces: list[tuple[int, int]] | None = None
 
 
 def live_bytes_of(message: Message) -> int:
@@ -47,7 +49,9 @@ def load() -> None:
     read_messages(encode([Message(1, 0, "subject", b"", b"")], {}))
 
 
-def encode(messages: Sequence[Message], config: dict[str, Any]) -> bytes:
+def encode(
+    messages: Sequence[Message], config: dict[str, Any], replaces: list[tuple[int, int]] | None = None
+) -> bytes:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
@@ -57,7 +61,9 @@ def encode(messages: Sequence[Message], config: dict[str, Any]) -> bytes:
     group_rows = max(1, len(rows) * _ROW_GROUP_BYTES // max(live_bytes, 1))
     groups = (rows[at : at + group_rows] for at in range(0, len(rows), group_rows))
     row_groups = [(group[0].subject, group[-1].subject, len(group)) for group in groups]
-    summary = msgspec.json.encode(Summary(FORMAT_VERSION, config, row_groups, first_at_ns, live_bytes))
+    summary = msgspec.json.encode(
+        Summary(FORMAT_VERSION, config, row_groups, first_at_ns, live_bytes, replaces)
+    )
     schema = pa.schema(_COLUMNS, {_SUMMARY: summary, _SUMMARY_CRC: b"%d" % zlib.crc32(summary)})
     sink = pa.BufferOutputStream()
     pq.write_table(
@@ -85,6 +91,10 @@ def read_subjects(source: Path | bytes) -> set[str]:
 
 def read_messages(source: Path | bytes, subjects: Collection[str] | None = None) -> list[Message]:
     """Returns them in order of number: all, or those with these subjects."""
+    return read(source, subjects)[1]
+
+
+def read(source: Path | bytes, subjects: Collection[str] | None = None) -> tuple[Summary, list[Message]]:
     with _opened(source) as (file, summary):
         wanted = {
             number: rows
@@ -95,7 +105,7 @@ def read_messages(source: Path | bytes, subjects: Collection[str] | None = None)
         if table.num_rows != sum(wanted.values()) or any(column.null_count for column in table.columns):
             raise Unreadable("some of its rows are missing")
         messages = map(Message, *(column.to_pylist() for column in table.columns))
-        return sorted(
+        return summary, sorted(
             (m for m in messages if subjects is None or m.subject in subjects), key=attrgetter("seq")
         )
 
@@ -108,7 +118,7 @@ def _opened(source: Path | bytes) -> Iterator[tuple[Any, Summary]]:
     # Opened here, so that a missing file or a shortage of descriptors is not taken for damage.
     with source.open("rb") if isinstance(source, Path) else pa.BufferReader(source) as content:
         try:
-            file = pq.ParquetFile(content, page_checksum_verification=True)
+            file = pq.ParquetFile(content, page_checksum_verification=True, pre_buffer=False)
             metadata = file.metadata.metadata or {}
             if metadata[_SUMMARY_CRC] != b"%d" % zlib.crc32(metadata[_SUMMARY]):
                 raise Unreadable("its summary fails its checksum")

@@ -4,26 +4,56 @@ Names are relative paths, such as `STORE_ID/STREAM/FIRST-LAST.parquet`. Every me
 if it fails. A file appears whole or not at all.
 """
 
-from collections.abc import Iterator
+import hashlib
+import os
+import re
+import tempfile
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 from urllib.parse import unquote, urlsplit
 
 from lanternfall.cluster.store.archive.shelf import make_private_folder
 from lanternfall.config.errors import InputError
-from lanternfall.runtime.process import write_atomically
+from lanternfall.runtime.process import sync_directory
 
-_BUCKET_SCHEMES = ("s3", "gs", "az", "abfs", "abfss")
+if TYPE_CHECKING:
+    from obstore.store import ObjectStore, RetryConfig
+
+# By a bucket's scheme: how the names of its cloud's environment variables begin.
+_VARIABLES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_", "abfs": "AZURE_", "abfss": "AZURE_"}
+_CLIENT_OPTION = re.compile(
+    r"allow_(http|invalid_certificates)|(connect_|read_)?timeout|http[12]_only|user_agent"
+    r"|proxy_(url|ca_certificate|excludes)"
+)
+_SMALL_BYTES = 2**18  # So much arrives within obstore's usual 30 s, even at 100 kb/s.
+_LARGE_FILE_TIME = "1h"  # And so does the largest file within this.
+
+
+class Fingerprint(NamedTuple):
+    """Changes whenever a file's content does."""
+
+    size_bytes: int
+    checksum: str  # Empty if a bucket's listing gives none.
+
+    def matches(self, earlier: "Fingerprint") -> bool:
+        return self.size_bytes == earlier.size_bytes and self.checksum in ("", earlier.checksum)
 
 
 class Place(Protocol):
     def names(self, under: str = "") -> list[str]: ...
 
+    def children(self, folder: str) -> list[str]:
+        """Returns the last parts of the names of the files and folders that are directly in it."""
+
+    def fingerprints(self, folder: str) -> dict[str, Fingerprint]:
+        """Returns one for each file in it, by the last part of its name."""
+
     def get(self, name: str) -> bytes: ...
 
-    def put(self, name: str, content: bytes) -> None: ...
+    def put(self, name: str, content: bytes) -> Fingerprint: ...
 
     def delete(self, name: str) -> None: ...
 
@@ -35,15 +65,37 @@ class Directory:
         self.folder = folder
 
     def names(self, under: str = "") -> list[str]:
-        paths = (self.folder / under).rglob("*")
-        return sorted(str(path.relative_to(self.folder)) for path in paths if path.is_file())
+        found = ((folder.relative_to(self.folder), files) for folder, files in walk(self.folder / under))
+        return sorted("/".join((*folder.parts, file)) for folder, files in found for file in files)
+
+    def children(self, folder: str) -> list[str]:
+        return os.listdir(self.folder / folder) if (self.folder / folder).exists() else []
+
+    def fingerprints(self, folder: str) -> dict[str, Fingerprint]:
+        """It reads every byte, since a disk can spoil a file and leave its size and dates as they were."""
+        found, path = {}, self.folder / folder
+        for name in self.children(folder):
+            with suppress(OSError), open(f"{path}/{name}", "rb", buffering=0) as file:
+                found[name] = _fingerprint_of(file.readall())
+        return found
 
     def get(self, name: str) -> bytes:
         return (self.folder / name).read_bytes()
 
-    def put(self, name: str, content: bytes) -> None:
-        make_private_folder((self.folder / name).parent)
-        write_atomically(self.folder / name, content, durably=True)
+    def put(self, name: str, content: bytes) -> Fingerprint:
+        """Each draft has a name of its own, since several nodes or backups may put one file at once."""
+        make_private_folder(folder := (self.folder / name).parent)
+        descriptor, draft = tempfile.mkstemp(".draft", ".", folder)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(draft, self.folder / name)
+        finally:
+            Path(draft).unlink(missing_ok=True)
+        sync_directory(folder)
+        return _fingerprint_of(content)
 
     def delete(self, name: str) -> None:
         (self.folder / name).unlink(missing_ok=True)
@@ -55,26 +107,81 @@ class Bucket:
     def __init__(self, url: str) -> None:
         from obstore.store import from_url
 
+        prefix = _VARIABLES[urlsplit(url).scheme]
+        named = (
+            (name.removeprefix(prefix).lower(), os.environ[name])
+            for name in os.environ
+            if name.startswith(prefix)
+        )
+        chosen = {name: value for name, value in named if _CLIENT_OPTION.fullmatch(name)}
+
+        def client(**limits: str) -> "ObjectStore":
+            options: Any = limits | chosen  # Once it is given any, obstore takes none from the environment.
+            retries: RetryConfig = {"max_retries": 3, "retry_timeout": timedelta(seconds=30)}
+            return from_url(url, retry_config=retries, client_options=options or None)
+
         with _as_os_error():
-            self._store = from_url(
-                url, retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)}
-            )
+            self._store = client()
+            self._patient = client(timeout=_LARGE_FILE_TIME)
+            self._reader = client(timeout=_LARGE_FILE_TIME, read_timeout="30s")
 
     def names(self, under: str = "") -> list[str]:
         with _as_os_error():
             return sorted(each["path"] for each in self._store.list(under or None).collect())
 
+    def children(self, folder: str) -> list[str]:
+        with _as_os_error():
+            found = self._store.list_with_delimiter(folder or None)
+        paths = [*found["common_prefixes"], *(each["path"] for each in found["objects"])]
+        return [path.rpartition("/")[2] for path in paths]
+
+    def fingerprints(self, folder: str) -> dict[str, Fingerprint]:
+        """A bucket checks what it stores, and gives an object another ETag whenever its content changes."""
+        with _as_os_error():
+            return {
+                each["path"].rpartition("/")[2]: Fingerprint(each["size"], (each["e_tag"] or "").strip('"'))
+                for page in self._store.list(folder)
+                for each in page
+            }
+
     def get(self, name: str) -> bytes:
         with _as_os_error():
-            return bytes(self._store.get(name).bytes())
+            return bytes(self._reader.get(name).bytes())
 
-    def put(self, name: str, content: bytes) -> None:
+    def put(self, name: str, content: bytes) -> Fingerprint:
+        store = self._store if len(content) <= _SMALL_BYTES else self._patient
         with _as_os_error():
-            self._store.put(name, content, use_multipart=False)
+            tag = store.put(name, content, use_multipart=False)["e_tag"]
+        return Fingerprint(len(content), (tag or "").strip('"'))
 
     def delete(self, name: str) -> None:
         with suppress(FileNotFoundError), _as_os_error():
             self._store.delete(name)
+
+
+def walk(root: Path, warn: Callable[[str], None] = lambda _: None) -> Iterator[tuple[Path, list[str]]]:
+    """Yields each folder under it once, with the names of its files. It follows links."""
+    seen, left = set[Path](), [root] if root.exists() else []
+    while left:
+        folder, files = left.pop(), []
+        if (real := folder.resolve()) in seen:
+            continue
+        seen.add(real)
+        try:
+            for entry in list(os.scandir(folder)):
+                if entry.is_symlink() and not os.path.exists(entry):
+                    warn(f"{entry.path} is a link to nothing, and is left out")
+                elif entry.is_dir():
+                    left.insert(0 if entry.is_symlink() else len(left), Path(entry))  # True names go first.
+                else:
+                    files.append(entry.name)
+        except OSError as error:
+            warn(f"{folder} cannot be read, and is left out: {error.strerror}")
+        yield folder, files
+
+
+def _fingerprint_of(content: bytes) -> Fingerprint:
+    return Fingerprint(len(content), hashlib.blake2b(content, digest_size=8).hexdigest())
 
 
 def directory_in(url: str) -> Path | None:
@@ -89,7 +196,7 @@ def directory_in(url: str) -> Path | None:
         raise InputError(f"{url}: {error}") from None
     if parts.scheme == "file" and not parts.netloc:
         return Path(unquote(parts.path))
-    if parts.scheme not in _BUCKET_SCHEMES or not parts.netloc:
+    if parts.scheme not in _VARIABLES or not parts.netloc:
         raise InputError(f"{url} must be a directory, or a bucket such as s3://NAME, gs://NAME or az://NAME")
     return None
 

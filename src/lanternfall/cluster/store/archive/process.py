@@ -8,6 +8,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
@@ -20,6 +21,7 @@ from lanternfall.cluster.store.archive.archiver import Archiver, Timings
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
 from lanternfall.cluster.store.archive.service import Library, Service
+from lanternfall.cluster.store.monitor import UPLOADED_MARK, WHOLE_MARK
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.server import StoreSite, lifelines
 from lanternfall.runtime.process import log_to, rest
@@ -36,6 +38,11 @@ def start(site: StoreSite) -> None:
 
     The archiver is a grandchild, so that its crash does not end the server. Only its parent's death does.
     """
+    (site.disk / WHOLE_MARK).unlink(missing_ok=True)
+    if not site.archive.url:
+        (site.disk / UPLOADED_MARK).unlink(missing_ok=True)
+    elif not (site.disk / UPLOADED_MARK).exists():
+        (site.disk / UPLOADED_MARK).touch()
     with lifelines():
         _fork(partial(_keep_restarting, site, os.getpid()))
 
@@ -66,6 +73,8 @@ def _keep_restarting(site: StoreSite, server_pid: int) -> None:
     )
     while os.getppid() == server_pid:
         _, status = os.waitpid(_fork(lambda: asyncio.run(_run_beside(site, server_pid))), 0)
+        with suppress(OSError):
+            (site.disk / WHOLE_MARK).unlink()
         log.error(
             "the archiver ended, and is started again", extra={"status": os.waitstatus_to_exitcode(status)}
         )
@@ -101,5 +110,11 @@ async def _run(site: StoreSite) -> None:
     )
     service = Service(connection, site.rank, Library(archive), archiver.flush)
     async with connection.kept(), asyncio.TaskGroup() as group:
-        for job in (service.keep_answering, archiver.keep_archiving, archiver.keep_making_room):
+        for job in (
+            service.keep_answering,
+            archiver.keep_archiving,
+            archiver.keep_making_room,
+            archiver.keep_scrubbing,
+            archiver.keep_auditing,
+        ):
             group.create_task(job())

@@ -6,6 +6,7 @@ from bisect import bisect_right
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import lru_cache, partial
+from itertools import chain, islice
 from operator import attrgetter
 from typing import Any
 
@@ -16,7 +17,8 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
-from lanternfall.cluster.store.archive.shelf import Kind, Span, missing_from
+from lanternfall.cluster.store.archive.ranges import merged, reach
+from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.runtime.archive import (
     BATCH_BYTES,
     NEAREST,
@@ -35,10 +37,13 @@ _POLL_S = 0.2
 _FLUSH_POLL_S = 2.0
 _CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
 _MAX_CALLS = 256  # At once. Further callers are told to try again.
+_PAGE_FILES = 4096  # Of one log in one message.
+
+Sizes = list[tuple[Span, int]]
 
 
 class Extent(Struct):
-    """Asks how far an archive has a log without a break, from that number on."""
+    """Asks about a log from that number on: how far an archive has it without a break, or for its next files."""
 
     stream: str
     first: int
@@ -55,13 +60,15 @@ class Piece(Struct):
 class Flushed(Struct):
     is_whole: bool  # Otherwise the archive has a hole, which a peer that is away may be able to fill.
     tables: list[str]  # The other streams are logs.
+    revisions: dict[str, int] = {}  # By table: how far it was copied.
 
 
 class Listing(Struct):
     rank: int
     store_id: str
     flushed: Flushed
-    sizes: dict[str, list[tuple[Span, int]]]  # By stream.
+    sizes: dict[str, Sizes]  # By stream: all of a table's files, and the first of a log's.
+    ends: dict[str, int] = {}  # By log: its last number, up to which the call `files` gives the rest.
 
 
 class _FlushAnswer(Struct):
@@ -85,23 +92,27 @@ class Library:
         self._read_whole = lru_cache(_CACHED_FILES)(archive.read)
 
     def read(self, query: ArchiveQuery) -> ArchiveAnswer:
+        """A batch has messages, or one range that is lost or dropped, which another archive may have."""
         shelf = self._archive.shelves.get(query.stream)
-        spans = shelf.spans_from(query.after + 1) if shelf else []
-        if not shelf or not spans or spans[0].first > query.after + 1:
-            return ArchiveAnswer(None, spans[0].first if spans else NO_LIMIT)
+        spans = shelf.spans_from(query.after + 1) if shelf else iter(())
+        first = next(spans, None)
+        if not shelf or not first or first.first > query.after + 1:
+            return ArchiveAnswer(None, first.first if first else NO_LIMIT)
+        if first.kind is Kind.LOST:
+            return ArchiveAnswer(Batch(first.last, lost=[(query.after + 1, first.last)]))
+        if first.kind is Kind.DROPPED:
+            kept = self._archive.oldest(query.stream, first.last + 1)
+            return ArchiveAnswer(
+                Batch(first.last, dropped=True, kept_since_ms=kept[0] // 10**6 if kept else 0)
+            )
         found = self._archive.find(query.stream, query.subject, query.after) if query.subject else {}
-        # A file that went before the index was read would seem to have none of the subject's messages.
-        present = set(shelf.spans)
         batch, room_bytes = Batch(query.after), BATCH_BYTES
-        for span in spans:
-            if span.first > batch.through + 1 or batch.through >= query.through or span not in present:
+        for span in chain([first], spans):
+            if span.first > batch.through + 1 or batch.through >= query.through:
                 break
-            if span.kind is Kind.LOST:
-                batch.lost.append((batch.through + 1, span.last))
-            elif span.kind is Kind.DROPPED:
-                oldest = self._archive.oldest(query.stream)
-                batch.dropped = True
-                batch.kept_since_ms = oldest[0] // 10**6 if oldest else 0
+            # A file that went before the index was read would seem to have none of the subject's messages.
+            if span.kind is not Kind.MESSAGES or span not in shelf:
+                break
             for message in self._messages(query, span, found):
                 if room_bytes <= 0:
                     return ArchiveAnswer(batch)
@@ -109,14 +120,23 @@ class Library:
                 batch.through = message.seq
                 room_bytes -= live_bytes_of(message)
             batch.through = max(batch.through, span.last)
-            if not query.subject:  # So that each batch is of one kind, and an archiver can copy it as it is.
+            if not query.subject:
                 break
         return ArchiveAnswer(batch)
 
     def extent(self, question: Extent) -> int:
         shelf = self._archive.shelves.get(question.stream)
-        spans = shelf.spans_from(question.first) if shelf else []
-        return next(missing_from(spans, question.first, NO_LIMIT))[0] - 1
+        return reach(shelf.accounted_for if shelf else [], question.first)
+
+    def files(self, question: Extent) -> Sizes:
+        if not (shelf := self._archive.shelves.get(question.stream)):
+            return []
+        return [(span, shelf.size_of(span)) for span in islice(shelf.spans_from(question.first), _PAGE_FILES)]
+
+    def check(self, question: Piece) -> bool:
+        shelf = self._archive.shelves.get(question.stream)
+        is_a_file = shelf is not None and question.span in shelf and question.span.kind is Kind.MESSAGES
+        return is_a_file and self._archive.check(question.stream, question.span)
 
     def piece(self, question: Piece) -> bytes:
         """Returns nothing if the file has gone since it was listed."""
@@ -127,9 +147,19 @@ class Library:
         return b""
 
     def listing(self, rank: int, flushed: Flushed) -> Listing:
-        shelves = list(self._archive.shelves.items())
-        sizes = {name: [(span, shelf.size_of(span)) for span in shelf.spans] for name, shelf in shelves}
-        return Listing(rank, self._archive.folder.name, flushed, sizes)
+        listing = Listing(rank, self._archive.folder.name, flushed, {})
+        for name, shelf in list(self._archive.shelves.items()):
+            if name in flushed.tables:
+                files = self._archive.table(name)
+                if (
+                    reach(merged(r for file in files.values() for r in file.ranges), 1)
+                    < flushed.revisions[name]
+                ):
+                    raise Unreadable("a table's file has been set aside since the flush")
+                listing.sizes[name] = [(span, shelf.size_of(span)) for span in files]
+            else:
+                listing.sizes[name], listing.ends[name] = self.files(Extent(name, 0)), shelf.last
+        return listing
 
     def _messages(self, query: ArchiveQuery, span: Span, found: dict[Span, set[str]]) -> list[Message]:
         if span.kind is not Kind.MESSAGES or (query.subject and span not in found):
@@ -157,6 +187,8 @@ class Service:
         handlers: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
             "read": (ArchiveQuery, _in_a_thread(self._library.read)),
             "extent": (Extent, _in_a_thread(self._library.extent)),
+            "files": (Extent, _in_a_thread(self._library.files)),
+            "check": (Piece, _in_a_thread(self._library.check)),
             "piece": (Piece, _in_a_thread(self._library.piece)),
             "rank": (None, _in_a_thread(lambda _: self._rank)),
             "flush": (bytes, self._flush_for),
