@@ -61,6 +61,7 @@ class Batch(Struct):
     lost: list[tuple[int, int]] = []
     dropped: bool = False  # The oldest of them had been released, and have made room.
     kept_since_ms: int = 0  # With `dropped`: the date of the oldest message that is still kept.
+    dropped_through: int = 0  # With `dropped`: the last number that was.
 
 
 class ArchiveQuery(Struct, frozen=True):
@@ -224,6 +225,8 @@ class LogReader:
             return Batch(after, is_at_end=True)
         if after + 1 < state.whole_from:
             batch = await self._read_archived(ArchiveQuery(self._stream, after, subject, through))
+            if batch.dropped:
+                batch.dropped_through = batch.messages[0].seq - 1 if batch.messages else batch.through
         elif subject:
             batch = await self._read_live_subject(after, subject)
         else:
@@ -241,6 +244,7 @@ class LogReader:
             whole.messages += batch.messages
             whole.lost += batch.lost
             whole.dropped |= batch.dropped
+            whole.dropped_through = max(whole.dropped_through, batch.dropped_through)
             whole.kept_since_ms = max(whole.kept_since_ms, batch.kept_since_ms)
             whole.through, whole.is_at_end = batch.through, batch.is_at_end
         return whole
