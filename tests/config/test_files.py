@@ -34,3 +34,25 @@ def test_only_keys_whose_whole_digests_are_equal_are_duplicates():
     assert len(with_keys("1", "2").tenants) == 2
     with pytest.raises(InputError, match="twice"):
         with_keys("1", "1")
+
+
+MISTAKES = {
+    "a key that is repeated": ("json", '{"name": "a", ' + TEXTS["JSON"][1:], "has the key `name` twice"),
+    "a line break after a name": (
+        "toml",
+        TEXTS["toml"] + '[[tenants]]\nname = "a\\n"',
+        "ends with a line break",
+    ),
+    "a point in a bare name": (
+        "toml",
+        TEXTS["toml"] + "[aliases]\nbest = { qwen2.5-7b = 1 }",
+        "best.qwen2.5-7b",
+    ),
+}
+
+
+@pytest.mark.parametrize(("suffix", "text", "complaint"), MISTAKES.values(), ids=MISTAKES)
+def test_a_mistake_is_refused_by_name(tmp_path, suffix, text, complaint):
+    (path := tmp_path / f"fleet.{suffix}").write_text(text)
+    with pytest.raises(InputError, match=complaint):
+        load_fleet(str(path))

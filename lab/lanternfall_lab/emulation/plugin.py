@@ -7,8 +7,7 @@ import psutil
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import Supervisor, SupervisorPipe
-from lanternfall.cluster.roles import BackgroundJob, Emulation
-from lanternfall.cluster.settings.follower import Reconfigure
+from lanternfall.cluster.roles import BackgroundJob, Emulation, PodDoor
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
 from lanternfall.runtime.node import NodeRuntime
@@ -29,12 +28,12 @@ class LabEmulation(Emulation):
         world = CloudProcess(setup, runtime, admin)
         return world.cloud_api, world.run()
 
-    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
+    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, PodDoor]:
         scheduler = LocalScheduler(port, setup.config, setup.cores.pod)
         vllm_frontend = VllmFrontend(scheduler)
         admin.app.add_routes(vllm_frontend.routes())
         admin.key_checks.append(vllm_frontend.keyring.find)
-        return scheduler.pod, vllm_frontend.reconfigure
+        return scheduler.pod, vllm_frontend
 
     def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> BackgroundJob:
         return PodAuditor(setup, pod, admin, line).run()

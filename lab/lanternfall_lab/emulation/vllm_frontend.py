@@ -258,13 +258,13 @@ class VllmFrontend:
         config = scheduler.pod.config
         self._scheduler, self._model = scheduler, config.fleet.model
         self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas()
-        self._tenants = TenantDirectory(config.fleet)
-        self.keyring = Keyring(self._tenants, self._quotas)
+        self.tenants = TenantDirectory(config.fleet)
+        self.keyring = Keyring(self.tenants, self._quotas)
         self._preprocessor = Preprocessor(config, ModelDirectory(config.fleet), IdSigner(config.secret))
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
-        self._tenants.set_fleet(fleet)
+        self.tenants.set_fleet(fleet)
 
     def routes(self) -> list[web.RouteDef]:
         return [

@@ -6,13 +6,14 @@ import msgspec
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.config.errors import InputError
+from lanternfall.config.tenants import name_in
 from lanternfall.records.log import Table
 from lanternfall.records.usage import Query, export_usage, read_time_s
 from lanternfall.runtime.store import StoreAway
 
 
 def read_query(query_string: bytes, caller: str | None) -> Query:
-    """`caller` is the tenant whose key was shown, or `None` for the operator."""
+    """`caller` is the id of the tenant whose key was shown, or `None` for the operator."""
     given: dict[str, str] = {}
     for name, value in parse_qsl(query_string.decode(errors="replace"), keep_blank_values=True):
         if name not in ("from", "to", "tenant"):
@@ -20,8 +21,8 @@ def read_query(query_string: bytes, caller: str | None) -> Query:
         if name in given:
             raise invalid(name, "is given twice")
         given[name] = value
-    query = Query(given.get("tenant", caller))
-    if caller not in (None, query.tenant):
+    query = Query(caller or given.get("tenant"))
+    if caller and given.get("tenant", caller) not in (caller, name_in(caller)):
         raise ApiError(
             403, "permission_denied", "Only the operator's key shows another tenant's usage.", "tenant"
         )

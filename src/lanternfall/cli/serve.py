@@ -422,6 +422,17 @@ def publish(
     force: Annotated[
         bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,
+    # Gain: a node that is down cannot block the upgrade that would mend it; not measured. Why off: a scheduler
+    # that does not answer may be taking a removed key. Turn on: in a deployment's hook.
+    # See journal/confirming-a-command.md.
+    allow_silent: Annotated[
+        bool,
+        Option(
+            "--allow-silent",
+            envvar="LANTERNFALL_ALLOW_SILENT",
+            help="Exit with 0 though some nodes do not answer.",
+        ),
+    ] = False,
 ) -> None:
     """Write a fleet to the store. Running nodes apply its models, tenants, keys, limits and SLOs at once."""
     from msgspec.structs import replace
@@ -473,6 +484,11 @@ def publish(
         print(
             f"`lanternfall tenants` has overruled the file for {in_runs(done.overridden)}; see `tenants list`."
         )
+    if done.unlimited:
+        print(
+            f"It drops a model on which `lanternfall tenants` has limited {in_runs(done.unlimited)}. "
+            "Those limits do not pass to another model."
+        )
     if done.needs_restart:
         print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
     if done.refusals:
@@ -484,6 +500,8 @@ def publish(
         )
     if done.behind:
         raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
+    if (silent := sorted(done.unconfirmed + done.out_of_touch)) and not (check or allow_silent):
+        raise failure(f"it is published, but not confirmed by {in_runs(silent)}")
 
 
 def _warn_of_placement(fleet: "Fleet") -> None:

@@ -147,6 +147,9 @@ def list_tenants(
     )
     if missing := set(names or ()) - {row.tenant.name for row in rows}:
         raise InputError(f"there is no tenant named {min(missing)}")
+    for row in rows:
+        for path, problem in row.bad_settings.items():
+            print(f"The setting {path!r} of {row.tenant.name} is not in force: {problem}", file=sys.stderr)
     if as_json:
         print_json(list(map(_as_json, rows)))
         return
@@ -160,16 +163,16 @@ def list_tenants(
 
 
 def _as_json(row: "Listed") -> dict[str, object]:
-    facts = {"is_in_file": row.is_in_file, "set_by_command": row.set_by_command}
+    facts = {"id": row.tenant.id, "is_in_file": row.is_in_file, "set_by_command": row.set_by_command}
     return {**msgspec.to_builtins(row.tenant), "key_sha256": row.tenant.key_sha256, **facts}
 
 
 def _settings_of(row: "Listed") -> str:
-    pairs = []
+    pairs = [f"id={row.tenant.id}"] if row.tenant.id != row.tenant.name else []
     for key, value in msgspec.to_builtins(row.tenant).items():
         if isinstance(value, dict):
             pairs += [f"{key}.{inner}={each}" for inner, each in value.items() if each is not None]
-        elif key not in ("name", "key_sha256", "has_cluster_key"):
+        elif key not in ("name", "key_sha256", "has_cluster_key", "generation"):
             pairs.append(f"{key}={value}")
     return " ".join(pairs)
 
@@ -178,7 +181,9 @@ def _edit(action: str, name: str, digests: Sequence[str] = (), settings: Sequenc
     from lanternfall.cluster.tenants.edits import Action, Edit
 
     _require(
-        name, Name, "a tenant's name has 1 to 32 lower-case letters, digits and hyphens, and no hyphen first"
+        name.removesuffix("\n") if Action(action).only_takes_away else name,  # Such a name may be stored.
+        Name,
+        "a tenant's name has 1 to 32 lower-case letters, digits and hyphens, and no hyphen first",
     )
     for digest in digests:
         _require(digest, KeyDigest, "a key's SHA-256 is 64 lower-case hex digits")
@@ -245,19 +250,19 @@ def _make(where: "Where", edits: list["Edit"], on_made: Callable[[str], None] = 
 
     client = _with_client(where, run)
     done, count = client.confirmation, len(client.urls)
-    notes = [f"In force on {count - len(done.unconfirmed)} of {count} schedulers."]
+    notes = [f"In force on {count - len(done.unconfirmed)} of {count} {client.kind_of_nodes}."]
     if not done.is_stored:
         notes.append("The store has no majority. The schedulers store this when they can.")
-    if done.unconfirmed:
-        names = in_runs(sorted(done.unconfirmed))
-        notes.append(
-            f"Not confirmed by {names}. Each takes it up once it reaches the store or another scheduler."
-        )
     if done.unsaved:
         notes.append(f"Not saved on the disk of {in_runs(sorted(done.unsaved))}.")
     print("\n".join(notes), file=sys.stderr)
     if not done.is_stored and len(done.unconfirmed | done.unsaved) == count:
         raise failure("no disk has this yet, so a restart could undo it; run it again")
+    if done.unconfirmed:
+        raise failure(
+            f"not confirmed by {in_runs(sorted(done.unconfirmed))}. If one is running, it keeps the old keys and "
+            "settings until it reaches the store or another scheduler"
+        )
 
 
 def _with_client(where: "Where", act: Callable[["TenantClient"], Awaitable[T]]) -> T:

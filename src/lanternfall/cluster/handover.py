@@ -37,8 +37,9 @@ def interim_name(name: str, number: int) -> str:
     return f"interim{number}-{name}"
 
 
-def share_a_port(name: str, other: str) -> bool:
-    return _INTERIM.sub("", name) == _INTERIM.sub("", other)
+def port_owner(name: str) -> str:
+    """Returns the name of the scheduler that an interim stands in for, and any other name as it is."""
+    return _INTERIM.sub("", name)
 
 
 def copy_what_is_known(setup: Setup, interim: Spec) -> None:

@@ -275,7 +275,7 @@ class Discovery:
         self._fleet: Fleet | None = None
         self._model_digest = ""
         self._fleet_revision = self._read_on = 0
-        self._records: list[MemberRecord] = []
+        self.records: list[MemberRecord] = []
 
     async def first_manifest(self) -> ClusterManifest:
         give_up_s = time.monotonic() + _AWAIT_STORE_S * len(self._access.stores)
@@ -304,7 +304,7 @@ class Discovery:
                 self._fleet, self._fleet_revision = bootstrap.layout.fleet, entry.revision
                 self._model_digest = bootstrap.model_digest
             if records := await read_members(self._members):
-                self._records = await with_pods(records, self._access)
+                self.records = await with_pods(records, self._access)
         except StoreAway:
             return False
         return True
@@ -316,7 +316,7 @@ class Discovery:
             for name, role, region in starting_nodes(fleet)
             if role not in POD_ROLES or not fleet.controllers  # A controller names its own pods.
         }
-        for record in self._records:
+        for record in self.records:
             member, is_running = record.member, record.state == "joined"
             if member.region in fleet.region_named and (is_running or member.name in nodes):
                 nodes[member.name] = NodeEntry(

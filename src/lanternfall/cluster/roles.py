@@ -23,6 +23,7 @@ from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.handover import PortHandover, copy_what_is_known, port_of
+from lanternfall.cluster.key_checkers import schedulers_known_to
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
@@ -40,6 +41,7 @@ from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
@@ -50,10 +52,10 @@ from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls, pace
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
 from lanternfall.records.settling import SETTLING_ROLES
-from lanternfall.runtime.node import NodeRuntime
+from lanternfall.runtime.node import MEMBERS_TABLE, NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.registry.registrar import Registrar
-from lanternfall.runtime.store import RelayedConnection
+from lanternfall.runtime.store import RelayedConnection, Table
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 from lanternfall.scheduler.scheduler import Scheduler
 
@@ -68,6 +70,14 @@ _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine star
 _AWAIT_INTERIM_S = 90.0
 _HEAR_PODS_S = 0.5  # After the first pod has reported to a new scheduler, for the rest to.
 _AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably hung.
+
+
+class PodDoor(Protocol):
+    """A pod's own API, which checks tenants' keys."""
+
+    tenants: TenantDirectory
+
+    async def reconfigure(self, fleet: Fleet) -> None: ...
 
 
 class Emulation(Protocol):
@@ -85,8 +95,8 @@ class Emulation(Protocol):
         self, setup: Setup, runtime: NodeRuntime, admin: AdminServer
     ) -> tuple[Node, BackgroundJob]: ...
 
-    def build_pod(self, setup: Setup, io: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
-        """A pod that also serves vLLM's API, and how that API takes up new tenants."""
+    def build_pod(self, setup: Setup, io: NodeIO, admin: AdminServer) -> tuple[Node, PodDoor]:
+        """A pod that also serves vLLM's API, and that API."""
 
     def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, pipe: SupervisorPipe) -> BackgroundJob:
         """Checks a simulated engine's memory, and injects hardware faults into it."""
@@ -122,16 +132,16 @@ def check_up_can_run(fleet: Fleet) -> None:
 
 async def build_pod(
     setup: Setup, io: NodeIO, admin: AdminServer, pipe: SupervisorPipe
-) -> tuple[Node, list[BackgroundJob], Reconfigure | None]:
-    """The core, the tasks that must run beside it, and how its own API takes up new tenants, if it has one."""
+) -> tuple[Node, list[BackgroundJob], PodDoor | None]:
+    """The core, the tasks that must run beside it, and its own API, if it has one."""
     url = setup.engine_url or engine_urls(setup.config.fleet).get(io.me.name, "")
     config = await starting_config(setup, io.me.name, url)
     node: Node
-    reconfigure_frontend = None
+    door = None
     if url:
         node = VllmPod(io, config, url, setup.directory("disks", io.me.name), setup.launched_ms)
     elif config.fleet.pod_doors:
-        node, reconfigure_frontend = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
+        node, door = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
     else:
         node = setup.cores.pod(io, config)
     pod = cast(Pod, node)
@@ -141,7 +151,7 @@ async def build_pod(
     if isinstance(pod.engine, RemoteEngine):
         return pod, [pod.engine.watch(pod.reporter.send_status)], None
     emulation = find_emulation()
-    return pod, [emulation.audit_pod(setup, pod, admin, pipe)] if emulation else [], reconfigure_frontend
+    return pod, [emulation.audit_pod(setup, pod, admin, pipe)] if emulation else [], door
 
 
 def run_node(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
@@ -269,8 +279,10 @@ async def _run_scheduler(
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, settings, stopping, setup.drain_s)
-    tenants = follower_for(setup, scheduler, runtime.connection)
-    TenantService(scheduler, scheduler.tenants, tenants).offer_on(server.offer)
+    tenants = follower_for(setup, scheduler, scheduler.tenants, runtime.connection)
+    TenantService(scheduler, scheduler.tenants, tenants, settings).offer_on(server.offer)
+    members = Table(runtime.connection, MEMBERS_TABLE)
+    server.offer("tenants/schedulers", lambda: asyncio.ensure_future(schedulers_known_to(scheduler, members)))
     assert isinstance(runtime.registry, Registrar)
     server.offer("pods", runtime.registry.pods, str | None)
 
@@ -279,6 +291,7 @@ async def _run_scheduler(
         await asyncio.gather(catch_up_on_settings(), tenants.until_current())
         if port.is_offered():
             await _until_it_has_pods(scheduler)
+            await asyncio.gather(catch_up_on_settings(), tenants.peers.hear_those_at_this_port())
 
     async def catch_up_on_settings() -> None:
         settings.ask_peers()
@@ -349,7 +362,7 @@ async def _run_behind_admin_server(
     me, server = runtime.io.me, AdminServer(setup, health)
     jobs: list[BackgroundJob] = []
     node: Node
-    reconfigure_frontend = None
+    door = None
     if me.role == "world":
         alphabet = setup.alphabet.tobytes()
         bootstrap = BootstrapConfig(
@@ -362,7 +375,7 @@ async def _run_behind_admin_server(
         else:
             node = Node(runtime.io, setup.config)
     elif me.role in POD_ROLES:
-        node, jobs, reconfigure_frontend = await build_pod(setup, runtime.io, server, pipe)
+        node, jobs, door = await build_pod(setup, runtime.io, server, pipe)
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
@@ -371,7 +384,15 @@ async def _run_behind_admin_server(
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
-    settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
+    settings = _follow_settings(setup, runtime, node, door.reconfigure if door else None, stopping)
+    if door:
+        tenants = follower_for(setup, node, door.tenants, runtime.connection)
+        tenants.offer_on(server.offer)
+        jobs.append(tenants.follow())
+
+    async def catch_up_on_keys() -> None:
+        await asyncio.gather(settings.until_current(), tenants.until_current())
+
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
     _offer_operations(server, settings, stopping, setup.drain_s)
@@ -380,7 +401,7 @@ async def _run_behind_admin_server(
         runtime.running(node, has_recorder=records.has_recorder),
         recording(node, connection, records, server.offer),
     ):
-        if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
+        if door and not await _unless_stopped(catch_up_on_keys(), stopping):
             return
         async with (
             server.open(runtime.site.http_port),

@@ -3,14 +3,19 @@
 Every look-up, and every change by command, takes the same time however many tenants there are.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
+from hashlib import blake2s
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.objectives import Objectives, TenantObjectives
 from lanternfall.config.tenant_records import TenantRecord, decode_record
-from lanternfall.config.tenants import Tenant
+from lanternfall.config.tenants import Tenant, name_in
 
+log = logging.getLogger(__name__)
+
+ABSENT = "absent"  # The revision of a tenant that is not in force.
 _NO_OVERRIDES = TenantObjectives()
 
 
@@ -36,12 +41,24 @@ class TenantDirectory:
         content = self.encoded.get(name)
         return decode_record(content) if content else TenantRecord(version=1, name=name)
 
-    def weight_of(self, name: str) -> float:
-        tenant = self.in_force.get(name)
+    def revision_of(self, name: str) -> str:
+        """Returns a digest that changes with each edit of the tenant, and with its keys in the fleet file."""
+        if name not in self.in_force:
+            return ABSENT
+        listed = self.listed.get(name)
+        in_file = " ".join((listed.id, *listed.key_sha256)) if listed else ""
+        return blake2s(self.encoded.get(name, b"") + in_file.encode(), digest_size=8).hexdigest()
+
+    def with_id(self, tenant_id: str) -> Tenant | None:
+        tenant = self.in_force.get(name_in(tenant_id))
+        return tenant if tenant and tenant.id == tenant_id else None
+
+    def weight_of(self, tenant_id: str) -> float:
+        tenant = self.in_force.get(tenant_id) or self.with_id(tenant_id)
         return tenant.weight if tenant else 1.0
 
-    def objectives_of(self, name: str) -> Objectives:
-        tenant = self.in_force.get(name)
+    def objectives_of(self, tenant_id: str) -> Objectives:
+        tenant = self.in_force.get(tenant_id) or self.with_id(tenant_id)
         if tenant is None or tenant.objectives == _NO_OVERRIDES:
             return self._objectives
         return tenant.objectives.over(self._objectives)
@@ -57,6 +74,11 @@ class TenantDirectory:
 
     def set_fleet(self, fleet: Fleet) -> None:
         self._objectives = fleet.objectives
+        base_of = {name: model.name for model in fleet.served_models for name in model.adapters}
+        self.models_of_alias = {
+            alias: {base_of.get(name, name) for name, weight in weights.items() if weight}
+            for alias, weights in fleet.aliases.items()
+        }
         before = self.listed
         self.listed = {tenant.name: tenant for tenant in fleet.tenants}
         changed = [name for name in before | self.listed if before.get(name) != self.listed.get(name)]
@@ -76,6 +98,8 @@ class TenantDirectory:
                 self.encoded[name] = content
                 self.revoked |= merged.revoked
                 changed.append(name)
+                for path, problem in merged.bad_settings().items():
+                    log.error("passed over the setting %r of the tenant %r: %s", path, name, problem)
         self._tell_watchers(changed)
         return changed
 

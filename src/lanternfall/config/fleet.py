@@ -254,7 +254,7 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def _tenant_objectives(self) -> dict[str, Objectives]:
-        return {tenant.name: tenant.objectives.over(self.objectives) for tenant in self.tenants}
+        return {tenant.id: tenant.objectives.over(self.objectives) for tenant in self.tenants}
 
     def objectives_of(self, tenant: str) -> Objectives:
         return self._tenant_objectives.get(tenant, self.objectives)

@@ -5,15 +5,46 @@ revocation and removal of both, and neither depends on a clock. So an old copy, 
 backup, can be merged in at any time and revives nothing.
 """
 
-from typing import Any, Literal
+from contextlib import suppress
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.config.objectives import TenantObjectives
 from lanternfall.config.tenants import Tenant
 
 NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
+MODEL_LIMIT = "model_tokens_per_min."
+SETTINGS = (
+    *("weight", "cache_domain", "max_requests_per_s", "max_streams", "max_tokens_per_min"),
+    *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
+)
+
+
+def is_no_value(text: str) -> bool:
+    """Scripts print an absent value as `null` or `None`, which must not name a cache domain that they all share."""
+    return text.lower() in (NO_VALUE, "null")
+
+
+def with_setting(tenant: Tenant, path: str, text: str) -> Tenant:
+    """Raises `ValidationError` for a bad setting, whatever the tenant's other settings are."""
+    key, _, inner_key = path.partition(".")
+    if path not in SETTINGS and not (path.startswith(MODEL_LIMIT) and inner_key):
+        raise msgspec.ValidationError(
+            f"`{path}` is no setting of a tenant. They are {', '.join(SETTINGS)} and {MODEL_LIMIT}MODEL"
+        )
+    typed = None if is_no_value(text) else text
+    alone = msgspec.convert(
+        {"name": "any", key: {inner_key: typed} if inner_key else typed}, Tenant, strict=False
+    )
+    value = getattr(alone, key)
+    if key == "objectives":
+        value = replace(tenant.objectives, **{inner_key: getattr(value, inner_key)})
+    elif inner_key:
+        value = (tenant.model_tokens_per_min or {}) | value
+    return replace(tenant, **{key: value})
 
 
 class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
@@ -26,6 +57,7 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     # These go before the fleet file's. Each is a tenant's key, such as `objectives.shed`, and its value as typed.
     settings: dict[str, str] = {}
     settings_at_ms: int = 0  # Of two versions, the later has its settings kept.
+    generation: int = 1  # Of the tenant that was added, or that was given the settings.
 
     def encode(self) -> bytes:
         """Returns the same bytes for equal records."""
@@ -34,26 +66,43 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
         revoked = self.revoked | other.revoked
         return replace(
-            max(self, other, key=lambda r: (r.settings_at_ms, sorted(r.settings.items()))),
+            max(self, other, key=lambda r: (r.settings_at_ms, sorted(r.settings.items()), r.generation)),
             is_removed=self.is_removed or other.is_removed,
             is_added=self.is_added or other.is_added,
             keys=(self.keys | other.keys) - revoked,
             revoked=revoked,
         )
 
+    def clashes_with(self, listed: Tenant) -> bool:
+        """Whether a command gave this name to one tenant, and the file gives it to one with other keys."""
+        has_other_keys = bool(listed.key_sha256) and (self.keys | self.revoked).isdisjoint(listed.key_sha256)
+        return self.is_added and not self.is_removed and has_other_keys
+
+    def settings_of(self, tenant: Tenant) -> dict[str, str]:
+        return self.settings if tenant.generation == self.generation else {}
+
     def over(self, listed: Tenant | None) -> Tenant | None:
-        """Returns the tenant in force, given its entry in the fleet file. Bad settings raise `ValidationError`."""
+        """Returns the tenant in force, given the fleet file's entry of its name. A bad setting is passed over."""
         if self.is_removed or not (listed or self.is_added):
             return None
-        tenant = listed or Tenant(name=self.name)
-        if self.settings:
-            fields: dict[str, Any] = msgspec.to_builtins(tenant)
-            for path, text in self.settings.items():
-                key, _, inner_key = path.partition(".")
-                value = None if text == NO_VALUE else text
-                fields[key] = (fields.get(key) or {}) | {inner_key: value} if inner_key else value
-            tenant = msgspec.convert(fields, Tenant, strict=False)
-        return replace(tenant, key_sha256=tuple(sorted(self.keys.union(tenant.key_sha256))))
+        tenant = listed if listed and not self.clashes_with(listed) else Tenant(name=self.name)
+        if self.is_added:
+            keys = tuple(sorted(self.keys.union(tenant.key_sha256)))
+            tenant = replace(tenant, key_sha256=keys, generation=self.generation)
+        for path, text in self.settings_of(tenant).items():
+            with suppress(msgspec.ValidationError):
+                tenant = with_setting(tenant, path, text)
+        return tenant
+
+    def bad_settings(self) -> dict[str, str]:
+        """Returns what is wrong with each setting that `over` passes over."""
+        problems = {}
+        for path, text in self.settings.items():
+            try:
+                with_setting(Tenant(name=self.name), path, text)
+            except msgspec.ValidationError as error:
+                problems[path] = str(error)
+        return problems
 
 
 _ENCODER = msgspec.json.Encoder(order="deterministic")

@@ -1,9 +1,16 @@
-"""A tenant, as the fleet file lists it."""
+"""A tenant, as the fleet file lists it, and how it keeps its id from one publication to the next.
 
+Usage, request ids, limits and the cache go by a tenant's id. That is its name, unless another tenant had the name
+before it. Keys tell the holders of a name apart.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
 from hashlib import sha256
 from typing import Annotated
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Count, Positive
 from lanternfall.config.fields import Name
@@ -36,3 +43,49 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     max_tokens_per_min: _TokensPerMinute | None = None  # Prompts and replies, over the whole fleet.
     model_tokens_per_min: dict[str, _TokensPerMinute | None] | None = None  # The same, for each model named.
     objectives: TenantObjectives = TenantObjectives()
+    generation: Count = 1  # Which holder of its name it is. A publication sets this, and no file does.
+
+    @property
+    def id(self) -> str:
+        return self.name if self.generation == 1 else f"{self.name}.{self.generation}"
+
+
+def name_in(tenant_id: str) -> str:
+    return tenant_id.partition(".")[0]
+
+
+def holder_of(digests: Collection[str], holders: Iterable[Tenant]) -> Tenant | None:
+    """Returns the first of those tenants that has one of those keys."""
+    return next((each for each in holders if any(digest in digests for digest in each.key_sha256)), None)
+
+
+def identified(
+    listed: Sequence[Tenant], before: Sequence[Tenant], former: Sequence[Tenant]
+) -> tuple[tuple[Tenant, ...], tuple[Tenant, ...]]:
+    """Returns a file's tenants with their ids, and all the tenants that are then former ones.
+
+    A name that returns with one of its old keys is the old tenant, and with other keys it is a new one. A name that
+    never left keeps its id through any change to new keys.
+    """
+    current = {tenant.name: tenant for tenant in before}
+    holders = defaultdict[str, list[Tenant]](list)
+    for tenant in (*before, *former):
+        holders[tenant.name].append(tenant)
+
+    def generation_of(tenant: Tenant) -> int:
+        earlier = holders[tenant.name]
+        same = holder_of(tenant.key_sha256, earlier) or current.get(tenant.name)
+        return same.generation if same else max((each.generation for each in earlier), default=0) + 1
+
+    tenants = tuple(replace(tenant, generation=generation_of(tenant)) for tenant in listed)
+    return tenants, all_but(tenants, (*former, *before))
+
+
+def all_but(listed: Sequence[Tenant], known: Sequence[Tenant]) -> tuple[Tenant, ...]:
+    """Returns what is kept of each known tenant that is not listed."""
+    ids = {tenant.id for tenant in listed}
+    others = {tenant.id: tenant for tenant in known if tenant.id not in ids}
+    return tuple(
+        Tenant(name=each.name, key_sha256=each.key_sha256, generation=each.generation)
+        for each in others.values()
+    )

@@ -20,6 +20,13 @@ class TellTenants(Message, tag="TellTenants"):
     records: list[bytes]
     has_more: bool  # In another message, or for the next question.
     is_all: bool  # The sender has caught up since it started, and the asker now has all that it has.
+    receipt: int = 0  # If not 0, the sender waits for a `TookTenants` with this number.
+
+
+class TookTenants(Message, tag="TookTenants"):
+    """The records are in force at the sender."""
+
+    receipt: int
 
 
 class Work(Struct, array_like=True, gc=False):

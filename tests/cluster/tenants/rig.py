@@ -1,10 +1,12 @@
 """Three schedulers in virtual time that follow a table of tenants, and an operator who calls them over HTTP."""
 
 import asyncio
+from contextlib import suppress
 from itertools import count
 from types import SimpleNamespace
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.tenants.client import TenantClient
@@ -13,7 +15,7 @@ from lanternfall.cluster.tenants.edits import Action, Edit
 from lanternfall.cluster.tenants.follower import TenantFollower
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.config.tenants import key_digest
+from lanternfall.config.tenants import identified, key_digest
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.runtime.store import StoreAway
 from lanternfall.runtime.tls import key_for
@@ -82,11 +84,38 @@ class _Table:
         return entry.revision
 
 
+class _Publications:
+    """Follows the world's last publication, as far as the store can be reached."""
+
+    def __init__(self, world, core, table):
+        self._world, self._core, self._table = world, core, table
+        self._take(world.saved_publications.get(core.io.me.name, (FLEET.tenants, ())))
+
+    def _take(self, publication):
+        tenants, self.former_tenants = self._world.saved_publications[self._core.io.me.name] = publication
+        self._core.tenants.set_fleet(replace(FLEET, tenants=tenants))
+
+    async def catch_up(self):
+        with suppress(StoreAway):
+            await self._table.get("settings")
+            self._take(self._world.publication)
+
+    async def follow(self):
+        while True:
+            await self.catch_up()
+            await asyncio.sleep(1.5)
+
+
 class TenantWorld(World):
     def __init__(self, folder, seed=0):
         super().__init__(seed, FLEET)
         self.folder, self.stored, self.is_store_away = folder, Stored(), False
         self.hidden = set()  # The schedulers that the operator cannot reach.
+        self.publication, self.saved_publications = (FLEET.tenants, ()), {}
+        self.before_call = lambda url, name: None
+
+    def publish_tenants(self, *tenants):
+        self.publication = identified(tenants, *self.publication)
 
     def copy_of(self, name):
         (self.folder / name).mkdir(exist_ok=True)
@@ -94,20 +123,25 @@ class TenantWorld(World):
 
     async def _serve(self, host, server):
         core = host.node
-        follower = TenantFollower(core, core.tenants, _Table(self, host.me.name), self.copy_of(host.me.name))
-        TenantService(core, core.tenants, follower).offer_on(server.offer)
+        table = _Table(self, host.me.name)
+        follower = TenantFollower(core, core.tenants, table, self.copy_of(host.me.name))
+        publications = _Publications(self, core, table)
+        TenantService(core, core.tenants, follower, publications).offer_on(server.offer)
         await follower.until_current()
         await super()._serve(host, server)
-        await follower.follow()
+        await asyncio.gather(follower.follow(), publications.follow())
 
     def operator(self):
         async def call(url, name, body=None, reply_type=object, takes_s=0.0):
+            self.before_call(url, name)
             if url in self.hidden:
                 raise Unreachable(may_have_acted=False)
             exchange = self.call(url, f"POST /admin/{name}", {}, msgspec.to_builtins(body), OPERATOR_KEY)
-            if (line := await exchange.lines.get()) is None or exchange.status != 200:
-                raise Unreachable(may_have_acted=True)
-            return msgspec.json.decode(line, type=reply_type)
+            with suppress(TimeoutError):
+                line = await asyncio.wait_for(exchange.lines.get(), 2 + takes_s)
+                if line is not None and exchange.status == 200:
+                    return msgspec.json.decode(line, type=reply_type)
+            raise Unreachable(may_have_acted=True)
 
         return TenantClient(SimpleNamespace(call=call), {name: name for name in self.schedulers})
 

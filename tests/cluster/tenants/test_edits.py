@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.tenants.edits import edited
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
-from lanternfall.config.tenant_records import decode_record
+from lanternfall.config.tenant_records import TenantRecord, decode_record
 from lanternfall.config.tenants import key_digest
 from tests.api.rig import tenant
 from tests.cluster.tenants.rig import FLEET, edit
@@ -37,6 +37,18 @@ REFUSED = {
         "another tenant's name",
     ),
     "a key for a tenant of the file": ([edit("add-key", "ada", "extra")], "come from the fleet file"),
+    "such a key beside a setting": ([edit("set", "ada", "extra", weight="2")], "come from the fleet file"),
+    "a limit on no model": ([edit("set", "ada", **{"model_tokens_per_min.": "null"})], "no setting"),
+    "a point between thousands": ([edit("set", "ada", max_tokens_per_min="90.000")], "with no point"),
+    "a setting that would be ignored": ([edit("revoke", "ada", weight="2")], "takes no settings"),
+    "an addition that comes again after a change": (
+        [
+            edit("add", "x", "one", weight="2"),
+            edit("set", "x", weight="3"),
+            edit("add", "x", "one", weight="2"),
+        ],
+        "exists already",
+    ),
     "another tenant's key": ([edit("add", "x", "ada")], "belongs to ada"),
     "a revoked key": ([edit("revoke", "ada"), edit("add", "x", "ada")], "was revoked"),
     "no such tenant": ([edit("remove", "x")], "no tenant named x"),
@@ -115,3 +127,19 @@ def test_a_record_of_the_first_version_is_read():
     )
     (directory := TenantDirectory(FLEET)).merge([decode_record(content)])
     assert (owners(directory, "ada", "new"), directory.weight_of("ada")) == ([None, "ada"], 2)
+
+
+@pytest.mark.parametrize("word", ["none", "null", "None"])
+def test_no_word_for_an_absent_value_names_a_cache_domain(word):
+    directory = after(edit("add", "x", "x", cache_domain=word))
+    directory.merge([TenantRecord(version=1, name="ada", settings={"cache_domain": word})])
+    assert [directory.in_force[name].cache_domain for name in ("x", "ada")] == [None, None]
+
+
+def test_a_stored_setting_that_is_bad_is_named_and_passed_over_and_can_be_withdrawn(caplog):
+    settings = {"model_tokens_per_min.": "null", f"model_tokens_per_min.{FLEET.model}": "5"}
+    (directory := TenantDirectory(FLEET)).merge([TenantRecord(version=1, name="ada", settings=settings)])
+    assert directory.in_force["ada"].model_tokens_per_min == {FLEET.model: 5}
+    assert "'model_tokens_per_min.' of the tenant 'ada'" in caplog.text
+    after(edit("set", "ada", **{"model_tokens_per_min.": ""}), directory=directory)
+    assert not directory.record_of("ada").bad_settings()

@@ -3,6 +3,7 @@
 import asyncio
 import sqlite3
 from contextlib import suppress
+from itertools import takewhile
 from random import Random
 
 import pytest
@@ -57,8 +58,18 @@ def test_both_processes_at_one_port_refuse_a_key_though_the_command_reaches_one(
         silence_peers(world)
         world.hidden = {pair[not reaches_interim]}
         await world.make(edit("revoke", "bob", "bob"))
-        await asyncio.sleep(0.01)  # The command does not wait for the message between the two.
         assert await world.takers("bob") == [False] * 4
+
+    TenantWorld(tmp_path).run(story)
+
+
+def test_a_port_is_unconfirmed_while_one_of_its_two_processes_has_not_heard(tmp_path):
+    async def story(world):
+        holder, interim = world.schedulers[1], interim_name(world.schedulers[1], 1)
+        world.emulation.boot(interim, "scheduler", "here")
+        await asyncio.sleep(10)
+        world.hidden = world.far_side = {interim}
+        assert holder in (await world.make(edit("revoke", "bob", "bob"))).unconfirmed
 
     TenantWorld(tmp_path).run(story)
 
@@ -204,7 +215,7 @@ def test_random_commands_under_random_faults(seed, tmp_path):
                 working[new_key] = name
 
     async def story(world):
-        for step in range(80):
+        for step in takewhile(lambda step: step < 80 or not revoked_at, range(400)):
             if rng.random() < 0.4:
                 asyncio.get_running_loop().call_later(rng.random() * 0.1, fault, world)
             await command(world, f"key-{step}")
@@ -213,7 +224,7 @@ def test_random_commands_under_random_faults(seed, tmp_path):
                 assert not any([await world.takes(name, key) for name in sorted(schedulers)]), key
         world.far_side, world.is_store_away = set(), False
         await asyncio.sleep(10)
-        assert revoked_at or working
+        assert revoked_at
         for key in *working, *revoked_at:
             assert await world.takers(key) == (ALL if key in working else NONE), key
         stored = {name: entry.value for name, entry in world.stored.entries.items()}

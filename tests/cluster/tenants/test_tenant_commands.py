@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from urllib.error import HTTPError
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
@@ -17,7 +18,7 @@ from lanternfall.config.errors import InputError
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.loadgen.tenants import keys_for
 from tests.api.rig import tenant
-from tests.cluster.live import eventually, fetch, small_fleet
+from tests.cluster.live import eventually, fetch, patient_fleet, small_fleet
 
 BAD = {
     "add": "either a NAME",
@@ -37,6 +38,45 @@ def test_bad_input_is_refused_by_name(words, complaint, tmp_path):
     assert isinstance(error, InputError) and complaint in str(error)
 
 
+def works(cluster, key, role="scheduler"):
+    body = {"model": "lanternfall", "prompt": [1], "max_tokens": 1} if role == "decode" else None
+    try:
+        return bool(
+            fetch(
+                cluster, f"{cluster.nodes(role)[0].url}/v1/{'completions' if body else 'models'}", body, key
+            )
+        )
+    except HTTPError as error:
+        if error.code != 401:
+            raise
+        return False
+
+
+@pytest.mark.live
+def test_pods_refuse_a_revoked_key_and_no_name_passes_between_the_file_and_a_command(start_cluster):
+    def run(*words):
+        command = [sys.executable, "-m", "lanternfall", *words, f"--state={cluster.state}"]
+        done = subprocess.run(command, capture_output=True, text=True)
+        return done.stderr if done.returncode else ""
+
+    def publish(*tenants):
+        (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(replace(fleet, tenants=tenants)))
+        return run("publish", f"--fleet={path}")
+
+    fleet = replace(
+        patient_fleet(), pod_doors=True, tenants=(tenant("first"), tenant("leaked"), tenant("gone"))
+    )
+    cluster = start_cluster(fleet)
+    eventually(lambda: works(cluster, "leaked", "decode"))
+    eventually(lambda: not run("tenants", "revoke", "leaked", "--all"))
+    assert not works(cluster, "leaked", "decode")
+
+    eventually(lambda: not run("tenants", "add", "acme", f"--key-sha256={'0' * 64}"))
+    assert "`tenants add` has made" in publish(tenant("first"), tenant("acme"))
+    assert not publish(tenant("first"))
+    assert "another tenant's name" in run("tenants", "add", "gone")
+
+
 @pytest.mark.live
 def test_commands_outlast_a_restore_and_a_start_on_the_unchanged_fleet_file(tmp_path):
     def lanternfall(*words, state=tmp_path):
@@ -45,13 +85,6 @@ def test_commands_outlast_a_restore_and_a_start_on_the_unchanged_fleet_file(tmp_
 
     def run(*words):
         return lanternfall("tenants", *words)
-
-    def works(cluster, key):
-        try:
-            return bool(fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models", key=key))
-        except HTTPError as error:
-            assert error.code == 401
-            return False
 
     fleet = replace(small_fleet(1), stores=1, controllers=0, tenants=(tenant("first"), tenant("leaked")))
     with Cluster.start(fleet, tmp_path) as cluster:

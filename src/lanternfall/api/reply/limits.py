@@ -11,7 +11,7 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.api.tenants.token_limits import TokenLimits, limits_of
+from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.protocol.interfaces import SchedulerInterface
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
@@ -49,7 +49,7 @@ class StreamLimits:
 
     def check_tokens(self, connection: HttpConnection, parsed: ParsedRequest, *others: ParsedRequest) -> None:
         """Raises unless its tenant may send that prompt now, and the others of the same call."""
-        if limits := limits_of(parsed.account.tenant, parsed.request.model):
+        if limits := parsed.account.token_limits(parsed.request.model):
             try:
                 self.tokens.check(
                     limits, sum([len(each.request.tokens) for each in (parsed, *others)]) // TOKEN_BYTES
@@ -62,7 +62,7 @@ class StreamLimits:
     def count_tokens_of(self, stream: ResponseStream) -> None:
         """Charges its prompt now, and its reply from now on. A resume's prompt has been charged already."""
         request = stream.parsed.request
-        if not (limits := limits_of(stream.parsed.account.tenant, request.model)):
+        if not (limits := stream.parsed.account.token_limits(request.model)):
             return
 
         def position() -> int:
@@ -90,7 +90,7 @@ class StreamLimits:
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         account.open_streams -= 1
         self.tokens.close(stream, was_accepted=stream.accepted)
-        if not stream.accepted and (limits := limits_of(account.tenant, stream.parsed.request.model)):
+        if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
         self._deferrable[account].pop(stream, None)
         if not account.open_streams:

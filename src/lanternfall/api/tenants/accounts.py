@@ -15,6 +15,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.tenants.quotas import Quota, Quotas
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.tenants import Tenant, key_digest
+from lanternfall.protocol.tenants import TokenLimit
 
 IDLE_S = 120.0
 _RECENT_S = 30.0
@@ -36,11 +37,12 @@ class TenantTotals(Struct, gc=False):
 
 
 class Account:
-    """One tenant at one scheduler."""
+    """One tenant at one scheduler. Its name is the tenant's id."""
 
-    def __init__(self, tenant: Tenant, quota: Quota) -> None:
+    def __init__(self, tenant: Tenant, quota: Quota, directory: TenantDirectory) -> None:
         self.tenant, self.quota = tenant, quota
-        self.name, self.cache_domain = tenant.name, _cache_domain(tenant)
+        self._directory = directory
+        self.name, self.cache_domain = tenant.id, _cache_domain(tenant)
         self.totals = TenantTotals()
         self.open_streams = 0  # Resumes that wait under `max_streams` are included.
         self.opened_s = self._called_s = time.monotonic()
@@ -66,6 +68,15 @@ class Account:
         if tenant.max_requests_per_s != self.tenant.max_requests_per_s:
             self._paid_until_s = float("-inf")
         self.tenant, self.cache_domain = tenant, _cache_domain(tenant)
+
+    def token_limits(self, model: str) -> list[TokenLimit]:
+        """A limit on a name that has become an alias covers the models that the alias stands for."""
+        tenant = self.tenant
+        limits = [(self.name, "", tenant.max_tokens_per_min)] if tenant.max_tokens_per_min else []
+        for name, tokens in (tenant.model_tokens_per_min or {}).items():
+            if tokens and (name == model or model in self._directory.models_of_alias.get(name, ())):
+                limits.append((self.name, name, tokens))
+        return limits
 
     @property
     def is_at_stream_limit(self) -> bool:
@@ -119,13 +130,13 @@ class Keyring:
         return len(self._alive)
 
     def account_named(self, name: str) -> Account:
-        """Returns the account of a tenant that is in force, and opens one if need be."""
-        if account := self._recent.get(name):
-            self._recent.move_to_end(name)
-            return account
+        """Returns the account of the tenant that now has that name, and opens one if need be."""
         tenant = self._directory.in_force[name]
-        account = self._alive.get(name) or Account(tenant, self._quotas.of(tenant))
-        self._recent[name] = self._alive[name] = account
+        if account := self._recent.get(tenant.id):
+            self._recent.move_to_end(account.name)
+            return account
+        account = self._alive.get(tenant.id) or Account(tenant, self._quotas.of(tenant), self._directory)
+        self._recent[account.name] = self._alive[account.name] = account
         return account
 
     def account_for(self, authorization: bytes) -> Account:
@@ -148,7 +159,7 @@ class Keyring:
         if len(in_force) <= count:
             return list(map(self.account_named, in_force))
         latest = islice(reversed(self._recent.values()), _CANDIDATES_FOR_BUSIEST)
-        accounts = [account for account in latest if account.name in in_force]
+        accounts = [account for account in latest if self._directory.with_id(account.name)]
         return nlargest(
             count, accounts, key=lambda account: account.recent_calls(now_s) + account.open_streams
         )
@@ -166,13 +177,13 @@ class Keyring:
         if self._is_shared != self._directory.has_several:
             self._is_shared = self._directory.has_several
             self._quotas.set_shared(self._is_shared)
-            names = list(self._alive)
+            names = [account.tenant.name for account in self._alive.values()]
         for name in names:
-            if (account := self._alive.get(name)) and (tenant := self._directory.in_force.get(name)):
+            if (tenant := self._directory.in_force.get(name)) and (account := self._alive.get(tenant.id)):
                 account.set_tenant(tenant)
                 self._quotas.of(tenant)
 
 
 def _cache_domain(tenant: Tenant) -> str:
     """The two kinds are kept apart, so that naming a domain after a tenant does not join that tenant's cache."""
-    return f"domain {tenant.cache_domain}" if tenant.cache_domain else f"tenant {tenant.name}"
+    return f"domain {tenant.cache_domain}" if tenant.cache_domain else f"tenant {tenant.id}"

@@ -104,13 +104,13 @@ class Quotas:
 
     def of(self, tenant: Tenant) -> Quota:
         """Returns the tenant's quota, at its present share. It lasts for as long as anything is charged to it."""
-        if quota := self._of_tenant.get(tenant.name):
+        if quota := self._of_tenant.get(tenant.id):
             quota.cpu.set_share(self._cpu_share, tenant.weight)
             return quota
         pools = [self.buffered_bytes, self.connections, self.prompt_bytes, self._lookups]
         pools += [self.unread_bytes, self.head_bytes]
         cpu = CpuBudget(self._cpu_share, tenant.weight, self._peers)
-        quota = self._of_tenant[tenant.name] = Quota(cpu, *map(PoolUsage, pools))
+        quota = self._of_tenant[tenant.id] = Quota(cpu, *map(PoolUsage, pools))
         return quota
 
 

@@ -10,7 +10,6 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from lanternfall.api.errors import ApiError
-from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.tenants import TokenLimit
 from lanternfall.scheduler.admission.token_buckets import BUCKET_S, TokenBuckets
 
@@ -21,13 +20,6 @@ class _Meter:
     position: Callable[[], int]  # How many tokens its reply has reached.
     charged_position: int
     prompt_tokens: int
-
-
-def limits_of(tenant: Tenant, model: str) -> list[TokenLimit]:
-    limits = [(tenant.name, "", tenant.max_tokens_per_min)] if tenant.max_tokens_per_min else []
-    if tenant.model_tokens_per_min and (tokens := tenant.model_tokens_per_min.get(model)):
-        limits.append((tenant.name, model, tokens))
-    return limits
 
 
 class TokenLimits:

@@ -36,6 +36,7 @@ class Publication:
     unsaved: list[str] = field(default_factory=list)  # They have these in force, but not on their disks.
     out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
     overridden: list[str] = field(default_factory=list)  # Tenants for which a command overrules the file.
+    unlimited: list[str] = field(default_factory=list)  # Tenants with a limit on a model that it drops.
     is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
 
     @property

@@ -32,6 +32,7 @@ from lanternfall.cluster.settings.order import (
     newer_of,
     revoking,
     with_common_keys,
+    with_tenant_ids,
 )
 from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
 from lanternfall.config.catalog import catalog_of, founded, redefined_models
@@ -148,7 +149,8 @@ class FleetFile:
         is_kept = (
             bool(its_file and self._is_same_file(its_file, last.basis)) and last.serial > self._replaces_up_to
         )
-        fleet = last.over(self._fleet) if is_kept else revoking(self._fleet, revoked, secret)
+        fleet, former = with_tenant_ids(last.over(self._fleet) if is_kept else self._fleet, last, secret)
+        fleet = fleet if is_kept else revoking(fleet, revoked, secret)
         catalog = catalog_of(self._founded(last, next(iter(earlier_files.values()), None)))
         if is_kept and last.catalog and self._has_same_models(last):
             catalog = last.catalog
@@ -160,6 +162,7 @@ class FleetFile:
             model_digest=self._setup.config.model_digest,
             catalog=catalog,
             revoked_sha256=revoked,
+            former_tenants=former,
             history=followed_by(secrets.randbits(32), last.history),
         )
 

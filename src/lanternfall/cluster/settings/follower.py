@@ -34,6 +34,7 @@ from lanternfall.config.settings import (
     SettingsStatus,
     models_agree,
 )
+from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import POD_ROLES, Node, StoreEntry
 from lanternfall.protocol.settings import AskSettings, TellSettings
 from lanternfall.runtime.process import rest, write_atomically
@@ -95,7 +96,9 @@ class SettingsFollower:
         """Notes the newest settings as they are encoded, and what peers that ask for them will be told."""
         self._content = for_pods = content
         if len(content) > _PIECE_BYTES:
-            brief = replace(self._newest, tenants=(), revoked_sha256=frozenset(), history=())
+            brief = replace(
+                self._newest, tenants=(), revoked_sha256=frozenset(), history=(), former_tenants=()
+            )
             for_pods = msgspec.msgpack.encode(brief)
         # Each with its checksum, by whether the asker checks keys.
         self._answers = {True: (content, zlib.crc32(content)), False: (for_pods, zlib.crc32(for_pods))}
@@ -107,6 +110,10 @@ class SettingsFollower:
             is_busy=self._taking.locked(),
             publication_id=self._newest.history[-1] if self._newest.history else 0,
         )
+
+    @property
+    def former_tenants(self) -> tuple[Tenant, ...]:
+        return self._newest.former_tenants
 
     def content(self) -> bytes:
         """The settings in force, as they were published."""

@@ -17,6 +17,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
     Settings,
 )
+from lanternfall.config.tenants import Tenant, all_but, identified
 
 SETTINGS_KEY = "settings"
 _MAX_HISTORY = 1000
@@ -46,9 +47,9 @@ def _is_unknown_to(settings: Settings, other: Settings) -> bool:
 
 def with_common_keys(newest: Settings, rival: Settings) -> Settings:
     """Merges two publications into one in which only the keys of both work."""
-    keys = {(tenant.name, key) for tenant in rival.tenants for key in tenant.key_sha256}
+    keys = {(tenant.id, key) for tenant in rival.tenants for key in tenant.key_sha256}
     first, *others = (
-        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if (tenant.name, key) in keys))
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if (tenant.id, key) in keys))
         for tenant in newest.tenants
     )
     if rival.tenants[0].has_cluster_key is False or rival.tenants[0].name != first.name:
@@ -68,6 +69,9 @@ def _following_both(newest: Settings, other: Settings) -> Settings:
         newest,
         serial=newest.serial + 1,
         revoked_sha256=newest.revoked_sha256 | other.revoked_sha256,
+        former_tenants=all_but(
+            newest.tenants, (*newest.former_tenants, *other.former_tenants, *other.tenants)
+        ),
         history=followed_by(zlib.crc32(msgspec.msgpack.encode(history)), history, newest.history[-1]),
     )
 
@@ -81,6 +85,16 @@ def followed_by(own_id: int, history: Sequence[int], *latest: int) -> tuple[int,
 def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
     """The digest of every key that works in that fleet, the cluster's own included."""
     return frozenset(key for tenant in with_cluster_key(fleet, secret).tenants for key in tenant.key_sha256)
+
+
+def with_tenant_ids(fleet: Fleet, last: Settings, secret: bytes) -> tuple[Fleet, tuple[Tenant, ...]]:
+    """Returns the fleet as it is published after `last`, and the tenants that are then former ones."""
+    new, old = (with_cluster_key(each, secret).tenants for each in (fleet, last.over(fleet)))
+    keyed, former = identified(new, old, last.former_tenants)
+    pairs = zip(fleet.tenants, keyed, strict=True)
+    return replace(
+        fleet, tenants=tuple(replace(each, generation=its.generation) for each, its in pairs)
+    ), former
 
 
 def revoking(fleet: Fleet, revoked: frozenset[str], secret: bytes) -> Fleet:

@@ -18,6 +18,8 @@ from msgspec.structs import replace
 from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.handover import port_owner
+from lanternfall.cluster.key_checkers import expected_schedulers
 from lanternfall.cluster.local.layout import Layout
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
@@ -33,8 +35,10 @@ from lanternfall.cluster.settings.order import (
     followed_by,
     keys_of,
     revoking,
+    with_tenant_ids,
 )
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
+from lanternfall.cluster.tenants.conflicts import check_against_commands
 from lanternfall.config.catalog import catalog_of, founded, meaning_digest, redefined_models, succeeding
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
@@ -49,7 +53,8 @@ from lanternfall.config.settings import (
     models_agree,
     startup_digest,
 )
-from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
+from lanternfall.config.tenants import all_but
+from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.store import StoreAway, Table
@@ -83,6 +88,16 @@ def publish(
         raise
 
 
+def first_publication(fleet: Fleet) -> BootstrapConfig:
+    """Returns the fleet as a new store would hold it. Bad files, or too many tenants, raise `InputError`."""
+    alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
+    text = text_digest(fleet)
+    fleet = founded(fleet, model_digest(fleet, alphabet, text), model_digests(fleet))
+    bootstrap = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text)
+    _require_room_for(bootstrap)
+    return bootstrap
+
+
 class _Publisher:
     def __init__(
         self, fleet: Fleet, access: StoreAccess, force: bool, check: bool, is_under_up: bool
@@ -92,11 +107,7 @@ class _Publisher:
         self._force = force
         self._check = check
         self._is_under_up = is_under_up
-        alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
-        text = text_digest(fleet)
-        fleet = founded(fleet, model_digest(fleet, alphabet, text), model_digests(fleet))
-        self._as_first = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text)
-        _require_room_for(self._as_first)
+        self._as_first = first_publication(fleet)
         self.has_written = False
         self._obstacle = access.complaint("no store there answers to this secret")
 
@@ -149,7 +160,7 @@ class _Publisher:
             return None
         if not before.layout.nodes:
             await _require_store_of(self._fleet.stores, table, _stores_in(stored_bootstrap.value))
-        wanted, publication = self._checked(before, stored_settings.value, records)
+        wanted, publication = await self._checked(before, stored_settings.value, records, table)
         if self._check:
             return publication
         statuses = await statuses_of(members, self._access)
@@ -181,7 +192,7 @@ class _Publisher:
                 in_force = await client.call(best_informed.url, "published", None, bytes)
             except Unreachable:
                 return None
-            wanted, publication = self._checked(before, in_force, records)
+            wanted, publication = await self._checked(before, in_force, records, table)
             if not set(publication.changed_keys) <= set(LIVE_KEYS):
                 return None
             publication.is_stored = False
@@ -196,17 +207,19 @@ class _Publisher:
         takers = [member.role for member, error in zip(statuses, answers, strict=True) if error is None]
         return publication if "scheduler" in takers else None
 
-    def _checked(
-        self, before: BootstrapConfig, in_force: bytes, records: Sequence[MemberRecord]
+    async def _checked(
+        self, before: BootstrapConfig, in_force: bytes, records: Sequence[MemberRecord], table: Table
     ) -> tuple[BootstrapConfig, Publication]:
         """Returns what to publish and what would change. Raises `InputError` if the nodes could not take it up."""
         members, is_under_up = _running(records), bool(before.layout.nodes)
-        old_fleet = _settings_in(in_force, before, self._access.secret).over(before.layout.fleet)
+        old = _settings_in(in_force, before, self._access.secret)
+        old_fleet = old.over(before.layout.fleet)
         if before.text_digest and not old_fleet.lineage:  # An earlier release published it.
             meaning = meaning_digest(old_fleet.default_model, before.text_digest)
             old_fleet = founded(old_fleet, before.model_digest, {old_fleet.default_model.name: meaning})
         is_running = is_under_up or (bool(members) and not self._force)
         fleet = succeeding(old_fleet, self._as_first.layout.fleet, is_running=is_running)
+        fleet, _ = with_tenant_ids(fleet, old, self._access.secret)
         known_tokenizer = (before.layout.fleet if is_under_up else fleet).tokenizer
         fleet = replace(fleet, alphabets=packed_alphabets(fleet, known_tokenizer))
         wanted = replace(self._as_first, layout=replace(self._as_first.layout, fleet=fleet))
@@ -227,9 +240,10 @@ class _Publisher:
             )
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
-        return wanted, Publication(
-            0, changes, members, outdated, out_of_touch=_schedulers_out_of_touch(old_fleet, records)
-        )
+        publication = Publication(0, changes, members, outdated)
+        publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
+        publication.unlimited = await check_against_commands(old_fleet, fleet, table.connection)
+        return wanted, publication
 
     async def _successor(
         self,
@@ -240,11 +254,9 @@ class _Publisher:
         table: Table,
     ) -> Settings:
         """The new settings. They outrank those of every node too, since the store may have gone back."""
-        fleet, secret, old = (
-            self._fleet,
-            self._access.secret,
-            _settings_in(in_force, before, self._access.secret),
-        )
+        secret = self._access.secret
+        old = _settings_in(in_force, before, secret)
+        fleet, former = with_tenant_ids(self._fleet, old, secret)
         serials = [max(each.serial, each.refused_serial) for each in statuses.values()]
         now_ms = (
             await table.connection.ask_time_ms()
@@ -264,6 +276,7 @@ class _Publisher:
             model_digest=wanted.model_digest,
             catalog=catalog_of(wanted.layout.fleet),
             revoked_sha256=revoked,
+            former_tenants=former,
             history=followed_by(
                 secrets.randbits(32), old.history, *(each.publication_id for each in statuses.values())
             ),
@@ -289,7 +302,14 @@ def _settings_in(content: bytes, bootstrap: BootstrapConfig, secret: bytes) -> S
     if stored.serial >= bootstrap.serial and bool(stored.basis) == bool(initial.basis):
         return stored
     tenants = revoking(fleet, stored.revoked_sha256, secret).tenants
-    return replace(initial, tenants=tenants, revoked_sha256=stored.revoked_sha256, history=stored.history)
+    former = all_but(tenants, (*stored.former_tenants, *stored.tenants))
+    return replace(
+        initial,
+        tenants=tenants,
+        former_tenants=former,
+        revoked_sha256=stored.revoked_sha256,
+        history=stored.history,
+    )
 
 
 def _running(records: Sequence[MemberRecord]) -> list[Member]:
@@ -316,10 +336,8 @@ def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> l
     """A scheduler that is cut off still accepts the old keys. One in the fleet file may even start that way."""
     if all(record.state == "left" for record in records):
         return []  # The cluster has not started, or has stopped.
-    named = {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"}
-    states = {record.member.name: record.state for record in records if record.member.role == "scheduler"}
-    expired = {name for name, state in states.items() if state == "expired"}
-    return sorted(name for name in named | expired if states.get(name) != "joined")
+    in_touch = {port_owner(member.name) for member in _running(records)}
+    return sorted(expected_schedulers(fleet, records).keys() - in_touch)
 
 
 def _published(content: bytes, force: bool) -> BootstrapConfig | None:

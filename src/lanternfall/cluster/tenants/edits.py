@@ -1,5 +1,6 @@
 """What each `lanternfall tenants` command does to a tenant's record. An edit that is made twice counts once."""
 
+from collections.abc import Sequence
 from enum import Enum
 
 import msgspec
@@ -11,15 +12,17 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.fields import Name
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import tenant_problems
-from lanternfall.config.objectives import TenantObjectives
-from lanternfall.config.tenant_records import TenantRecord
-from lanternfall.config.tenants import KeyDigest
-
-MODEL_LIMIT = "model_tokens_per_min."
-SETTINGS = (
-    *("weight", "cache_domain", "max_requests_per_s", "max_streams", "max_tokens_per_min"),
-    *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
+from lanternfall.config.tenant_records import (
+    MODEL_LIMIT,
+    NO_VALUE,
+    SETTINGS,
+    TenantRecord,
+    is_no_value,
+    with_setting,
 )
+from lanternfall.config.tenants import KeyDigest, Tenant, holder_of
+
+_WHOLE_NUMBERS = ("max_streams", "max_tokens_per_min", MODEL_LIMIT)
 _MAX_KEYS = 100
 _MAX_SETTING_CHARACTERS = 256
 
@@ -42,38 +45,52 @@ class Edit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     name: Name
     key_sha256: frozenset[KeyDigest] = frozenset()  # To add or to revoke. With none, all are revoked.
     settings: dict[str, str] = {}  # An empty value goes back to the fleet file's, or to the default.
+    # As `tenants/list` gave it. The edit is then made only if the tenant has not changed since, so a copy that
+    # waited at a frozen scheduler undoes no later edit.
+    if_revision: str = ""
 
 
-def edited(edit: Edit, directory: TenantDirectory, fleet: Fleet, now_ms: int) -> TenantRecord:
-    """Returns the tenant's record after that edit, or raises `InputError`."""
+def edited(
+    edit: Edit, directory: TenantDirectory, fleet: Fleet, now_ms: int, former: Sequence[Tenant] = ()
+) -> TenantRecord:
+    """Returns the tenant's record after that edit, or raises `InputError`. The file has dropped the `former`."""
     name = edit.name
     record = directory.record_of(name)
     tenant = directory.in_force.get(name)
-    listed = directory.listed.get(name)
-    its_keys = record.keys | record.revoked | frozenset(listed.key_sha256 if listed else ())
+    if edit.action is Action.ADD and tenant:
+        has_its_keys = record.is_added and edit.key_sha256 and edit.key_sha256 <= record.keys
+        if has_its_keys and _with_settings(record, edit, tenant, fleet, now_ms).settings == record.settings:
+            return record
+        raise InputError(f"the tenant {name} exists already")
     if edit.action is Action.ADD:
-        if tenant and record.is_added and edit.key_sha256 and edit.key_sha256 <= record.keys:
-            return _with_settings(record, edit, directory, fleet, now_ms)
-        if tenant:
-            raise InputError(f"the tenant {name} exists already")
-        if name in directory.encoded:
+        earlier = [each for each in former if each.name == name]
+        same = holder_of(edit.key_sha256, earlier)
+        if name in directory.encoded or (earlier and not same):
             raise InputError(
                 f"{name} was another tenant's name, and its usage and cache go by it; choose a new one"
             )
-        record = replace(record, is_added=True)
-    elif not (tenant or (edit.action.only_takes_away and name in directory.encoded)):
+        tenant = same or Tenant(name=name)
+        record = replace(record, is_added=True, generation=tenant.generation)
+    if edit.action.only_takes_away and (tenant or name in directory.encoded):
+        return _without_keys(record, edit, tenant)
+    if not tenant:
         raise InputError(f"there is no tenant named {name}")
-    if edit.action is Action.REMOVE:
-        return replace(record, is_removed=True, keys=frozenset(), revoked=its_keys)
-    if edit.action is Action.ADD_KEY and not record.is_added:
+    if edit.key_sha256 and not record.is_added:
         # Such a key would outlive the tenant's removal from the file, and work for the next one of its name.
         raise InputError(f"the keys of {name} come from the fleet file; add one there, and publish it")
-    if edit.action is Action.REVOKE:
-        if unknown := edit.key_sha256 - its_keys:
-            raise InputError(f"{name} has no key with the SHA-256 {min(unknown)}")
-        revoked = edit.key_sha256 or its_keys
-        return replace(record, keys=record.keys - revoked, revoked=record.revoked | revoked)
-    return _with_settings(_with_keys(record, edit, directory), edit, directory, fleet, now_ms)
+    return _with_settings(_with_keys(record, edit, directory), edit, tenant, fleet, now_ms)
+
+
+def _without_keys(record: TenantRecord, edit: Edit, tenant: Tenant | None) -> TenantRecord:
+    if edit.settings:
+        raise InputError(f"`{edit.action.value}` takes no settings")
+    its_keys = record.keys | record.revoked | frozenset(tenant.key_sha256 if tenant else ())
+    if edit.action is Action.REMOVE:
+        return replace(record, is_removed=True, keys=frozenset(), revoked=its_keys)
+    if unknown := edit.key_sha256 - its_keys:
+        raise InputError(f"{record.name} has no key with the SHA-256 {min(unknown)}")
+    revoked = edit.key_sha256 or its_keys
+    return replace(record, keys=record.keys - revoked, revoked=record.revoked | revoked)
 
 
 def _with_keys(record: TenantRecord, edit: Edit, directory: TenantDirectory) -> TenantRecord:
@@ -88,23 +105,37 @@ def _with_keys(record: TenantRecord, edit: Edit, directory: TenantDirectory) -> 
 
 
 def _with_settings(
-    record: TenantRecord, edit: Edit, directory: TenantDirectory, fleet: Fleet, now_ms: int
+    record: TenantRecord, edit: Edit, tenant: Tenant, fleet: Fleet, now_ms: int
 ) -> TenantRecord:
-    for key, text in edit.settings.items():
-        if key not in SETTINGS and not key.startswith(MODEL_LIMIT):
-            raise InputError(
-                f"`{key}` is no setting of a tenant. They are {', '.join(SETTINGS)} and {MODEL_LIMIT}MODEL"
-            )
-        if len(text) > _MAX_SETTING_CHARACTERS:
-            raise InputError(f"`{key}` may have {_MAX_SETTING_CHARACTERS} characters")
-    settings = {key: text for key, text in (record.settings | edit.settings).items() if text}
-    if settings == record.settings:
+    given = {path: NO_VALUE if is_no_value(text) else text for path, text in edit.settings.items()}
+    before = record.settings_of(tenant)
+    for path, text in given.items():
+        is_withdrawn = not text and path in (*SETTINGS, *before)  # Even a bad one that is stored may be.
+        if not is_withdrawn and (problem := _problem_of(path, text or NO_VALUE, fleet)):
+            raise InputError(f"tenant {record.name}: {problem}")
+    settings = {path: text for path, text in (before | given).items() if text}
+    if settings == before and not (given and edit.if_revision):
         return record
-    record = replace(record, settings=settings, settings_at_ms=max(now_ms, record.settings_at_ms + 1))
+    settings_at_ms = max(now_ms, record.settings_at_ms + 1)
+    return replace(record, settings=settings, settings_at_ms=settings_at_ms, generation=tenant.generation)
+
+
+def _problem_of(path: str, text: str, fleet: Fleet) -> str:
+    if len(text) > _MAX_SETTING_CHARACTERS or not text.isprintable():
+        return f"`{path}` may have {_MAX_SETTING_CHARACTERS} printable characters"
+    if (
+        path.startswith(_WHOLE_NUMBERS)
+        and "." in text
+        and "e" not in text.lower()
+        and not text.endswith(".0")
+    ):
+        return f"`{path}` is a whole number, so write it with no point, not as {text}"
     try:
-        tenant = record.over(directory.listed.get(record.name))
+        alone = with_setting(Tenant(name=""), path, text)
     except msgspec.ValidationError as error:
-        raise InputError(f"tenant {record.name}: {error}") from None
-    if tenant and (problem := next(tenant_problems(tenant, fleet, ""), None)):
-        raise InputError(f"tenant {record.name}: {problem}")
-    return record
+        return str(error)
+    if not path.startswith(MODEL_LIMIT):
+        return next(tenant_problems(alone, fleet, ""), "")
+    if (model := path.removeprefix(MODEL_LIMIT)) in fleet.model_named or model in fleet.aliases:
+        return ""
+    return f"`model_tokens_per_min` names {model}, which is not one of the fleet's models"

@@ -1,21 +1,21 @@
-"""Keeps one scheduler's directory of tenants in step with the store, its peers and its own disk."""
+"""Keeps one node's directory of tenants in step with the store, the schedulers and its own disk."""
 
 import asyncio
 import logging
 import sqlite3
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from typing import Any
 
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.tenants.copy import SUFFIX, DiskCopy
 from lanternfall.cluster.tenants.peers import PeerExchange
 from lanternfall.cluster.tenants.table import TENANTS_TABLE, StoredTenants
 from lanternfall.config.directory import TenantDirectory
-from lanternfall.config.tenant_records import decode_record
+from lanternfall.config.tenant_records import TenantRecord, decode_record
 from lanternfall.protocol.node import Node
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
-from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
 
@@ -52,7 +52,7 @@ class TenantFollower:
         rounds = 0
         while True:
             answers = rest(self._poll_s / 2 if self.peers.ask() or rounds else 0)
-            is_answered, _ = await asyncio.gather(self._catch_up(), answers)
+            is_answered, _ = await asyncio.gather(self.catch_up(), answers)
             has_read_store |= is_answered
             is_alone = rounds >= _ROUNDS_BEFORE_SERVING_ALONE
             has_source = has_read_store or self.peers.has_heard_all or (self._has_copy and is_alone)
@@ -70,7 +70,7 @@ class TenantFollower:
         async def follow_store() -> None:
             while True:
                 with suppress(StoreAway):
-                    while await self._catch_up() and self.stored.unstored:
+                    while await self.catch_up() and self.stored.unstored:
                         await self.stored.give_back()
                 await rest(self._poll_s * self._rng.uniform(0.5, 1))
 
@@ -91,6 +91,19 @@ class TenantFollower:
         async with asyncio.TaskGroup() as group:
             for job in follow_store(), follow_peers(), keep_saved():
                 group.create_task(job)
+
+    def offer_on(self, offer: Callable[[str, Callable[..., object], Any], None]) -> None:
+        offer("tenants/take", lambda records: asyncio.ensure_future(self.take(records)), list[TenantRecord])
+
+    async def take(self, records: list[TenantRecord]) -> bool | None:
+        """Puts records in force that a scheduler made, and returns whether they are on this node's disk.
+
+        Returns `None` if another process at its port may lack them.
+        """
+        self._directory.merge(records)
+        names = [record.name for record in records]
+        is_told, is_saved = await asyncio.gather(self.peers.tell_those_at_this_port(names), self.save())
+        return is_saved if is_told else None
 
     async def save(self) -> bool:
         """Returns whether the disk has all that was in force at the call.
@@ -117,7 +130,8 @@ class TenantFollower:
             return False
         return True
 
-    async def _catch_up(self) -> bool:
+    async def catch_up(self) -> bool:
+        """Returns whether the store answered."""
         try:
             await self.stored.catch_up()
         except StoreAway:
@@ -128,6 +142,8 @@ class TenantFollower:
         self._unsaved.update(name for name in names if name in self._directory.encoded)
 
 
-def follower_for(setup: Setup, scheduler: Scheduler, connection: StoreConnection) -> TenantFollower:
-    copy = DiskCopy(setup.directory("tenants") / f"{scheduler.io.me.name}{SUFFIX}", setup.secret)
-    return TenantFollower(scheduler, scheduler.tenants, Table(connection, TENANTS_TABLE), copy)
+def follower_for(
+    setup: Setup, core: Node, directory: TenantDirectory, connection: StoreConnection
+) -> TenantFollower:
+    copy = DiskCopy(setup.directory("tenants") / f"{core.io.me.name}{SUFFIX}", setup.secret)
+    return TenantFollower(core, directory, Table(connection, TENANTS_TABLE), copy)

@@ -10,15 +10,19 @@ from collections.abc import Callable, Collection, Iterator
 from hashlib import blake2s
 from itertools import islice
 
-from lanternfall.cluster.handover import share_a_port
+from lanternfall.cluster.handover import port_owner
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.tenant_records import decode_record
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.tenants import AskTenants, TellTenants
+from lanternfall.protocol.tenants import AskTenants, TellTenants, TookTenants
+from lanternfall.runtime.process import rest
 
 _BUCKETS = 512
 _PIECE_BYTES = 30_000  # Any node may send this much over any link.
 _MAX_PIECES = 4
+AWAIT_RECEIPTS_S = 3.0
+_AWAIT_HOLDER_S = 10.0
+_RETRY_S = 0.1
 
 
 class Buckets:
@@ -57,7 +61,11 @@ class PeerExchange:
         self._buckets = Buckets(directory)
         self.has_heard_all = False  # From a scheduler that had caught up itself.
         self.is_learning = False  # An answer to the latest question had news, and was not the whole of them.
-        core.handlers |= {AskTenants: self._on_ask, TellTenants: self._on_tell}
+        self._told_all: set[str] = (
+            set()
+        )  # The schedulers whose latest answer left nothing to learn from them.
+        self._awaited: set[int] = set()  # Receipts.
+        core.handlers |= {AskTenants: self._on_ask, TellTenants: self._on_tell, TookTenants: self._on_took}
 
     def ask(self) -> bool:
         """Asks one scheduler of this region, and one of any. Returns whether there was one to ask."""
@@ -71,13 +79,43 @@ class PeerExchange:
         core.io.broadcast(sorted(asked), AskTenants(self._buckets.checksums()))
         return bool(asked)
 
-    def tell_those_at_this_port(self, names: Collection[str]) -> None:
-        """An operator's call reaches one process, but another may be about to take the port, or just have."""
-        me, encoded = self._core.io.me, self._directory.encoded
+    async def tell_those_at_this_port(self, names: Collection[str]) -> bool:
+        """Returns whether they all have those tenants' records.
+
+        An operator's call reaches one process, but another may be about to take the port, or just have.
+        """
+        io, encoded = self._core.io, self._directory.encoded
+        tells = [
+            (other, TellTenants(piece, has_more=False, is_all=False, receipt=io.rng.randrange(1, 2**31)))
+            for other in self._others_at_this_port()
+            for piece in _in_pieces([{name: encoded[name] for name in names if name in encoded}])
+        ]
+        receipts, give_up_s = {tell.receipt for _, tell in tells}, io.now_s() + AWAIT_RECEIPTS_S
+        self._awaited |= receipts
+        while tells and io.now_s() < give_up_s:
+            for other, tell in tells:
+                io.send(other, tell)
+            await rest(_RETRY_S)
+            others = self._others_at_this_port()
+            tells = [
+                (other, tell) for other, tell in tells if other in others and tell.receipt in self._awaited
+            ]
+        self._awaited -= receipts
+        return not tells
+
+    async def hear_those_at_this_port(self) -> None:
+        """For a successor, before it takes the port. Whoever answers knows of it, and passes on later edits."""
+        io = self._core.io
+        give_up_s = io.now_s() + _AWAIT_HOLDER_S  # The holder may have died.
+        self._told_all.clear()
+        while self._told_all.isdisjoint(self._others_at_this_port()) and io.now_s() < give_up_s:
+            io.broadcast(self._others_at_this_port(), AskTenants(self._buckets.checksums()))
+            await rest(_RETRY_S)
+
+    def _others_at_this_port(self) -> list[str]:
+        me = self._core.io.me
         near = self._core.names_of("scheduler", me.region)
-        others = [name for name in near if name != me.name and share_a_port(name, me.name)]
-        for piece in _in_pieces([{name: encoded[name] for name in names if name in encoded}]):
-            self._core.io.broadcast(others, TellTenants(piece, has_more=False, is_all=False))
+        return [name for name in near if name != me.name and port_owner(name) == port_owner(me.name)]
 
     def _on_ask(self, sender: str, ask: AskTenants) -> None:
         io = self._core.io
@@ -92,6 +130,13 @@ class PeerExchange:
         has_news = bool(self._directory.merge(map(decode_record, tell.records)))
         self.is_learning |= has_news and tell.has_more
         self.has_heard_all |= tell.is_all
+        if tell.receipt:
+            self._core.io.send(sender, TookTenants(tell.receipt))
+        elif tell.is_all:
+            self._told_all.add(sender)
+
+    def _on_took(self, sender: str, took: TookTenants) -> None:
+        self._awaited.discard(took.receipt)
 
 
 def _in_pieces(buckets: list[dict[str, bytes]]) -> Iterator[list[bytes]]:

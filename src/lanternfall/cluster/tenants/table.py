@@ -61,11 +61,16 @@ class StoredTenants:
             if outcome:
                 raise outcome
 
+    async def read(self, name: str) -> StoreEntry:
+        """Takes up the latest that a majority of the store has of one tenant. Raises `StoreAway`."""
+        entry = await self._table.get(name)
+        self._take([entry] if entry.value else [])
+        return entry
+
     async def update(self, name: str, change: Callable[[str], TenantRecord]) -> None:
         """Stores the record that `change` makes of the directory's, once that includes what the store has."""
         while True:
-            entry = await self._table.get(name)
-            self._take([entry] if entry.value else [])
+            entry = await self.read(name)
             record = change(name)
             content = record.encode()
             if content == entry.value or await self._table.put(name, content, revision=entry.revision):

@@ -1,0 +1,85 @@
+"""Two tenants that have had one name share nothing."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.errors import InputError
+from lanternfall.config.tenants import Tenant, identified, key_digest
+from tests.api.rig import tenant
+from tests.cluster.tenants.rig import TenantWorld, edit
+from tests.cluster.tenants.test_edits import after, owners, publish
+
+
+def bob(*keys):
+    return Tenant(name="bob", key_sha256=tuple(key_digest(key.encode()) for key in keys))
+
+
+PUBLICATIONS = {  # The keys of each, or `None` if it leaves the name out; and the id in the last.
+    "new keys for a tenant that stays": (["a", "b"], "bob"),
+    "a return with an old key": (["ab", None, "bc"], "bob"),
+    "a return with other keys": (["a", None, "b"], "bob.2"),
+    "new keys for the second holder": (["a", None, "b", "c"], "bob.2"),
+    "a rollback to the first holder": (["a", None, "b", "a"], "bob"),
+    "a third holder after that": (["a", None, "b", "a", None, "c"], "bob.3"),
+}
+
+
+@pytest.mark.parametrize(("publications", "last_id"), PUBLICATIONS.values(), ids=PUBLICATIONS)
+def test_keys_tell_the_holders_of_a_name_apart(publications, last_id):
+    listed = former = ()
+    for keys in publications:
+        listed, former = identified([bob(*keys)] if keys else [], listed, former)
+    assert listed[0].id == last_id
+
+
+def test_the_next_holder_of_a_name_gets_none_of_the_last_ones_records_usage_or_cache(tmp_path):
+    async def story(world):
+        async def get(path, key):
+            exchange = world.call(world.schedulers[0], f"GET {path}", {}, key=key)
+            return await exchange.json(), exchange.status
+
+        async def complete(key):
+            body = {"model": "lanternfall", "prompt": list(range(1000, 4000)), "max_tokens": 2}
+            return await world.call(world.schedulers[0], "POST /v1/completions", {}, body, key).json()
+
+        async def seen_with(key):
+            world.publish_tenants(tenant("ada"))
+            world.publish_tenants(tenant("ada"), bob(key))
+            await asyncio.sleep(3)
+            (usage, _), (_, status) = await get("/v1/usage?tenant=bob", key), await get(record, key)
+            hit = (await complete(key))["usage"]["prompt_tokens_details"]["cached_tokens"]
+            return bool(usage["data"]), status, bool(hit)
+
+        record = f"/v1/requests/{(await complete('bob'))['id']}"
+        await asyncio.sleep(60)
+        assert await seen_with("new") == (False, 404, False)
+        assert await seen_with("bob") == (True, 200, True)
+
+    TenantWorld(tmp_path).run(story)
+
+
+def test_a_name_that_the_file_dropped_is_added_only_with_one_of_its_old_keys(tmp_path):
+    async def story(world):
+        world.publish_tenants(tenant("ada"))
+        with pytest.raises(InputError, match="another tenant's name"):
+            await world.make(edit("add", "bob", "new"))
+        await world.make(edit("add", "bob", "bob"))
+        assert await world.takers("bob") == [True] * 3
+
+    TenantWorld(tmp_path).run(story)
+
+
+def test_the_next_holder_has_none_of_the_last_ones_settings():
+    directory = after(edit("set", "bob", cache_domain="partners"))
+    publish(directory, replace(bob("new"), generation=2))
+    holder = after(edit("set", "bob", weight="2"), directory=directory).in_force["bob"]
+    assert (holder.cache_domain, directory.weight_of(holder.id)) == (None, 2)
+
+
+@pytest.mark.parametrize(("keys", "owner"), [(["listed"], None), (["listed", "added"], "x")])
+def test_the_file_gives_an_added_tenant_a_key_only_beside_one_of_its_own(keys, owner):
+    directory = after(edit("add", "x", "added"))
+    publish(directory, replace(bob(*keys), name="x"))
+    assert owners(directory, "added", "listed") == ["x", owner]
