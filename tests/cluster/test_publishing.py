@@ -28,6 +28,7 @@ from lanternfall.cluster.manifest import (
     BootstrapConfig,
     StoreAccess,
     decode_bootstrap,
+    read_copy,
     read_manifest,
     retry_in_store,
 )
@@ -307,7 +308,9 @@ def test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that
     bare.start("publish", "publish", f"--fleet={path}")  # It would wait for the disk.
     eventually(lambda: statuses() == [401, 401])
     obstacle.rmdir()
-    eventually(lambda: b"leaked" not in copy.read_bytes())
+    eventually(
+        lambda: msgspec.msgpack.decode(read_copy(copy, SECRET), type=Settings).tenants == fleet.tenants
+    )
 
 
 @pytest.mark.live
@@ -401,6 +404,7 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
         name=SCHEDULER,
         role="scheduler",
         region="us-east",
+        url="",
         fleet_digest="",
         model_digest="of an earlier model",
     )

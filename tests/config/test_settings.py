@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet, problems
+from lanternfall.config.models import Model
 from lanternfall.config.objectives import Objectives, TenantObjectives
 from lanternfall.config.settings import incompatibilities, startup_digest
 from lanternfall.config.tenants import Tenant
@@ -80,3 +81,18 @@ def test_one_key_cannot_belong_to_two_tenants():
     assert list(problems(replace(load_fleet("laptop"), tenants=tenants))) == [
         f"`tenants` lists the key {'ab' * 32} twice"
     ]
+
+
+@pytest.mark.parametrize(
+    ("profile", "shrunk", "is_refused"),
+    [("own", "own", True), ("other", "other", True), ("own", "default", False)],
+)
+def test_a_models_memory_changes_only_where_its_pods_are_told_to_restart(profile, shrunk, is_refused):
+    fleet = load_fleet("laptop")
+    profiles = dict.fromkeys(["default", "own", "other"], fleet.default_profile)
+    old = replace(
+        fleet, models=(Model(name="first"), Model(name="coder", profile_name="own")), profiles=profiles
+    )
+    smaller = profiles | {shrunk: replace(fleet.default_profile, memory_bytes=10**12)}
+    new = replace(old, models=(old.models[0], Model(name="coder", profile_name=profile)), profiles=smaller)
+    assert any("`memory_bytes`" in each for each in incompatibilities(old, new)) == is_refused

@@ -7,7 +7,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.catalog import Catalog, catalog_of, redefined_models, without_catalog
+from lanternfall.config.catalog import (
+    Catalog,
+    catalog_of,
+    redefined_models,
+    regions_profiles,
+    without_catalog,
+)
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
@@ -102,10 +108,25 @@ def changed_keys(old: Fleet, new: Fleet) -> list[str]:
     return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)] + changes
 
 
+def resized_models(old: Fleet, new: Fleet) -> list[str]:
+    """Returns the models whose pods a live setting gives other memory. A pod reads that only at its start."""
+
+    def sizes(fleet: Fleet, name: str) -> set[tuple[int, int]]:
+        profiles = regions_profiles(fleet.for_model(fleet.model_named[name]))
+        return {(profile.memory_bytes, profile.host_memory_bytes) for profile in profiles.values()}
+
+    live = replace(new, profiles=new.profiles | regions_profiles(old), regions=old.regions)
+    return [
+        name for name in old.model_named if name in new.model_named and sizes(old, name) != sizes(live, name)
+    ]
+
+
 def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
     """Why a node of the new fleet could not run beside one of the old."""
     yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
     for name in redefined_models(old, new):
         yield f"the model {name} ({_MEANING})"
+    for name in resized_models(old, new):
+        yield f"`memory_bytes` and `host_memory_bytes` of the model {name}"
     if old.has_real_engines != new.has_real_engines:
         yield "whether its engines are real"

@@ -51,6 +51,7 @@ from lanternfall.config.settings import (
     incompatibilities,
     model_digest,
     models_agree,
+    resized_models,
     startup_digest,
 )
 from lanternfall.config.tenants import all_but
@@ -235,9 +236,8 @@ class _Publisher:
         if is_under_up:
             _require_only_live_changes(changes, obstacle)
         elif not self._force:
-            _require_compatible(
-                wanted, members, obstacle, is_redefined=bool(redefined_models(old_fleet, fleet))
-            )
+            is_redefined = bool(redefined_models(old_fleet, fleet) or resized_models(old_fleet, fleet))
+            _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
