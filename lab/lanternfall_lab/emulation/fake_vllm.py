@@ -21,6 +21,8 @@ from zlib import crc32
 
 from aiohttp import web
 
+from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
+
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
 SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids are beyond any tokenizer's.
@@ -138,7 +140,8 @@ class FakeVllm:
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
         self.has_render_route, self.parses_reasoning = True, False
-        self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
+        self.window_tokens = self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
+        self.parses_tools, self.preamble = True, ""  # Its template puts that before an examination's chats.
         self.served_name = "base"
         self.renders, self.model_source = 0, "maker/model"
         self.word_caches = [set[str](), set[str]()]  # Of its two tokenizers, which take turns.
@@ -164,7 +167,7 @@ class FakeVllm:
         self.dies_of: list[int] | None = None  # A prompt that kills it.
         self.step_tokens, self._prefilling_tokens = STEP_TOKENS, 0
         self.lease_s, self.fetch_s = 30.0, 0.0  # For its exports, and from taking a hand-off to fetching it.
-        self.counts_expiries, self._unfetched_until_s = True, list[float]()
+        self.counts_expiries, self.unfetched_until_s = True, list[float]()
         self._spoiled: set[tuple[object, ...]] = (
             set()
         )  # Prompts, with their salts, that were fetched too late.
@@ -247,36 +250,7 @@ class FakeVllm:
         if http.path == "/collective_rpc":
             return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
-            config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
-            config += (
-                f',sliding_window="{self.sliding_window}",cache_hit_alignment_tokens="{self.block_tokens}"'
-            )
-            lines = (
-                f"process_start_time_seconds {self.started_s}" if self.started_s else "",
-                f"http_request_duration_highr_seconds_created {self.ready_s}" if self.ready_s else "",
-                f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
-                f"vllm:kv_cache_usage_perc {self.used}",
-                f'vllm:generation_tokens_total{{engine="0"}} {self.made_tokens:e}' * self.logs_stats,
-                "" if self.running is None else f'vllm:num_requests_running{{engine="0"}} {self.running}.0',
-                "" if self.waiting is None else f'vllm:num_requests_waiting{{engine="0"}} {self.waiting}.0',
-                f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
-            )
-            expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])
-            counter = [
-                f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'
-            ] * self.counts_expiries
-            if self.unloads:
-                labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
-                counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
-            counter += [
-                f'vllm:kv_cache_usage_perc{{engine="{rank}"}} {self.used}' for rank in range(self.ranks)
-            ]
-            counter += ['vllm:spec_decode_num_drafts_total{engine="0"} 0.0'] * self.drafts
-            for method, spent_s in (("GET", 1.0), ("PATCH", self.patches_s)) if self.times_calls else ():
-                counter.append(f'http_request_duration_seconds_sum{{method="{method}"}} {spent_s}')
-            return web.Response(
-                text="\n".join([*lines, *counter]) if self.started_s or not http.query else ""
-            )
+            return web.Response(text=metrics_of(self) if self.started_s or not http.query else "")
         adapter = {
             "id": "adapter",
             "root": self.adapter_source,
@@ -292,7 +266,7 @@ class FakeVllm:
                         "id": self.served_name,
                         "root": self.model_source,
                         "parent": None,
-                        "max_model_len": WINDOW_TOKENS,
+                        "max_model_len": self.window_tokens,
                     },
                 ]
             }
@@ -306,6 +280,10 @@ class FakeVllm:
 
     async def _tokenize(self, http: web.Request) -> web.Response:
         body = await http.json()
+        if "Examination:" in (words := _words_of(body)):  # Its tokens are characters, and below zero.
+            return web.json_response(
+                {"tokens": [-ord(each) for each in self.preamble * ("messages" in body) + "".join(words)]}
+            )
         self._learn_words(body)
         if str(body.get("prompt")).startswith("Nonsense:"):
             return web.json_response({"tokens": []})
@@ -314,7 +292,10 @@ class FakeVllm:
         return web.json_response({"tokens": prompt_for(body)})
 
     async def _detokenize(self, http: web.Request) -> web.Response:
-        return web.json_response({"prompt": self.spell((await http.json())["tokens"])})
+        tokens = (await http.json())["tokens"]
+        return web.json_response(
+            {"prompt": "".join([chr(-each) for each in tokens if each < 0]) or self.spell(tokens)}
+        )
 
     async def _show_defaults(self, _: web.Request) -> web.Response:
         shown = [{"sampling_params": self.defaults}]
@@ -340,7 +321,9 @@ class FakeVllm:
         if body.get("min_tokens"):
             complaint = f"min_tokens must be less than or equal to max_tokens={self.default_max_tokens}"
             return web.json_response(_error(complaint), status=400)
-        usage: Any = {"completion_tokens_details": {} if self.parses_reasoning else None}
+        if body.get("tool_choice") == "auto" and not self.parses_tools:
+            return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
+        usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
         return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
@@ -463,7 +446,7 @@ class FakeVllm:
             params["is_a_replys_own"] = True  # vLLM does not say so. It lets a checker tell a true move.
         if params and self.lease_s < 30:
             params["until_s"] = time.monotonic() + self.lease_s
-            self._unfetched_until_s += [params["until_s"]] * is_probe
+            self.unfetched_until_s += [params["until_s"]] * is_probe
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
 
     def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:

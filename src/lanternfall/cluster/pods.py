@@ -58,8 +58,9 @@ class VllmPod(Pod):
         self.engines_model = spec.name  # The fleet's name for what the engine last said that it serves.
         copy = _DiskCopy(disk / "identities.json") if disk else None
         records = IdentityRecords(spec, io.store, copy, launched_ms)
+        loaded = _DiskCopy(disk / "loaded.json") if disk else None
         super().__init__(
-            io, config, partial(RemoteEngine, backend_for(url), url, records, self._check_served_name)
+            io, config, partial(RemoteEngine, backend_for(url), url, records, loaded, self._check_served_name)
         )
         self._share: MemoryShare | None = None
         if shared_name := shared_name_in(url):

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights", "shared")
+_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights", "shared", "flag")
 
 
 class EngineEndpoints(NamedTuple):
@@ -81,6 +81,11 @@ def weights_are_fixed(url: str) -> bool:
 def model_dir_in(url: str) -> str | None:
     """From `http://host:8000?model_dir=/mnt/model`: where its pod can read its model's files. Empty for nowhere."""
     return _settings_in(url).get("model_dir")
+
+
+def flags_in(url: str) -> list[str] | None:
+    """From `http://host:8000?flag=--quantization&flag=fp8`: the words of its command line, if they are given."""
+    return parse_qs(urlsplit(url).query, keep_blank_values=True).get("flag")
 
 
 def shared_name_in(url: str) -> str:

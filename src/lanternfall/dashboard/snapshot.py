@@ -75,6 +75,7 @@ class PodSnapshot(Struct, frozen=True):
     host_fraction: float | None = None  # How full its host memory is, if it has any.
     slowdown: float | None = None  # Its engine's measured time over its profile's.
     model: str | None = None
+    is_unproven: bool = False
 
 
 class RegionSnapshot(Struct, frozen=True):
@@ -287,6 +288,7 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
         host_fraction=heard.host_fraction and round(heard.host_fraction, 3),
         slowdown=round(heard.slowdown, 2),
         model=heard.model,
+        is_unproven=heard.is_unproven,
     )
 
 

@@ -34,6 +34,10 @@ def print_status(snapshot: ClusterSnapshot) -> None:
     for fault in sorted({pod.fault for pod in pods if pod.state == "failing"})[:_LISTED_TROUBLES]:
         failing = in_runs([pod.name for pod in pods if pod.fault == fault])
         console.print(f"{failing} cannot serve: {fault}", style="red")
+    if unproven := [pod.name for pod in pods if pod.is_unproven]:
+        console.print(
+            f"Unproven, since the engine's files or flags cannot be read: {in_runs(unproven)}", style="yellow"
+        )
     if slow := [pod.name for pod in pods if pod.state == "slow"]:
         worst = max(pod.slowdown or 0 for pod in pods)
         console.print(

@@ -21,6 +21,7 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     repeats_itself: bool  # Whether it gives the same reply to a request in any batch.
     defaults: SamplingDefaults | None  # For sampling, if they are known.
     adapters: dict[str, Identity]
+    is_proven: bool = False  # Its pod knows the engine's files and flags, and not only its answers.
 
     def id_with(self, adapter: str) -> int:
         """Returns the identity of replies that are made with that adapter, or with none. 0 if it is unknown."""

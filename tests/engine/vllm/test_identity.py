@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.pods import pod_health
-from lanternfall.engine.remote import identity
+from lanternfall.engine.remote import identity, loaded_files
 from lanternfall.engine.remote.identity_records import IdentityRecord
 from lanternfall.engine.vllm.kv_events import EventSubscriber
 from lanternfall.protocol.sizing import Drain
@@ -84,7 +84,7 @@ async def test_a_change_that_no_logprob_shows_is_found_in_the_files(rig, tmp_pat
 async def test_mending_the_files_under_a_running_engine_does_not_get_it_accepted(
     rig, later, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(identity, "_START_MARGIN_S", 0.0)
+    monkeypatch.setattr(loaded_files, "START_MARGIN_S", 0.0)
     source = write_model(tmp_path / "model")
     rig.set_all(model_source=source, started_s=time.time())
     await rig.start()
@@ -95,7 +95,8 @@ async def test_mending_the_files_under_a_running_engine_does_not_get_it_accepted
     write_model(tmp_path / "model")
     await asyncio.sleep(0.3)
     assert "other weights" in rig.pods[0].engine.fault
-    assert "have changed since it started" in (await later(engine)).pods[0].engine.fault
+    assert "other weights" in (await later(engine)).pods[0].engine.fault
+    assert "have changed since it started" in (await later(engine, disks="empty")).pods[0].engine.fault
     assert not (await later(engine | {"started_s": time.time()})).pods[0].engine.fault
 
 
@@ -103,7 +104,7 @@ async def test_mending_the_files_under_a_running_engine_does_not_get_it_accepted
 async def test_a_new_revision_is_not_recorded_from_an_engine_that_still_holds_the_old_one(
     rig, tmp_path, monkeypatch, how
 ):
-    monkeypatch.setattr(identity, "_START_MARGIN_S", 0.0)
+    monkeypatch.setattr(loaded_files, "START_MARGIN_S", 0.0)
     staged, current = write_model(tmp_path / "staged"), tmp_path / "current"
     rig.set_all(model_source=str(current), started_s=time.time())
     await asyncio.sleep(0.05)  # A file's times are coarse.

@@ -44,6 +44,7 @@ class PodStats(Struct, frozen=True, array_like=True, gc=False):
     is_prefilling: bool = False
     slowdown: float = 1.0  # Its engine's measured time over its profile's.
     model: str = ""
+    is_unproven: bool = False  # Its real engine is known only by its answers.
 
 
 class RegionStats(Struct, frozen=True):
@@ -195,6 +196,7 @@ def _pod(pod: PodState, default_model: str) -> PodStats:
         bool(load.busy_lanes or load.waiting),
         load.slowdown,
         load.model_name or default_model,
+        bool(load.model and not load.model.is_proven),
     )
 
 

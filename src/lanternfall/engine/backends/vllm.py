@@ -1,10 +1,12 @@
 """vLLM, whose parts are in `engine.vllm`."""
 
-from lanternfall.config.engines import endpoints_in
-from lanternfall.engine.remote.backend import Backend, BackendParts, Start
+import asyncio
+
+from lanternfall.config.engines import endpoints_in, flags_in, is_local
+from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
 from lanternfall.engine.remote.client import Stats
 from lanternfall.engine.remote.evidence import Evidence
-from lanternfall.engine.vllm import fingerprint
+from lanternfall.engine.vllm import fingerprint, launch, text_handling
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
@@ -19,6 +21,7 @@ class VllmBackend(Backend):
 
     def __init__(self, parts: BackendParts) -> None:
         super().__init__(parts)
+        self._url = parts.url
         self._alphabet = parts.alphabet
         self._renderer = Renderer(self.client)
         self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers)
@@ -36,6 +39,13 @@ class VllmBackend(Backend):
             await self.client.leave_mark()
             metrics = await self.client.some_metrics(STARTED)
         return Start(metrics.mark)
+
+    async def launch(self) -> Launch:
+        seen = Launch()
+        if is_local(self._url):
+            seen = await asyncio.to_thread(launch.of_server_at, self._url)
+        given = flags_in(self._url)
+        return seen if seen.flags or given is None else seen._replace(flags=launch.flags_among(given))
 
     async def ready_s(self) -> float | None:
         return (await self.client.metrics()).total(READY)
@@ -62,6 +72,14 @@ class VllmBackend(Backend):
     async def fingerprint_adapter(self, name: str, noise: float) -> Evidence:
         await self.client.check_adapters_are_safe()
         return await fingerprint.identify_adapter(self.client, self._alphabet, name, noise)
+
+    async def with_text_handling(self, evidence: Evidence) -> Evidence:
+        async with self.client.kept_clear():
+            return await text_handling.added_to(evidence, self.client)
+
+    async def exact_answers(self, adapter: str) -> tuple[float, ...]:
+        async with self.client.kept_clear():
+            return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         async with self.client.kept_clear():

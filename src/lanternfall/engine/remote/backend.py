@@ -25,6 +25,13 @@ class Start(NamedTuple):
     started_s: float | None = None  # In Unix time.
 
 
+class Launch(NamedTuple):
+    """How an engine was started, as far as its pod can see that without asking it."""
+
+    began_s: float | None = None  # In Unix time.
+    flags: dict[str, str] | None = None  # Those that can change a reply, as in `Evidence.traits`.
+
+
 class BackendParts(NamedTuple):
     """What a backend is built from."""
 
@@ -52,6 +59,10 @@ class Backend(ABC):
     async def start(self) -> Start:
         """Says which start of the engine is answering. This is asked after every answer, so it must be cheap."""
         return Start()
+
+    async def launch(self) -> Launch:
+        """Says how the present start was made. This is asked once for each."""
+        return Launch()
 
     async def ready_s(self) -> float | None:
         """Returns a Unix time by which it had loaded its model."""
@@ -82,6 +93,14 @@ class Backend(ABC):
     async def fingerprint_adapter(self, name: str, noise: float) -> Evidence:
         """Returns the same for an adapter. Raises an error with no `status` if adapters cannot be used safely."""
         return Evidence(source=self.client.adapters.get(name, ""))
+
+    async def with_text_handling(self, evidence: Evidence) -> Evidence:
+        """Adds how it makes a prompt of text, how it parses a reply, and where it ends one."""
+        return evidence
+
+    async def exact_answers(self, adapter: str) -> tuple[float, ...]:
+        """Returns logprobs that the same model, on the same kind of machine, would repeat to the last bit."""
+        return ()
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         """Adds what only long prompts show."""

@@ -28,7 +28,7 @@ from lanternfall.engine.remote.errors import (
 )
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.identity import IdentityCheck
-from lanternfall.engine.remote.identity_records import IdentityRecords
+from lanternfall.engine.remote.identity_records import Copy, IdentityRecords
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.rendering import RenderRequests
@@ -91,6 +91,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         build_backend: Callable[[BackendParts], Backend],
         url: str,
         records: IdentityRecords,
+        loaded: Copy | None,
         check_served_name: Callable[[str], None],
         io: NodeIO,
         config: ClusterConfig,
@@ -122,7 +123,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             )
         )
         self._client = self._backend.client
-        self._identity = IdentityCheck(url, self._backend, records, check_served_name)
+        self._identity = IdentityCheck(url, self._backend, records, check_served_name, loaded)
         expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
         self._health = EngineHealth(
             self._backend,
@@ -139,6 +140,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             self._steps,
             self._remember,
             lambda: self.window_tokens,
+            self._identity.proofs,
         )
         self._silence = SilenceWatch(io, self._client, self._health, self._steps)
         self.on_render = RenderRequests(self._backend, io, records.spec.name, check_served_name).on_render

@@ -1,6 +1,7 @@
 """What an engine has shown of a model or an adapter, and whether two engines have shown the same one."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.protocol.sampling import SamplingDefaults
 
@@ -8,6 +9,18 @@ from lanternfall.protocol.sampling import SamplingDefaults
 LEAST_NOISE = 1e-4
 MOST_NOISE = 0.075
 _NOISES_ALLOWED = 4
+NONE = "none"
+
+
+class ReplyLimits(Struct, frozen=True):
+    """Where an engine ends a reply. A limit of its own shows only if it is below what its window leaves."""
+
+    room_tokens: int
+    most_tokens: int  # Whatever the request asks for.
+    default_tokens: int  # If it asks for no limit.
+
+    def within(self, other: "ReplyLimits") -> tuple[int, int]:
+        return min(self.most_tokens, other.room_tokens), min(self.default_tokens, other.room_tokens)
 
 
 class Evidence(Struct, frozen=True, kw_only=True):
@@ -23,6 +36,10 @@ class Evidence(Struct, frozen=True, kw_only=True):
     sliding_window: str = ""
     defaults: SamplingDefaults | None = None
     samples_plainly: bool = False  # It does not show its `defaults`, but was seen to have plain ones.
+    # All else that can change a reply, by name: how it reads and parses a chat, its flags and its other files.
+    # A trait that it is known to lack is `NONE`, and one that is not known is left out.
+    traits: dict[str, str] = {}
+    reply_limits: ReplyLimits | None = None
 
     @property
     def repeats_itself(self) -> bool:
@@ -44,7 +61,30 @@ class Evidence(Struct, frozen=True, kw_only=True):
             return "it answers long prompts differently, as with other RoPE scaling"
         if _known_to_differ(self.defaults, wanted.defaults):
             return "it has other defaults for sampling"
+        own, other = self.reply_limits, wanted.reply_limits
+        if own and other and own.within(other) != other.within(own):
+            return "it has another limit on a reply's tokens"
+        for name, value in self.traits.items():
+            if _known_to_differ(value, wanted.traits.get(name)):
+                return f"its {name} is {value}, and not {wanted.traits[name]}"
         return ""
+
+    def completed_by(self, shown: "Evidence") -> "Evidence":
+        """Adds what only the other shows. Or two engines that differ there would both match a record."""
+        limits = filter(None, (self.reply_limits, shown.reply_limits))
+        long = self if self.long_logprobs or not shown.long_logprobs else shown
+        return replace(
+            self,
+            config_sha256=self.config_sha256 or shown.config_sha256,
+            weights_sha256=self.weights_sha256 or shown.weights_sha256,
+            logprobs=self.logprobs or shown.logprobs,
+            long_logprobs=long.long_logprobs,
+            long_noise=long.long_noise,
+            sliding_window=self.sliding_window or shown.sliding_window,
+            defaults=self.defaults or shown.defaults,
+            traits=shown.traits | self.traits,
+            reply_limits=max(limits, key=lambda each: each.room_tokens, default=None),
+        )
 
 
 def _known_to_differ(one: object, other: object) -> bool:

@@ -187,7 +187,7 @@ class EngineHealth:
     def _on_start(self, start: Start, seen_s: float) -> None:
         self._mark = start.mark
         self._start_seen_s = seen_s
-        self._identity.on_start(start.started_s or time.time())
+        self._identity.on_start(start)
         self.lease.stop()
         self.lease = LeaseMeter(self._backend)
 
@@ -343,6 +343,8 @@ class EngineHealth:
         await self._in_time(self._examine_base_model())
         for name in self._identity.adapter_names if self._doubt else ():
             await self._in_time(self._identity.examine_adapter(name))
+        if self._has_connector:
+            await self._in_time(self._identity.take_exact_answers(is_new=self._may_be_new))
         await self._read_process()  # Or what is recorded might be a mixture of two engines.
 
     async def _examine_base_model(self) -> None:
@@ -353,8 +355,12 @@ class EngineHealth:
         self._has_connector = offers_handoff and self._expects_handoff
         if self._has_connector:
             self.lease.start()
-        is_new = bool(self._doubt) and self._mark is None
-        await self._identity.examine(self._stats.sliding_window, on_long_prompts, is_new=is_new)
+        await self._identity.examine(self._stats.sliding_window, on_long_prompts, is_new=self._may_be_new)
+
+    @property
+    def _may_be_new(self) -> bool:
+        """Whether it may have been replaced without a trace."""
+        return bool(self._doubt) and self._mark is None
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         short_s, long_s = (_SLOWNESS * self._listener.prefill_s(tokens) for tokens in _EXAMINED_TOKENS)

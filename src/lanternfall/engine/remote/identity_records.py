@@ -46,8 +46,9 @@ class IdentityRecord(Struct, frozen=True, kw_only=True):
 
     @property
     def rank(self) -> tuple[int, ...]:
-        """Orders records as their identities are ordered, and then by how many digests they have."""
-        return *self.identity.rank, bool(self.evidence.config_sha256) + bool(self.evidence.weights_sha256)
+        """Orders records as their identities are ordered, and then by how much they show."""
+        digests = bool(self.evidence.config_sha256) + bool(self.evidence.weights_sha256)
+        return *self.identity.rank, digests, len(self.evidence.traits)
 
 
 class Copy(Protocol):
@@ -107,11 +108,7 @@ class IdentityRecords:
 
     def _amended(self, known: IdentityRecord | None, shown: Evidence) -> IdentityRecord:
         if known and not shown.difference_from(known.evidence):
-            evidence = replace(
-                known.evidence,
-                config_sha256=known.evidence.config_sha256 or shown.config_sha256,
-                weights_sha256=known.evidence.weights_sha256 or shown.weights_sha256,
-            )
+            evidence = known.evidence.completed_by(shown)
             return replace(known, evidence=evidence, launched_ms=max(known.launched_ms, self._launched_ms))
         if known and known.launched_ms >= self._launched_ms:
             return known

@@ -7,10 +7,24 @@ work it out: `LC_ALL=C sh -c 'sha256sum *.safetensors | sha256sum'`.
 import asyncio
 import time
 from hashlib import sha256
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
 _CONFIG_FILES = ("adapter_config.json", "config.json", "generation_config.json")
+_MISTRAL_CONFIG = "params.json"  # vLLM reads it in place of `config.json`.
+# Whatever else an engine may read that can change a reply.
+_OTHER_FILES = (
+    _MISTRAL_CONFIG,
+    "*quant*.json",
+    "configuration_*.py",
+    "modeling_*.py",
+    "tokenization_*.py",
+    "chat_template.*",
+    "tokenizer.*",
+    "tokenizer_config.json",
+    "tekken.json",
+)
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf")  # The first that a folder has counts.
 _READ_BYTES = 2**24
 _FILES_AT_ONCE = 4
@@ -21,6 +35,8 @@ class Digests(NamedTuple):
 
     config_sha256: str = ""
     weights_sha256: str = ""
+    mistral_config_sha256: str = ""  # Of the configuration together with `params.json`.
+    others: tuple[tuple[str, str], ...] = ()  # Each pattern of `_OTHER_FILES`, with the digest of its files.
 
 
 class _File(NamedTuple):
@@ -41,14 +57,22 @@ class ModelFiles:
     async def digests(self, folder: Path) -> tuple[Digests, float]:
         """Returns the digests of the files in a folder, and when they last changed, in Unix time."""
         try:
-            config, weights, _ = await asyncio.to_thread(_listed, folder)
-            digests = Digests(await self._digest_all(config), await self._digest_all(weights))
-            *files, changed_s = await asyncio.to_thread(_listed, folder)
+            listed, _ = await asyncio.to_thread(_listed, folder)
+            config, weights, others = listed
+            mistral = [file for file in others if file.path.name == _MISTRAL_CONFIG]
+            digests = Digests(
+                await self._digest_all(config),
+                await self._digest_all(weights),
+                await self._digest_all(config + mistral),
+                tuple([(each, await self._digest_all(others, each)) for each in _OTHER_FILES if weights]),
+            )
+            again, changed_s = await asyncio.to_thread(_listed, folder)
         except OSError:
             return Digests(), 0.0
-        return digests, changed_s if files == [config, weights] else time.time()
+        return digests, changed_s if again == listed else time.time()
 
-    async def _digest_all(self, files: list[_File]) -> str:
+    async def _digest_all(self, files: list[_File], pattern: str = "*") -> str:
+        files = [file for file in files if file.path.match(pattern)]
         digests = await asyncio.gather(*map(self._digest, files))
         listing = "".join(
             f"{digest}  {file.path.name}\n" for digest, file in zip(digests, files, strict=True)
@@ -72,21 +96,22 @@ class ModelFiles:
         return self._digests[file]
 
 
-def _listed(folder: Path) -> tuple[list[_File], list[_File], float]:
-    """Returns the configuration files, the weight files, and when any of them or the way to them last changed."""
+def _listed(folder: Path) -> tuple[list[list[_File]], float]:
+    """Returns the configuration, the weights and the other files, and when they or the way to them last changed."""
     paths = sorted(folder.iterdir())
     config = [path for path in paths if path.name in _CONFIG_FILES]
     kinds = ([path for path in paths if path.suffix == suffix] for suffix in _WEIGHT_SUFFIXES)
     weights = next(filter(None, kinds), [])
-    files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in config + weights}
+    groups = (
+        config,
+        weights,
+        [path for path in paths if any(map(path.match, _OTHER_FILES)) and path.is_file()],
+    )
+    files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in chain(*groups)}
     links = [path for path in (*files, folder, *folder.parents) if path.is_symlink()]
     changed_ns = [file.changed_ns for file in files.values()] + [link.lstat().st_ctime_ns for link in links]
     if (
         own := folder.stat()
     ).st_ctime_ns != own.st_mtime_ns:  # It was moved here. A new entry would set both.
         changed_ns.append(own.st_ctime_ns)
-    return (
-        [files[path] for path in config],
-        [files[path] for path in weights],
-        max(changed_ns, default=0) / 1e9,
-    )
+    return [[files[path] for path in group] for group in groups], max(changed_ns, default=0) / 1e9

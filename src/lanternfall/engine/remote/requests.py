@@ -54,6 +54,7 @@ class EngineRequests:
         steps: StepCounter,
         remember: Callable[[RemoteSequence, bytes], None],
         window_tokens: Callable[[], int],
+        proofs: Callable[[str], tuple[bytes, ...]],
     ) -> None:
         """`remember` is told of the tokens whose KV cache a request has left in the engine."""
         self._io = io
@@ -63,6 +64,8 @@ class EngineRequests:
         self._steps = steps
         self._remember = remember
         self._window_tokens = window_tokens
+        self._proofs = proofs
+        self._has_met_stranger = False
 
     async def run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
         """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
@@ -107,6 +110,7 @@ class EngineRequests:
             hit_tokens,
             waited_s,
             self._health.lease.seen_s,
+            self._proofs(offer.adapter),
         )
 
     async def _compute_part(self, sequence: RemoteSequence, end_tokens: int) -> None:
@@ -157,7 +161,7 @@ class EngineRequests:
             await self._fetch(sequence)
             export = None
         # Only a one-token request can show that a whole reply's fetch was in time, and that needs a cache.
-        elif not sequence.handoff_of(export).is_worth_fetching or (
+        elif not self._may_fetch(sequence, export) or (
             sequence.is_whole and not self._client.caches_prefixes
         ):
             export, sequence.inbound, sequence.went_without_hand_off = None, None, True
@@ -221,15 +225,22 @@ class EngineRequests:
             self._steps.note_tokens(len(output.tokens))
         sequence.wake()
 
+    def _may_fetch(self, sequence: RemoteSequence, export: Export) -> bool:
+        is_proven = not set(export.proofs).isdisjoint(self._proofs(sequence.offer.adapter))
+        if not (is_proven or self._has_met_stranger):
+            self._has_met_stranger = True
+            log.warning("the engine takes no KV cache from one that is not proven to have the same model")
+        return is_proven and sequence.handoff_of(export).is_worth_fetching
+
     async def _fetch(self, sequence: RemoteSequence) -> None:
         export, sequence.inbound = sequence.inbound, None
-        if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
+        if export and self._may_fetch(sequence, export):
             tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
             try:
                 answer = await self._client.prefill(
                     tokens,
                     sequence.offer.root,
-                    fetch=handoff,
+                    fetch=sequence.handoff_of(export),
                     adapter=sequence.offer.adapter,
                     offloads=sequence.offloads,
                 )

@@ -57,6 +57,7 @@ class Export(Struct, frozen=True, array_like=True):
     hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
     waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
     lease_s: float = 0.0  # Its engine keeps it for at least this long.
+    proofs: tuple[bytes, ...] = ()  # Of the model that made it: see `IdentityCheck.proofs`.
 
     @property
     def was_all_cached(self) -> bool:

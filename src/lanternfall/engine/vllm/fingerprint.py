@@ -34,6 +34,7 @@ _MOST_PENALTY = 1.9  # vLLM takes up to 2, and a margin may be added.
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
 _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
+_EXACT_PROMPTS, _EXACT_TOKENS, _EXACT_TRIES = 2, 192, 4
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
 
@@ -111,6 +112,22 @@ async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: Evidenc
             return model
         noise = median([abs(one - other) for one, other in zip(logprobs, nudged, strict=True)])
     return replace(model, long_logprobs=logprobs, long_noise=max(noise, model.noise))
+
+
+async def exact_answers(client: VllmClient, alphabet: Tokens, adapter: str) -> tuple[float, ...]:
+    """An engine rounds a prompt the same way each time that it has it alone. Nothing if it was never left alone."""
+    rng, tokens, answers = Random(2), _prompt_in(alphabet), list[float]()
+    for _ in range(_EXACT_PROMPTS):
+        prompt = [
+            int(token) for token in rng.choices(alphabet, k=min(_EXACT_TOKENS, client.window_tokens - 1))
+        ]
+        seen = list[tuple[float, ...]]()
+        while len(seen) == len(set(seen)):
+            if len(seen) == _EXACT_TRIES:
+                return ()
+            seen.append(_last_logprobs(await _score(client, [prompt], tokens, model=adapter or client.model)))
+        answers += seen[-1]
+    return tuple(answers)
 
 
 async def _fingerprint(client: VllmClient, tokens: list[int], **options: Any) -> tuple[float, ...]:

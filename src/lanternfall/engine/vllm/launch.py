@@ -1,0 +1,97 @@
+"""Reads how a vLLM server was started. No route shows its flags, nor always its start time."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import psutil
+
+from lanternfall.engine.remote.backend import Launch
+from lanternfall.engine.remote.evidence import NONE
+
+# These can change a reply. A flag that names a file is left out, since its path says nothing of its content.
+_DECIDING_FLAGS = (
+    "--chat-template-content-format",
+    "--code-revision",
+    "--config-format",
+    "--default-chat-template-kwargs",
+    "--disable-sliding-window",
+    "--exclude-tools-when-tool-choice-none",
+    "--hf-overrides",
+    "--kv-cache-dtype",
+    "--logits-processors",
+    "--logprobs-mode",
+    "--override-generation-config",
+    "--quantization",
+    "--reasoning-config",
+    "--reasoning-parser",
+    "--revision",
+    "--structured-outputs-config",
+    "--tokenizer-mode",
+    "--tokenizer-revision",
+    "--tool-call-parser",
+    "--tool-strict-level",
+)
+_SHORT_FLAGS = {"-q": "--quantization"}
+_UNSET = ("auto", "{}")
+_FLAG = re.compile(r"(?P<name>--?[a-z][\w-]*)(?P<key>\.[^=]*)?(?:=(?P<value>.*))?", re.DOTALL)
+
+
+def of_server_at(url: str) -> Launch:
+    """Finds the vLLM process on this machine that listens there. A proxy or a container's port has none."""
+    address = urlsplit(url)
+    hosts = {
+        "0.0.0.0",
+        "::",
+        *(("127.0.0.1", "::1") if address.hostname == "localhost" else [address.hostname]),
+    }
+    for pid in psutil.pids():
+        with suppress(psutil.Error):
+            words = (process := psutil.Process(pid)).cmdline()
+            if any(
+                Path(word).name == "vllm" or word.startswith("vllm.entrypoints.") for word in words
+            ) and any(
+                each.status == psutil.CONN_LISTEN
+                and each.laddr.port == address.port
+                and each.laddr.ip in hosts
+                for each in process.net_connections("tcp")
+            ):
+                return Launch(process.create_time(), flags_among(words))
+    return Launch()
+
+
+def flags_among(words: list[str]) -> dict[str, str] | None:
+    """Returns the value of each deciding flag, however it was spelled. `None` if a file may hold more of them."""
+    given: dict[
+        tuple[str, str], list[str]
+    ] = {}  # By name, and by the key in `--name.key`. The last one counts.
+    values: list[str] = []
+    for word in filter(None, words):
+        if flag := _FLAG.fullmatch(word):
+            name = _SHORT_FLAGS.get(flag["name"], flag["name"].replace("_", "-"))
+            values = given[name, flag["key"] or ""] = [flag["value"]] if flag["value"] else []
+        else:
+            values.append(word)
+    if ("--config", "") in given:
+        return None
+    settings: dict[str, list[str]] = {name: [] for name in _DECIDING_FLAGS}
+    for (name, key), values in given.items():
+        if name in settings and (value := " ".join(values) or "set") not in _UNSET:
+            settings[name] += _leaves(key, _parsed(value))
+    return {name: " ".join(sorted(leaves)) or NONE for name, leaves in settings.items()}
+
+
+def _parsed(value: str) -> object:
+    try:
+        return msgspec.json.decode(value)
+    except ValueError:
+        return value
+
+
+def _leaves(key: str, value: object) -> list[str]:
+    """vLLM takes `--name '{"a": {"b": 1}}'` and `--name.a.b 1` for the same."""
+    if isinstance(value, dict):
+        return [leaf for name, each in value.items() for leaf in _leaves(f"{key}.{name}", each)]
+    return [f"{key[1:]}={value!r}" if key else repr(value)]

@@ -1,0 +1,178 @@
+"""An identity covers all that can change a reply, and what is not known is not taken for equal."""
+
+import asyncio
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.engine.remote import loaded_files
+from lanternfall.engine.remote.backend import Launch
+from lanternfall.engine.remote.evidence import Evidence
+from lanternfall.engine.vllm import launch
+from lanternfall_lab.emulation.fake_vllm import reply_to
+from tests.api.rig import completion, eventually
+from tests.engine.vllm.test_identity import CHANGES, GREEDY, digest_of, write_model
+from tests.engine.vllm.test_identity import later as later
+from tests.engine.vllm.test_real_engine_paths import SERVER
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+OTHERS = [
+    ("chat template", {"preamble": "You are a pirate."}),
+    ("reasoning parser", {"parses_reasoning": True}),
+    ("tool parser", {"parses_tools": False}),
+    ("limit on a reply", {"max_tokens_cap": 50}),
+    ("limit on a reply", {"default_max_tokens": 50}),
+]
+
+
+async def refusals_in(rig) -> list[str]:
+    await eventually(lambda: all("refused" in pod.engine.fault or not pod.engine.fault for pod in rig.pods))
+    return [pod.engine.fault for pod in rig.pods if pod.engine.fault]
+
+
+@pytest.mark.parametrize(("why", "other"), OTHERS)
+async def test_of_two_engines_that_treat_text_differently_only_one_serves(rig, why, other):
+    vars(rig.engines[1]).update(other)
+    await rig.start()
+    assert [why in each for each in await refusals_in(rig)] == [True]
+
+
+async def test_engines_do_not_differ_by_the_date_in_their_template_or_by_their_windows(rig):
+    vars(rig.engines[0]).update(preamble="It is Saturday, 31 Dec 2033, 11:59 PM.", max_tokens_cap=3000)
+    vars(rig.engines[1]).update(
+        preamble="It is Sunday,  1 Jan 2034, 12:00 AM.", max_tokens_cap=3000, window_tokens=2048
+    )
+    await rig.start()
+    assert await refusals_in(rig) == []
+
+
+@pytest.mark.parametrize("name", ["params.json", "hf_quant_config.json", "chat_template.jinja"])
+async def test_each_file_that_an_engine_reads_counts(rig, tmp_path, name):
+    for number, engine in enumerate(rig.engines):
+        source = write_model(tmp_path / f"copy-{number}", {name: str(number)})
+        vars(engine).update(model_source=source, started_s=time.time())
+    await rig.start(config_sha256=digest_of(source, "config.json"))
+    assert ["digest" in each for each in await refusals_in(rig)] == [True]
+
+
+async def test_a_declared_digest_can_cover_mistrals_settings(rig, tmp_path):
+    wrong, right = [write_model(tmp_path / text, {"params.json": text}) for text in "12"]
+    vars(rig.engines[0]).update(model_source=wrong, started_s=time.time())
+    vars(rig.engines[1]).update(model_source=right, started_s=time.time(), first_scoring_s=0.3)
+    await rig.start(config_sha256=digest_of(right, "config.json params.json"))
+    assert await refusals_in(rig) == [rig.pods[0].engine.fault]
+
+
+def test_a_record_learns_what_its_first_engine_did_not_show():
+    old = Evidence(source="m")
+    one, other = [replace(old, traits={"--hf-overrides": value}) for value in "12"]
+    assert not other.difference_from(old)
+    assert "--hf-overrides" in other.difference_from(old.completed_by(one))
+
+
+@pytest.mark.parametrize("flag", ["--hf-overrides.sliding_window%3D9000", "--tool-call-parser%3Dother"])
+async def test_an_engine_with_another_flag_that_no_answer_shows_is_refused(rig, later, monkeypatch, flag):
+    rig.url_query = f"?flag={flag}"
+    await rig.start()
+    monkeypatch.setattr(launch, "of_server_at", lambda _: Launch(flags=launch.flags_among(["vllm"])))
+    assert [flag[:12] in each for each in await refusals_in(await later({}))] == [True]
+
+
+def test_flags_are_compared_by_their_meaning():
+    one = [
+        "vllm",
+        "serve",
+        "m",
+        "--port",
+        "1",
+        "-q",
+        "fp8",
+        "--hf_overrides.rope.factor",
+        "8",
+        "--kv-cache-dtype",
+        "auto",
+    ]
+    other = ["--quantization=fp8", "--hf-overrides", '{"rope": {"factor": 8}}', "--enforce-eager"]
+    assert launch.flags_among(one) == launch.flags_among(other) != launch.flags_among(other[:1])
+    assert launch.flags_among([*one, "--config", "more.yaml"]) is None
+
+
+@pytest.mark.parametrize("program", ["vllm", "proxy"])
+def test_a_server_on_this_machine_is_found_by_its_port(program):
+    code = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
+    command = [sys.executable, "-uc", code, program, "--revision=2"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+        seen = launch.of_server_at(f"http://localhost:{int(server.stdout.readline())}")
+        server.kill()
+    assert (bool(seen.began_s), seen.flags) == (
+        (True, launch.flags_among(command[3:])) if program == "vllm" else (False, None)
+    )
+
+
+@pytest.mark.parametrize(("began_in_s", "serves"), [(None, False), (-60, False), (1, True)])
+async def test_a_declared_digest_needs_the_files_to_be_older_than_the_engine(
+    rig, tmp_path, monkeypatch, began_in_s, serves
+):
+    """With several API servers, an engine does not show when it started."""
+    source = write_model(tmp_path / "model")
+    seen = Launch(began_in_s and time.time() + began_in_s)
+    monkeypatch.setattr(launch, "of_server_at", lambda _: seen)
+    rig.set_all(model_source=source, started_s=0, times_calls=True)
+    await rig.start(serves=serves, weights_sha256=digest_of(source, "*.safetensors"))
+    assert (len(await refusals_in(rig)), bool(rig.store.entries)) == (0 if serves else 2, serves)
+
+
+@pytest.mark.parametrize("change", ["mode", "content"])
+async def test_a_pod_that_restarts_knows_what_its_engine_loaded(rig, later, tmp_path, monkeypatch, change):
+    monkeypatch.setattr(loaded_files, "START_MARGIN_S", 0.0)
+    source = write_model(tmp_path / "model")
+    rig.set_all(**(engine := {"model_source": source, "started_s": time.time()}))
+    declared = {"weights_sha256": digest_of(source, "*.safetensors")}
+    await rig.start(**declared)
+    assert await refusals_in(rig) == []
+    await asyncio.sleep(0.05)  # A file's times are coarse.
+    Path(source, "model-1.safetensors").chmod(0o666)
+    if change == "content":
+        write_model(Path(source), CHANGES["other weights"])
+        newer = await later(engine, weights_sha256=digest_of(source, "*.safetensors"))
+        assert ["weights_sha256" in each for each in await refusals_in(newer)] == [True]
+    assert await refusals_in(await later(engine, **declared)) == []
+
+
+async def test_an_adapter_whose_files_are_overwritten_is_no_longer_served(rig, tmp_path):
+    del rig.engines[1]
+    rig.set_all(adapter_source=write_model(tmp_path / "adapter"), started_s=time.time())
+    site, (pod,) = await rig.start(adapters=("adapter",)), rig.pods
+    await eventually(lambda: pod.engine.model().adapters)
+    write_model(tmp_path / "adapter", CHANGES["other weights"])
+    await eventually(lambda: not pod.engine.model().adapters)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+
+
+@pytest.mark.parametrize(
+    ("rounding", "knows_files", "fetches"), [(0.0, False, True), (0.001, False, False), (0.001, True, True)]
+)
+async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
+    rig, tmp_path, rounding, knows_files, fetches
+):
+    rig.set_all(has_connector=True, repeats_itself=False)
+    rig.engines[1].rounding = lambda _: rounding
+    if knows_files:
+        rig.url_query = "?flag="
+        rig.set_all(model_source=write_model(tmp_path / "model"), started_s=time.time())
+    site = await rig.start(prefill_pods=1, profile=SERVER)
+    await eventually(lambda: [pod.usable for pod in site.core.pool.cluster_state.pods.values()] == [True] * 2)
+    prefiller, decoder = rig.engines
+    for first in range(1, 50):
+        body = completion(5, prompt=[first] * 1500, temperature=0)
+        assert outcome(await site.run(body)) == reply_to(body)
+        if any("kv_transfer_params" in call for call in prefiller.calls):
+            break
+    assert prefiller.calls
+    assert any("prompt_tokens" in call.get("kv_transfer_params", {}) for call in decoder.calls) == fetches
+    assert [pod.engine.model().is_proven for pod in rig.pods] == [knows_files] * 2
