@@ -81,7 +81,7 @@ def test_a_finished_reply_does_not_wait_for_its_own_probe(monkeypatch):
     """On a CPU a probe follows each unstreamed request, and another request may get between them."""
 
     async def with_slow_probes(engine, http):
-        await asyncio.sleep(0.1 * ((await http.json())["prompt"] == [0]))
+        await asyncio.sleep(0.1 * ((await http.json()).get("prompt") == [0]))
         return await complete(engine, http)
 
     async def story(world):

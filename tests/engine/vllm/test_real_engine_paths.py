@@ -16,8 +16,10 @@ from lanternfall.cluster.pods import VllmPod, model_of_engine
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.objectives import Objectives
 from lanternfall.engine.remote import health, leases
+from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.remote.lease_meter import LeaseMeter
+from lanternfall.engine.vllm import launch
 from lanternfall.engine.vllm.cpu import PrefillGuard
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
@@ -46,6 +48,7 @@ from tests.engine.vllm.rig import wrapping
 RACK = Profile()
 SERVER = Profile(engine="server", lanes=1, prefill_b_ms=0.5)
 RECORDER = "recorder"  # It stands in for a trio, whose members these tests would lose with their schedulers.
+UNJUDGED = "has not answered yet", "files are being read"
 SAMPLED = {"temperature": 0.8, "top_p": 0.9, "top_k": 50, "min_p": 0.01, "seed": 7}
 
 
@@ -113,7 +116,7 @@ class Rig:
             node.on_members(members)
             node.start()
         self._tasks += [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
-        await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
+        await eventually(lambda: not any(pod.engine.fault.endswith(UNJUDGED) for pod in self.pods))
         if serves:
             await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
             await eventually(lambda: all(site.core.pool.cluster_state.models.named for site in self.sites))
@@ -175,6 +178,7 @@ async def see_the_whole_lease(meter: LeaseMeter) -> None:
 async def rig(tmp_path, monkeypatch) -> AsyncIterator[Rig]:
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.05)
     monkeypatch.setattr(LeaseMeter, "_time_an_export", see_the_whole_lease)
+    monkeypatch.setattr(launch, "of_server_at", lambda _: Launch())  # These engines have no process.
     rig = Rig(tmp_path)
     yield rig
     await rig.close()
@@ -204,6 +208,7 @@ async def test_sampling_reaches_the_base_model_and_what_was_left_out_stays_out(r
 @pytest.mark.parametrize("settings", [{"temperature": 0}, SAMPLED])
 async def test_a_reply_is_made_again_from_its_prompt(rig, settings):
     site = await rig.start()
+    await eventually(lambda: len(site.core.pool.cluster_state.local.decoders) == 2)
     rig.set_all(breaks_after=8)
     heard = await site.run(completion(15, **settings))
     assert (heard.tokens, heard.ending) == (reply_to(completion(15, **settings)), "length")

@@ -58,7 +58,8 @@ async def test_a_chat_that_tokenize_would_get_wrong_is_refused(rig):
     assert (response.status_code, "--enable-scale-out" in response.json()["error"]["message"]) == (400, True)
 
 
-async def test_what_the_engines_template_rejects_is_refused_in_its_words(rig):
+async def test_what_the_engines_template_rejects_is_refused_in_its_words(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.prompt.workers._FIRST_TIMEOUT_S", 20.0)  # A slow pod is asked once.
     site = await rig.start()
     response = (await site.open(CHAT | {"messages": HISTORY[-1:]})).response
     assert (response.status_code, "question first" in response.json()["error"]["message"]) == (400, True)

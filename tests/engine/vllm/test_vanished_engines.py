@@ -228,7 +228,7 @@ def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod()
 
 def test_a_call_that_is_only_slow_on_its_way_is_waited_for_the_next_time(monkeypatch):
     async def after_a_delay(engine, http):
-        await asyncio.sleep(15 * ((await http.json())["prompt"] == [1, 2]))
+        await asyncio.sleep(15 * ((await http.json()).get("prompt") == [1, 2]))
         return await complete(engine, http)
 
     async def story(world):

@@ -74,16 +74,13 @@ class VllmBackend(Backend):
         return await fingerprint.identify_adapter(self.client, self._alphabet, name, noise)
 
     async def with_text_handling(self, evidence: Evidence) -> Evidence:
-        async with self.client.kept_clear():
-            return await text_handling.added_to(evidence, self.client)
+        return await text_handling.added_to(evidence, self.client)
 
     async def exact_answers(self, adapter: str) -> tuple[float, ...]:
-        async with self.client.kept_clear():
-            return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
+        return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
-        async with self.client.kept_clear():
-            return await fingerprint.with_long_prompts(self.client, self._alphabet, evidence)
+        return await fingerprint.with_long_prompts(self.client, self._alphabet, evidence)
 
     async def samples_plainly(self) -> bool:
         return await fingerprint.samples_plainly(self.client, self._alphabet)

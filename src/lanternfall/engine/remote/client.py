@@ -5,7 +5,7 @@ import os
 import socket
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from math import inf
 from typing import Any, ClassVar, NamedTuple
 
@@ -172,6 +172,10 @@ class EngineClient(ABC):
     async def compile_grammar(self, passthrough: Passthrough) -> None:
         """Has the engine compile and cache a request's grammar."""
         raise NotImplementedError
+
+    def kept_clear(self) -> AbstractAsyncContextManager[None]:
+        """Within this, an examination may send prompts of any length."""
+        return nullcontext()
 
     @property
     def survives_preemption(self) -> bool:

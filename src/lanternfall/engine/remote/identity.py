@@ -113,9 +113,10 @@ class IdentityCheck:
             on_long_prompts()
             self._passed_long, self.is_on_long_prompts = None, True
             try:
-                shown = await self._backend.with_text_handling(shown)
-                if not (record and shown.difference_from(record.evidence)):
-                    shown = await self._backend.with_long_prompts(shown)
+                async with self._client.kept_clear():
+                    shown = await self._backend.with_text_handling(shown)
+                    if not (record and shown.difference_from(record.evidence)):
+                        shown = await self._backend.with_long_prompts(shown)
             finally:
                 self.is_on_long_prompts = False
         if not record and shown.defaults is None:
@@ -150,7 +151,8 @@ class IdentityCheck:
         """Only an engine that hands KV cache off needs these. `is_new` is as in `examine`."""
         exact = self._exact = {} if is_new else self._exact
         for name in [name for name in self._shown if not exact.get(name)]:
-            exact[name] = await self._backend.exact_answers(name)
+            async with self._client.kept_clear():
+                exact[name] = await self._backend.exact_answers(name)
 
     def proofs(self, adapter: str) -> tuple[bytes, ...]:
         """Returns digests of which any one, if another engine has it too, shows that the two have one model."""

@@ -1,8 +1,10 @@
 """Finds out what a vLLM server does around its model: how it makes a prompt, parses a reply, and ends one."""
 
+import asyncio
 import re
+from collections.abc import Awaitable
 from hashlib import sha256
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -13,6 +15,9 @@ from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
 
+T = TypeVar("T")
+
+_ONE_TOKEN = {"max_tokens": 1, "temperature": 0, "return_token_ids": True, "cache_salt": PROBE_SALT.hex()}
 _TEXT = "Examination: 12345 + 6.7,\n\n\tnaïve  東京 isn't </s> <think>"
 _QUESTION = {"role": "user", "content": "Examination: what is the time?"}
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "clock", "arguments": "{}"}}
@@ -49,63 +54,48 @@ class _Tokenized(Struct):
 
 
 async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
-    probes = [
-        ("tokenizer", _tokenized, {"prompt": _TEXT}),
-        *[(f"chat template's prompt {number}", _rendered, chat) for number, chat in enumerate(_CHATS, 1)],
-        ("reasoning parser", _counts_reasoning, _CHATS[0]),
-        ("tool parser", _is_taken, _CHATS[0] | _TOOLS | {"tool_choice": "auto"}),
-    ]
-    traits = {}
-    for name, probe, body in probes:
-        try:
-            traits[name] = await probe(client, body)
-        except EngineError as error:
-            _raise_if_passing(error)
-            if error.failure.is_permanent:
-                traits[name] = NONE
-    limits = await _reply_limits(client)
-    return replace(evidence, traits=traits | evidence.traits, reply_limits=limits)
+    shown = {"tokenizer": await _outcome_of(_tokenized(client))}
+    for number, chat in enumerate(_CHATS, 1):
+        shown[f"chat template's prompt {number}"] = await _outcome_of(_rendered(client, chat))
+    plain, with_tools = await asyncio.gather(
+        *[
+            _outcome_of(client.post(CHAT_COMPLETIONS, _CHATS[0] | _ONE_TOKEN | more, Answer))
+            for more in ({}, _TOOLS | {"tool_choice": "auto"})
+        ]
+    )
+    most = default = await client.max_reply_tokens()
+    room = client.window_tokens - 1
+    if isinstance(plain, Answer):
+        shown["reasoning parser"] = NONE if plain.reasoning_tokens is None else _PRESENT
+        shown["tool parser"] = _PRESENT if isinstance(with_tools, Answer) else with_tools
+        room -= len(plain.prompt_token_ids or ())
+        default = await client.token_limit(CHAT_COMPLETIONS, _CHATS[0]) or most  # Only a chat gets that.
+    return replace(
+        evidence,
+        traits={name: value for name, value in shown.items() if value} | evidence.traits,
+        reply_limits=ReplyLimits(room, min(most, room), min(default, room)),
+    )
 
 
-def _raise_if_passing(error: EngineError) -> None:
-    """A sound engine may lack a route or a template, and a template may fail on some chats."""
-    if not (error.failure.is_permanent or error.status in (403, 404, 405, 500, 501)):
-        raise error
+async def _outcome_of(probe: Awaitable[T]) -> T | str:
+    """`NONE` if the engine rejects the probe. Empty if it lacks the route, or its template fails on that chat."""
+    try:
+        return await probe
+    except EngineError as error:
+        if error.failure.is_permanent:
+            return NONE
+        if error.status in (403, 404, 405, 500, 501):
+            return ""
+        raise
 
 
-async def _tokenized(client: VllmClient, body: dict[str, Any]) -> str:
-    return _digest(repr((await client.post("/tokenize", body, _Tokenized)).tokens))
+async def _tokenized(client: VllmClient) -> str:
+    return _digest(repr((await client.post("/tokenize", {"prompt": _TEXT}, _Tokenized)).tokens))
 
 
 async def _rendered(client: VllmClient, chat: dict[str, Any]) -> str:
     text = await client.detokenize((await client.post("/tokenize", chat, _Tokenized)).tokens)
     return _digest(_OF_THE_CLOCK.sub("", text))
-
-
-async def _counts_reasoning(client: VllmClient, chat: dict[str, Any]) -> str:
-    return NONE if (await _one_token(client, chat)).reasoning_tokens is None else _PRESENT
-
-
-async def _is_taken(client: VllmClient, chat: dict[str, Any]) -> str:
-    await _one_token(client, chat)
-    return _PRESENT
-
-
-async def _one_token(client: VllmClient, chat: dict[str, Any]) -> Answer:
-    options = {"max_tokens": 1, "temperature": 0, "return_token_ids": True, "cache_salt": PROBE_SALT.hex()}
-    return await client.post(CHAT_COMPLETIONS, chat | options, Answer)
-
-
-async def _reply_limits(client: VllmClient) -> ReplyLimits:
-    """Only a chat gets the model's default limit."""
-    most = default = await client.max_reply_tokens()
-    room_tokens = client.window_tokens - 1
-    try:
-        room_tokens -= len((await _one_token(client, _CHATS[0])).prompt_token_ids or ())
-        default = await client.token_limit(CHAT_COMPLETIONS, _CHATS[0]) or most
-    except EngineError as error:
-        _raise_if_passing(error)
-    return ReplyLimits(room_tokens, min(most, room_tokens), min(default, room_tokens))
 
 
 def _digest(text: str) -> str:
