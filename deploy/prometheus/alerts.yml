@@ -5,11 +5,13 @@ groups:
 
       - alert: LanternfallNoScheduler
         # Not just `up == 0`: on Kubernetes a pod that is not running is no target at all. Once the last target is
-        # forgotten, the alert's own series is what remembers the region.
+        # forgotten, the alert's own series is what remembers the region, until the schedulers' fleet lacks it.
         expr: |
           (
             count by (region) (last_over_time(up{job="lanternfall", role="scheduler"}[1h]))
+            or count by (region) (ALERTS{alertname="LanternfallNoScheduler"}) unless on () lanternfall_fleet_region
             or count by (region) (ALERTS{alertname="LanternfallNoScheduler"})
+              and on (region) label_replace(count by (name) (lanternfall_fleet_region), "region", "$1", "name", "(.*)")
           )
           unless count by (region) (up{job="lanternfall", role="scheduler"} == 1)
         for: 1m
@@ -74,7 +76,7 @@ groups:
           summary: "The store confirms no writes from {{ $labels.region }}."
 
       - alert: LanternfallNoControllerLeads
-        expr: absent(lanternfall_controller_leader == 1)
+        expr: absent(lanternfall_controller_leader == 1) unless max(lanternfall_fleet_controllers) == 0
         for: 5m
         labels: { severity: page }
         annotations:
@@ -145,7 +147,9 @@ groups:
           (
             count by (region) (lanternfall_link_owner)
             or count by (region) (last_over_time(up{job="lanternfall", role="link"}[1h]))
+            or count by (region) (ALERTS{alertname="LanternfallLinkHasNoOwner"}) unless on () lanternfall_fleet_region
             or count by (region) (ALERTS{alertname="LanternfallLinkHasNoOwner"})
+              and on (region) label_replace(count by (name) (lanternfall_fleet_region), "region", "$1", "name", "(.*)")
           )
           unless count by (region) (lanternfall_link_owner > 0)
         for: 2m

@@ -713,3 +713,28 @@ tests:
         exp_alerts:
           - exp_labels: { region: us-east, severity: ticket }
             exp_annotations: { summary: "The trace collector for us-east is not taking traces." }
+
+  - name: NoControllerLeads stays quiet in a fleet with no controller
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_fleet_controllers{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallNoControllerLeads
+
+  - name: NoScheduler remembers a region that is dark, and not one that was removed
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",role="scheduler",region="dark",instance="a"}'
+        values: 1x5 stale
+      - series: 'up{job="lanternfall",role="scheduler",region="removed",instance="b"}'
+        values: 1x5 stale
+      - series: 'lanternfall_fleet_region{job="lanternfall",region="us-east",instance="c",name="dark"}'
+        values: 1x100
+    alert_rule_test:
+      - eval_time: 90m
+        alertname: LanternfallNoScheduler
+        exp_alerts:
+          - exp_labels: { region: dark, severity: page }
+            exp_annotations: { summary: "No scheduler in dark answers." }

@@ -40,3 +40,20 @@ async def test_a_later_order_shortens_a_drain_and_none_lengthens_it(rig):
     site.api_server.shorten_drain(3600)
     assert (await stream.until()).ending == "scheduler_draining"
     await draining
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain overlooks uploads")
+async def test_a_request_whose_body_is_still_arriving_is_served(site, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.server.REUSE_S", 0.0)
+    body = b'{"prompt":"Hi","max_tokens":3}'
+    reader, writer = await connect(site)
+    writer.write(b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nExpect: 100-continue\r\n")
+    writer.write(b"Content-Length: %d\r\n\r\n" % len(body))
+    await reader.readuntil(b"\r\n\r\n")
+    draining = asyncio.create_task(site.api_server.drain(300))
+    await asyncio.wait([draining], timeout=1)
+    writer.write(body)
+    answer = await reader.read()
+    writer.close()
+    assert answer.startswith(b"HTTP/1.1 200")
+    await draining

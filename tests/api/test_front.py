@@ -4,15 +4,17 @@ import asyncio
 import json
 from contextlib import closing, suppress
 from dataclasses import replace
+from itertools import count
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import httpx2
 import pytest
 
-from lanternfall.client.endpoints import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import text_of
 from lanternfall.front.server import Front
-from lanternfall.front.upstream import Schedulers
+from lanternfall.front.upstream import Schedulers, Upstream
 from tests.api.rig import Heard, Site, completion, eventually, expected
 
 PATIENT = ClientTimeouts(silence_s=100, admission_s=100, stagger_s=100)
@@ -170,3 +172,26 @@ async def test_all_else_is_passed_on_as_it_is(site, start_front):
         (await site.http.get(front.url + path)).status_code for path in ("/health", "/live", "/admin/drain")
     ]
     assert statuses == [200, 200, 404]
+
+
+@pytest.mark.parametrize("advances", [True, False])
+async def test_an_upload_is_silence_only_if_it_does_not_advance(monkeypatch, advances):
+    upstream, left_bytes = Upstream(Endpoint("http://unused", "")), count(10_000, -100 * advances)
+    upstream.transport = Mock(is_closing=lambda: False)
+    monkeypatch.setattr("lanternfall.front.upstream.unsent_bytes", lambda _: next(left_bytes))
+    upstream.exchange(bytes(20_000), Mock())
+    began_s = upstream.heard_s
+    silences_s = [upstream.silent_s(began_s + seconds) for seconds in (1, 2, 3)]
+    assert silences_s == pytest.approx([0, 0, 0] if advances else [0, 1, 2])
+
+
+async def test_a_stream_has_keep_alives_while_no_scheduler_answers(rig, start_front):
+    site = await rig.start(stepping=True)
+    site.api_server.streams.sweep = lambda now_s: None
+    front, headers = await start_front(site.url), {"Authorization": "Bearer ada"}
+    async with rig.http.stream(
+        "POST", f"{front.url}/v1/completions", json=completion(), headers=headers
+    ) as response:
+        rig.kill(site)
+        heard = await Heard(response).until(lambda heard: heard.raw.count(b": keep-alive") == 3)
+    assert heard.raw.count(b": keep-alive") == 3

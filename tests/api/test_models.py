@@ -10,7 +10,7 @@ from shutil import copytree
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.models import ModelDirectory, load_offering, model_digests, packed_alphabets
+from lanternfall.api.models import ModelDirectory, _draw, load_offering, model_digests, packed_alphabets
 from lanternfall.api.options.body import read_fields
 from lanternfall.api.options.fields import read_options
 from lanternfall.api.prompt.tokenizer import forget_files, load_tokenizer
@@ -177,3 +177,26 @@ def test_a_new_version_with_a_copy_of_the_tokenizer_takes_no_memory_for_it(small
     assert load_offering(fleet, [old]).named[successor.name].tokenizer is old.tokenizer
     (folder / "generation_config.json").write_text('{"eos_token_id": 0}')
     assert load_offering(fleet, [old]).named[successor.name].tokenizer.stop_tokens == {0: 0}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Rendezvous hashing moves the fewest only if one weight changes",
+)
+def test_no_conversation_leaves_a_model_whose_share_stays():
+    conversations = [each for n in range(200) if _draw({"a": 50, "b": 50}, each := b"%d" % n) == "a"]
+    assert {_draw({"a": 50, "c": 50}, each) for each in conversations} == {"a"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a scheduler's memory has the removed models"
+)
+async def test_a_removed_models_stream_is_resumed_at_a_scheduler_that_started_later(rig):
+    first = await rig.start("a")
+    await first.publish(models=(OLD, NEW))
+    heard = await first.run(completion(model=NEW.name))
+    await first.publish(models=(OLD,))
+    later = await rig.start("b")
+    resumed = await later.open(completion(model=NEW.name), last_event_id=heard.marks[1][0])
+    assert resumed.response.status_code == 200

@@ -4,13 +4,14 @@ import asyncio
 import gzip
 import json
 import re
+import socket
 from collections import Counter
 
 import httpx2
 import openai
 import pytest
 
-from lanternfall.client import AsyncResumingTransport, ClientTimeouts
+from lanternfall.client import AsyncResumingTransport, ClientTimeouts, connect_async
 from lanternfall.front.upstream import Schedulers
 from tests.api.rig import Heard, completion, expected
 from tests.api.test_front import Cutter, post
@@ -113,3 +114,20 @@ async def test_the_client_streams_and_resumes_a_gzipped_request(proxy):
     async with httpx2.AsyncClient(transport=AsyncResumingTransport([proxy.url], PATIENT)) as http:
         response = await http.post(f"{proxy.url}/v1/completions", content=content, headers=headers)
     assert ((await Heard(response).until()).tokens, proxy.posts) == (expected([1, 2, 3], 20), 2)
+
+
+@both_clients
+async def test_the_client_assumes_no_deadline_for_an_unstreamed_call_with_several_prompts(
+    site, call, monkeypatch
+):
+    monkeypatch.setattr("lanternfall.client.requests.DEFAULT_DEADLINE_S", 0.0)
+    (reply,) = await call([site.url], BATCH)
+    assert [choice.text for choice in reply.choices] == [REPLY, REPLY]
+
+
+@pytest.mark.xfail(strict=True, raises=openai.APITimeoutError, reason="Only a reply's silence has a limit")
+async def test_the_client_leaves_a_frozen_scheduler_for_any_call(site):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        urls = [f"http://127.0.0.1:{frozen.getsockname()[1]}", site.url]
+        async with connect_async(urls, "ada", timeout=8, max_retries=0) as client:
+            assert (await client.models.list()).data

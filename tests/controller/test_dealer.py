@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace as changed
+from functools import partial
 
 import numpy as np
 import pytest
@@ -363,13 +364,38 @@ def test_a_change_of_prices_leaves_every_wanted_model_a_serving_pod_throughout(f
 
 
 def test_a_model_keeps_its_last_pod_while_it_has_an_open_stream(monkeypatch):
-    def with_a_stream(*counts):
-        return ModelDemand(*counts, open_requests=1)
-
     rig = dealt({"busy": 0.999, "rare": 0.001}, demand_pods=18)
-    monkeypatch.setattr("lanternfall_lab.studies.sizing.fluid.ModelDemand", with_a_stream)
+    monkeypatch.setattr(
+        "lanternfall_lab.studies.sizing.fluid.ModelDemand", partial(ModelDemand, open_requests=1)
+    )
     rig.mix = {"busy": 1.0, "rare": 0.0}
     rig.run(400)
     rig.cloud.preempt([name for name, pod in rig.pods.items() if pod.model == "rare"], notice_s=0)
     rig.run(160)
     assert serving(rig)["rare"] == 1
+
+
+def test_a_removed_model_keeps_one_open_pod_until_no_resume_can_come(monkeypatch):
+    rig = dealt({"new": 0.5, "old": 0.5}, demand_pods=6)
+    monkeypatch.setattr(
+        "lanternfall_lab.studies.sizing.fluid.ModelDemand", partial(ModelDemand, open_requests=1)
+    )
+    rig.mix = {"new": 1.0}
+    publish(rig, Model(name="new"))
+    rig.run(400)
+    monkeypatch.undo()
+    rig.run(50)
+    assert serving(rig)["old"] == 1
+    rig.run(60)
+    assert serving(rig) == {"new": 108}
+
+
+def test_a_change_of_model_that_is_rolled_back_is_called_off(monkeypatch):
+    monkeypatch.setattr("lanternfall_lab.studies.sizing.fluid._MIGRATING_S", 1000)
+    rig = dealt({"old": 1.0}, demand_pods=6)
+    publish(rig, Model(name="old"), Model(name="new", min_pods=2))
+    rig.run(10)
+    assert serving(rig)["old"] < 108
+    publish(rig, Model(name="old"))
+    rig.run(10)
+    assert serving(rig) == {"old": 108}

@@ -27,3 +27,11 @@ def test_a_repeated_order_that_meets_the_change_leaves_the_pod_open(is_repeated_
     client = rig.ask(100)
     rig.finish()
     assert client.outcome == "length" and pod_of(client) == pod.io.me.name
+
+
+@pytest.mark.parametrize("is_also_retired", [False, True])
+def test_a_pod_whose_change_of_model_is_called_off_opens_again_unless_it_is_leaving(is_also_retired):
+    ((_, pod),) = Rig(decode=1).world.pods()
+    for model in ["new", *[""] * is_also_retired, pod.model.name]:
+        pod.on_message("controller-0", Drain(term=1, within_s=30, then_model=model))
+    assert pod.open != is_also_retired

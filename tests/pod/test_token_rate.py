@@ -6,7 +6,7 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
-from tests.scheduler.rig import text
+from tests.scheduler.rig import Rig, text
 
 TOKENS = 300
 
@@ -28,3 +28,10 @@ def test_streams_keep_their_pace_however_many_tokens_fall_in_a_delivery_interval
     stage.run_for(40)
     assert {client.outcome for client in clients} == {"length"}
     assert max(each.deliveries_s[-1] - each.deliveries_s[0] for each in clients) < TOKENS * tpot_ms / 1000
+
+
+def test_many_streams_get_the_quick_steps_that_they_were_promised():
+    rig = Rig(decode=1, decode_d_ms=8)
+    clients = [rig.ask(200, 2000, deadline_s=30) for _ in range(20)]
+    rig.finish()
+    assert {client.outcome for client in clients} == {"length"}

@@ -9,7 +9,7 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.tenants import EVERYONE, Work
 from lanternfall.scheduler.admission.floods import Floods, StreamLives
 from lanternfall.scheduler.demand import _demand_for
-from tests.scheduler.rig import Rig
+from tests.scheduler.rig import Rig, memory_of
 
 ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and who floods.
     "a full fleet": ({"a": 50, "b": 25, "c": 15, "d": 10}, 0, []),
@@ -118,3 +118,14 @@ def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
     assert (demand.flood_share > 0.1) == (
         kind != "long replies"
     )  # Streams keep their pods, so they are demand.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A flood keeps the streams that it has begun")
+def test_a_flood_of_long_replies_leaves_room_for_a_tenant_that_comes_later():
+    rig = Rig(decode=2, memory_bytes=memory_of(2000))
+    for _ in range(400):
+        rig.ask(500, 2000)
+        rig.run_for(0.025)
+    others = [rig.ask(3000, 100, tenant="small") for _ in range(10)]
+    rig.run_for(20)
+    assert [client.outcome for client in others] == ["length"] * 10

@@ -2,6 +2,7 @@
 
 from itertools import permutations
 
+import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
@@ -110,3 +111,26 @@ def test_a_region_that_can_have_no_pod_does_not_count_towards_the_largest_one():
     client = stage.clients.send(Ask(0.0, "r0", "large", text(20_000), 5))
     stage.run_for(1)
     assert client.outcome == "context_length_exceeded"
+
+
+def test_a_request_that_is_abandoned_after_its_slo_while_it_waits_for_a_pod_counts_as_refused():
+    rig = Rig(models=MODELS)
+    (scheduler,) = rig.schedulers()
+    scheduler.pools["c"].unserved.promised_until_s = float("inf")
+    for waited_s, refused in (0.1, 0), (5, 1):
+        ask(rig, "c")
+        rig.run_for(waited_s)
+        scheduler.cancel(list(scheduler.sequencer.by_request)[-1])
+        assert scheduler.counters.refused == refused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The pacer drops the offer's last pieces")
+def test_a_very_long_context_fails_over_across_a_narrow_link():
+    model = Model(name="a", max_context_tokens=2**20)
+    quick = {"kv_bytes_per_token": 70_000, "prefill_b_ms": 0.002, "prefill_c_ms": 1e-9}
+    rig = Rig(models=(model,), regions=2, decode=1, schedulers=4, gbps=1, **quick)
+    client = ask(rig, "a", 900_000, 400, deadline_s=75)
+    rig.run_for(6)
+    rig.cluster.kill(pod_of(client))
+    rig.run_for(70)
+    assert client.outcome == "length"

@@ -109,6 +109,8 @@ class Journey:
         )
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._is_batch = is_several_prompts(options.get("prompt"))
+        if self._is_batch and not (self.streamed or "x-deadline-ms" in request.headers):
+            self._allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
         self._waits_for_reply = request.url.path.endswith(REPLY_PATHS) and not (
             self.streamed or self._is_batch
         )

@@ -22,6 +22,7 @@ from lanternfall.protocol.sizing import PodRole
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
 _OPENING_S = 220.0  # The same for choosing a model's regions, since a new pool serves only after 130 s.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
+_RESUMED_S = 60.0  # A removed one keeps a pod open for this long, which is how long clients try to resume.
 _PERHAPS_WANTED = 0.5  # In pods. A model that must have this many yields its last only to one that has none.
 _BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
 _CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
@@ -60,6 +61,7 @@ class Dealer:
         since_s = inventory.unsettled_since_s
         coming = self._count([pod for pod in others if _is_coming(pod, now_s - since_s[pod.order.name])])
         forecasts = [telemetry.popularity.of(model) for model in self._models]
+        self._may_be_resumed = [now_s - each.asked_s < _RESUMED_S for each in forecasts]
         fewest = np.full(len(self._models), -1.0)
         # A controller that has just started cannot know which models were asked for before that.
         is_unsure = (now_s - telemetry.listening_from_s < _WANTED_S) & ((movable + coming).sum(axis=1) > 0)
@@ -121,7 +123,9 @@ class Dealer:
 
     def spare_pods(self) -> dict[str, int]:
         """Returns how many of each model's serving decode pods may go. One that has yet to serve replaces none."""
-        spare = self._later.movable.sum(axis=1) - np.floor(self._later.fewest)
+        spare = self._later.movable.sum(axis=1) - np.maximum(
+            np.floor(self._later.fewest), self._may_be_resumed
+        )
         return dict(zip(self._models, spare.astype(int).tolist(), strict=True))
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:

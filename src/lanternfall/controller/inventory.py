@@ -198,7 +198,9 @@ class Inventory:
         order, name = instance.order, instance.order.name
         standing, last = self._standing(name), self._last_standing.get(name, order)
         model = last.model or self._default_model
-        has_changed = standing is not None and standing.model == intents.change.get(name)
+        has_changed = (
+            standing is not None and standing.model == intents.change.get(name) and not standing.draining
+        )
         is_changing = name in intents.change and phase != "leaving" and not has_changed
         return Rented(
             order,
@@ -264,8 +266,8 @@ class Inventory:
         def unwell(name: str) -> bool:
             if name not in reports:
                 return self._silences[name] is not Silence.MAY_SERVE
-            if model := intents.change.get(name):  # It is draining, or has come back with the wrong model.
-                return listed[name].order.model == model != reports[name].model
+            if (model := intents.change.get(name)) and model != reports[name].model:
+                return listed[name].order.model == model  # If so, it has come back with the wrong model.
             return reports[name].draining or self._telemetry.is_ejected(
                 now_s, listed[name].order.region, name
             )

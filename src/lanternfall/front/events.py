@@ -36,12 +36,15 @@ class PlainEvents(EventSieve):
             self._delivered.append(event)
         return True
 
+    def keep_alive(self) -> bytes:
+        if not self._held.startswith(END_OF_COMMENT):
+            self._held = END_OF_COMMENT + self._held
+        return KEEP_ALIVE
+
     def plain(self, data: bytes) -> bytes:
         """Returns what to send the client."""
         if data == KEEP_ALIVE and not self.has_part_of_a_line:
-            if not self._held.startswith(END_OF_COMMENT):
-                self._held = END_OF_COMMENT + self._held
-            return data
+            return self.keep_alive()
         lines = self.sift(data).splitlines(keepends=True)
         if not (events := b"".join([line for line in lines if not line.startswith(_OWN_LINES)])):
             return b""

@@ -44,6 +44,7 @@ _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to"])
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 _LIST_OF_PROMPTS = re.compile(rb'\[\s*[\["]')
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
+KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
 _UNPROMISED_SILENCE_S = 5.0
 _PATIENCE_BESIDE_FLOWING = 4.0
 
@@ -261,10 +262,20 @@ class Relay:
             self._is_done = True
             self._client.end_events(self._events.after_held(spelling.event(error, self._events.next_number)))
 
+    def keep_client_alive(self, now_s: float) -> None:
+        """Sends the keep-alive that no scheduler has sent."""
+        is_flowing = self._upstream and self._has_events and self._upstream.silent_s(now_s) < KEEP_ALIVE_S
+        if (
+            self._mode is Mode.STREAM
+            and self._is_accepted
+            and not (is_flowing or self._is_done or self._client.congested)
+        ):
+            self._client.send(self._events.keep_alive())
+
     def check_silence(self, now_s: float) -> None:
         """Leaves a scheduler that has missed its heartbeat."""
         upstream = self._upstream
-        if not upstream or (silent_s := now_s - upstream.heard_s) <= self._silence_s:
+        if not upstream or (silent_s := upstream.silent_s(now_s)) <= self._silence_s:
             return
         if not upstream.transport.is_reading():
             if now_s > self._deadline_s:  # The client has not read its reply in time.

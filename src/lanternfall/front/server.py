@@ -31,7 +31,7 @@ from lanternfall.cluster.handover import PortHandover
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import Tenant
-from lanternfall.front.relay import Mode, Relay, mode_of
+from lanternfall.front.relay import KEEP_ALIVE_S, Mode, Relay, mode_of
 from lanternfall.front.upstream import Schedulers
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.tls import Tls, listen
@@ -42,6 +42,7 @@ _NOT_RELAYED = ApiError(
 )
 _MAX_KNOWN_KEYS = 20_000
 _TICKS_PER_SWEEP = 20
+_TICKS_PER_KEEP_ALIVE = round(KEEP_ALIVE_S / (2 * PAUSE_TICK_S))
 
 
 class Front:
@@ -131,6 +132,9 @@ class Front:
             if is_due := tick % _TICKS_PER_SWEEP == 0:
                 self._schedulers.sweep(now_s)
                 self._listener.sweep(now_s)
+            if tick % _TICKS_PER_KEEP_ALIVE == 0:
+                for relay in self._relays:
+                    relay.keep_client_alive(now_s)
             # After a pause, the silence may be the front's own.
             if (is_due or self._schedulers.is_any_quiet(now_s)) and not pauses.was_paused(now_s):
                 for relay in self._relays:

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import httptools
 import httpx2
 
+from lanternfall.api.http.sockets import unsent_bytes
 from lanternfall.client.endpoints import (
     MAX_RESUMES_IN_FLIGHT,
     PROBE_TIMEOUT_S,
@@ -27,6 +28,7 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.probes import note_probe, probe_request
 
+_FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
 
 
@@ -48,6 +50,7 @@ class Upstream(asyncio.Protocol):
         # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
         self.shortcut: Callable[[bytes], bool] | None = None
         self._is_between_chunks = False
+        self._unsent_bytes = 0
         self._parser = httptools.HttpResponseParser(self)
         self._receiver: Receiver | None = None
         self._headers: dict[bytes, bytes] = {}
@@ -56,6 +59,7 @@ class Upstream(asyncio.Protocol):
     def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
         self.heard_s = monotonic()
+        self._unsent_bytes = len(request) * (len(request) > _FIRST_FLIGHT_BYTES)
         self.is_reusable = False
         self._receiver = receiver
         self._ended = asyncio.Future[bool]()
@@ -64,6 +68,12 @@ class Upstream(asyncio.Protocol):
         else:
             self.transport.write(request)
         return self._ended
+
+    def silent_s(self, now_s: float) -> float:
+        """An upload that advances is not silence."""
+        if self._unsent_bytes and (left_bytes := unsent_bytes(self.transport)) < self._unsent_bytes:
+            self._unsent_bytes, self.heard_s = left_bytes, now_s
+        return now_s - self.heard_s
 
     def abandon(self) -> None:
         self._end(is_whole=False)

@@ -277,7 +277,7 @@ class Pod(PodNode):
             return self.engine.fault
         if self.open:
             return ""
-        return "it is draining" if self._leaving else "it is changing its role"
+        return "it is changing its role" if self._next_role else "it is draining"
 
     def usage(self) -> Usage:
         """A cache handover counts as a job, since the controller ends a leaving pod that has none."""
@@ -322,12 +322,17 @@ class Pod(PodNode):
     def _on_drain(self, _: str, drain: Drain) -> None:
         if 0 < drain.term < self._term or (drain.then_role == self.role and self.open):
             return
-        if drain.then_model == self.model.name:  # It was meant for our last incarnation.
+        if (
+            drain.then_model == self.model.name
+        ):  # It was meant for our last incarnation, or calls a change off.
+            if not (self.open or self._leaving or self._next_role):
+                self.open, self.migrations_from_s = True, float("inf")
             return
         if drain.then_role and (self._leaving or not self._could_serve_as(drain.then_role)):
             return
         self._term = max(self._term, drain.term)
-        self._next_role, self._leaving = drain.then_role, drain.then_role is None
+        self._next_role = drain.then_role
+        self._leaving |= not (drain.then_role or drain.then_model)
         self.empty_by_s = self.io.now_s() + drain.within_s
         if drain.term == 0:  # A controller waits for streams that cannot leave.
             self.gone_s = min(self.gone_s, self.empty_by_s)

@@ -266,7 +266,7 @@ class DecodeStreams:
 
     def _row_s(self) -> float:
         """A tick gives a simulated stream one row of tokens at most. This leaves it some room to catch up."""
-        return (ROW_TOKENS - 3) * self._pod.objectives.tpot_s
+        return (ROW_TOKENS - 3) * min(self._pod.objectives.tpot_s, self._prefills.quickest_promise_s)
 
     def _interval_s(self) -> float:
         interval_s = min(self._pod.objectives.delivery_interval_s, self._row_s())

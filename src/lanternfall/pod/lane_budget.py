@@ -179,6 +179,10 @@ class LaneBudget:
             self._promised_steps_s[sequence], self.lent_s = (step_s, tenant), 0.0
             self._retarget()
 
+    @property
+    def quickest_promise_s(self) -> float:
+        return min([step_s for step_s, _ in self._promised_steps_s.values()], default=math.inf)
+
     def release_step(self, sequence: Sequence) -> None:
         if self._promised_steps_s.pop(sequence, None):
             self.settle()

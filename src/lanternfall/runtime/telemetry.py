@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
@@ -64,6 +65,7 @@ class CoreMetrics(Collector):
     def collect(self) -> Iterator[Metric]:
         match self._core:
             case Scheduler() as scheduler:
+                yield from _of_fleet(scheduler.config.fleet)
                 yield from _of_scheduler(scheduler)
             case Pod() as pod:
                 yield from _of_pod(pod)
@@ -71,6 +73,19 @@ class CoreMetrics(Collector):
                 yield from _of_gate(gate)
             case Controller() as controller:
                 yield from _of_controller(controller)
+
+
+def _of_fleet(fleet: Fleet) -> Iterator[Metric]:
+    """By these, an alert tells what is missing from what the fleet does not have."""
+    yield GaugeMetricFamily(
+        "lanternfall_fleet_controllers", "Controllers in the fleet file.", fleet.controllers
+    )
+    regions = GaugeMetricFamily(
+        "lanternfall_fleet_region", "1 for each region of the fleet.", labels=["name"]
+    )
+    for name in fleet.region_named:
+        regions.add_metric([name], 1)
+    yield regions
 
 
 def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:

@@ -257,6 +257,10 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
+            # Its client gave up before we did. Alerts must count that too.
+            self.counters.refused += (
+                not (stream.accepted or request.flex) and self.io.now_s() > stream.limit_s
+            )
             if is_to_blame := self.health.may_be_losing_clients():
                 self.health.move_budget.try_spend()
             self.resumes.on_hang_up(stream, is_scheduler_to_blame=is_to_blame)

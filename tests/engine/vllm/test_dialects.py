@@ -213,3 +213,11 @@ def test_the_id_of_a_token_that_precedes_every_block_is_not_sent_in_a_ping():
 def test_a_field_that_asks_for_nothing_is_not_sent_to_an_engine(path, fields):
     dialect = messages.MESSAGES if path == MESSAGES else responses.RESPONSES
     assert not dialect.translate(greeting(path) | fields).fields.keys() & fields.keys()
+
+
+async def test_a_response_has_events_while_a_custom_tools_input_is_made_and_no_count_that_is_null(rig):
+    site = await rig.start()
+    body = greeting(RESPONSES, 20, tools=[{"type": "custom", "name": "weather"}], stream=True)
+    events = (await site.run(body, path=RESPONSES, x_resumable="0")).events
+    assert sum(each["type"] == "response.custom_tool_call_input.delta" for each in events) > 1
+    assert "null" not in json.dumps(events[-1]["response"]["usage"])

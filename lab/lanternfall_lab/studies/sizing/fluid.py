@@ -99,6 +99,8 @@ class FluidPod(Node):
             self.draining_s = self.draining_s or 0.0
             self._next_role = drain.then_role
             self._empty_after_s = _MIGRATING_S if drain.then_model else _DRAINING_S
+        elif drain.then_model == self.model and self._empty_after_s == _MIGRATING_S:
+            self.draining_s = None
 
     def step(self, busy: float, decode_share: float) -> None:
         self.age_s += STEP_S

@@ -341,10 +341,6 @@ _RESPONSE = (
     b'"incomplete_details":%b,"output":[%b],"usage":%b,"store":false,"background":false,'
     b'"previous_response_id":null,"truncation":"disabled","service_tier":"%b",%b'
 )
-_USAGE = (
-    b'{"input_tokens":%d,"input_tokens_details":{"cached_tokens":%b,"cache_write_tokens":0},'
-    b'"output_tokens":%d,"output_tokens_details":{"reasoning_tokens":%b},"total_tokens":%d}'
-)
 
 
 def _event(name: bytes, members: bytes) -> bytes:
@@ -467,9 +463,15 @@ class ResponsesEncoder(BlockEncoder):
         if reasoning_tokens is None and all(block.kind is not Kind.REASONING for block in self._blocks):
             reasoning_tokens = 0
         read, made = usage.prompt_tokens, usage.completion_tokens
-        used = _USAGE % (read, to_json(usage.cached_tokens), made, to_json(reasoning_tokens), read + made)
+        used: Fields = {"input_tokens": read, "output_tokens": made, "total_tokens": read + made}
+        if (
+            usage.cached_tokens is not None
+        ):  # Typed clients take a missing group of counts, but no null count.
+            used["input_tokens_details"] = {"cached_tokens": usage.cached_tokens, "cache_write_tokens": 0}
+        if reasoning_tokens is not None:
+            used["output_tokens_details"] = {"reasoning_tokens": reasoning_tokens}
         why = b'{"reason":"max_output_tokens"}' if finish.reason == "length" else b"null"
-        return self._response(_status(finish), why, b",".join(items), used)
+        return self._response(_status(finish), why, b",".join(items), to_json(used))
 
     def _response(self, status: bytes, why_incomplete: bytes, items: bytes, usage: bytes) -> bytes:
         options = self._options

@@ -125,6 +125,11 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         return not (self.busy or self._receiving or self._waiting or self.congested or self.is_owed)
 
     @property
+    def is_uploading(self) -> bool:
+        """Whether the body of a request that is to be served is still arriving."""
+        return bool(self._receiving and self._routed and self._routed.keeps_body)
+
+    @property
     def last_call(self) -> LastCall | None:
         """Of the request that is being served."""
         return self._serving.last_call if self._serving else None
