@@ -186,8 +186,16 @@ class ScriptedCore(RigNode):
         self.api_server.accepted(request, job.slot)
         if request.resume and not request.resume.matches(np.array(reply[:position], np.uint32).tobytes()):
             self.end(request, Ending.MISMATCH)
-        while request in self.jobs and not self.stepping:
-            self.emit(7)
+        if not self.stepping:
+            self._reply_once_accepted(request)
+
+    def _reply_once_accepted(self, request: Request) -> None:
+        """A prefill outlasts the saving of its open."""
+        if request in self.jobs and not request.client.accepted:
+            self.call_at(self.now_s() + 0.001, self._reply_once_accepted, request)
+            return
+        while request in self.jobs:
+            self.emit(7, [request])
 
     def reply_so_far(self, request: Request) -> bytes:
         job = self.jobs.get(request)
@@ -196,16 +204,17 @@ class ScriptedCore(RigNode):
     def cancel(self, request: Request) -> None:
         self.jobs.pop(request, None)
 
-    def emit(self, tokens: int) -> None:
-        rows = np.zeros((len(self.jobs), ROW_WORDS), np.uint32)
-        for row, job in zip(rows, self.jobs.values(), strict=True):
+    def emit(self, tokens: int, requests: Iterable[Request] = ()) -> None:
+        jobs = {request: self.jobs[request] for request in requests or self.jobs}
+        rows = np.zeros((len(jobs), ROW_WORDS), np.uint32)
+        for row, job in zip(rows, jobs.values(), strict=True):
             batch = job.left[:tokens]
             del job.left[:tokens]
             row[SLOT], row[COUNT], row[TOKENS : TOKENS + len(batch)] = job.slot, len(batch), batch
             row[END] = 0 if job.left else STOPPED if job.ending is Ending.STOP else AT_LENGTH
         self.api_server.deliver(rows)
-        for request, job in list(self.jobs.items()):
-            if not job.left:
+        for request, job in jobs.items():
+            if request in self.jobs and not job.left:
                 self.end(request, job.ending)
 
     def end(self, request: Request, ending: Ending) -> None:

@@ -42,7 +42,6 @@ async def test_a_later_order_shortens_a_drain_and_none_lengthens_it(rig):
     await draining
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain overlooks uploads")
 async def test_a_request_whose_body_is_still_arriving_is_served(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.server.REUSE_S", 0.0)
     body = b'{"prompt":"Hi","max_tokens":3}'

@@ -104,9 +104,9 @@ async def test_a_tenant_gets_its_own_usage_and_the_operator_everyones(rig):
 
 async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_with_its_records(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
-    rig.cut_off = {"a"}
     plan = replace(PLACEMENT, reason="cheapest of 3 plans: it stays in the client's region, 100%/1.0")
     heard = await begun(first)
+    rig.cut_off = {"a"}
     first.api_server.streams.placed(first.core.last, plan)
     first.core.emit(5)
     await heard.until(lambda heard: heard.tokens)
@@ -298,12 +298,11 @@ async def test_a_resume_that_fails_does_not_deny_a_completion_whose_end_was_lost
 ):
     monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 0)  # Or it would not fail.
     first, second = await rig.start("a"), await rig.start("b", stepping=True)
-    heard = await (await first.open(completion())).until(lambda heard: heard.tokens)
-    await heard.response.aclose()
+    heard = await first.run(completion())
     answer = (await second.look_up(heard.id)).json()
     if not ending:
         rig.clock.ahead_s += 599
-    resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
+    resumed = await second.open(completion(), last_event_id=heard.marks[1][0])
     if ending:
         await eventually(lambda: second.core.jobs)
         second.core.end(second.core.last, ending)
@@ -430,7 +429,7 @@ async def test_a_shipped_completion_is_found_without_waiting_for_a_complete_view
     await rig.final(owner, request.id)
     monkeypatch.setattr(other.records.marks, "coverage", lambda _: asyncio.Event().wait())
     view = await other.records.views.view(request, lambda facts: any(fact.ending for fact in facts))
-    assert [fact.ending for fact in view.facts] == [None, "completed"]
+    assert [fact.kind for fact in view.facts] == ["open", "move", "end", "end"]
 
 
 async def test_a_cut_off_region_does_not_show_its_own_completion_of_a_request_that_is_final_elsewhere(rig):

@@ -29,14 +29,14 @@ async def final(rig, site, heard):
 
 
 async def resumed_and_lost(rig, site, heard):
-    """Its client gets the whole reply, but its scheduler dies with the end unsaved."""
+    """Its client gets every token, but its scheduler dies with the end unsaved."""
     resumed = await site.open(completion(), last_event_id=heard.marks[-1][0])
     await eventually(lambda: site.core.jobs)
     site.core.emit(5)
     await resumed.until(lambda heard: heard.tokens)
     rig.cut_off.add(site.core.me.name)
     site.core.emit(10)
-    assert (await resumed.until()).ending == "length"
+    await resumed.until(lambda heard: len(heard.tokens) == 15)
     rig.kill(site)
     rig.cut_off.clear()
 
@@ -60,10 +60,14 @@ async def test_schedulers_that_stop_for_however_long_lose_no_outcome(rig, hung_u
     assert await final(rig, await rig.start("c"), hung_up[2]) == ("cancelled", 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scheduler knew how much it had sent")
-async def test_a_stream_whose_scheduler_is_killed_is_billed_for_all_that_it_sent(rig):
+async def billed_after_a_kill(rig, *, is_long):
+    """A stream is sent 5 tokens and then 7 more, and its scheduler is killed."""
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first, 5)
+    first.core.emit(7)
+    await heard.until(lambda heard: len(heard.tokens) == 12)
+    if is_long:
+        await eventually(lambda: first.core.last.client.outcome.last_fact.position == 12)
     await saved(first)
     rig.kill(first)
     for leap_s in (
@@ -73,7 +77,23 @@ async def test_a_stream_whose_scheduler_is_killed_is_billed_for_all_that_it_sent
     ):  # After a leap of the marks, settlers give recorders some minutes to ship.
         rig.clock.ahead_s += leap_s
         await marks_pass(rig, second)
-    assert (await rig.final(second, heard.id))["usage"]["completion_tokens"] == 5
+    answer = await rig.final(second, heard.id)
+    assert answer["usage_in_doubt"] and not answer.get("waived")
+    return answer["usage"]["completion_tokens"]
+
+
+@pytest.mark.parametrize(("every_ms", "billed"), [(10**9, 5), (1, 12)], ids=["at first", "later"])
+async def test_a_stream_whose_scheduler_is_killed_is_billed_up_to_its_last_recorded_position(
+    rig, monkeypatch, every_ms, billed
+):
+    monkeypatch.setattr("lanternfall.api.reply.outcome.PROGRESS_EVERY_MS", every_ms)
+    assert await billed_after_a_kill(rig, is_long=every_ms == 1) == billed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scheduler knew how much it had sent")
+async def test_a_stream_whose_scheduler_is_killed_is_billed_for_all_that_it_sent(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.reply.outcome.PROGRESS_EVERY_MS", 10**9)
+    assert await billed_after_a_kill(rig, is_long=False) == 12
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a verdict could not then rule the resume out")
@@ -121,7 +141,6 @@ async def test_a_scheduler_that_reaches_nobody_sends_a_resume_no_token(rig, hung
     resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
     await resumed.until(lambda heard: heard.raw.count(b": keep-alive") == 3)
     assert not resumed.tokens
-    assert (await second.run(completion())).ending == "length"
     rig.cut_off = set()
     assert (await resumed.until()).ending == "length"
 

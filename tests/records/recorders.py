@@ -133,15 +133,15 @@ class Fleet:
             **fields,
         )
 
-    def end(self, name, fact):
-        """Returns how long the ending was held."""
+    def end(self, name, fact, within_s=5.0):
+        """Returns how long the ending was held, or infinity if it is still held after that time."""
         began_s, released_s = self.clock.now_s, []
         self.hosts[name].enter(
             self.records[name].writer.end, fact, lambda: released_s.append(self.clock.now_s)
         )
-        while not released_s:
+        while not released_s and self.clock.now_s < began_s + within_s:
             self.wait(0.001)
-        return released_s[0] - began_s
+        return released_s[0] - began_s if released_s else float("inf")
 
     def save(self, name, fact, within_s=5.0):
         return self.finish(name, self.records[name].writer.save(fact, fact.request.deadline_ms), within_s)

@@ -82,12 +82,22 @@ def test_an_end_outlives_its_whole_region(rig):
     assert rig.stored() == [end]
 
 
+@pytest.mark.parametrize("in_reach", [STORE, planned_trios(LAPTOP)[-1].recorders[0]])
+def test_every_end_leaves_its_region_while_anything_outside_is_in_reach(rig, in_reach):
+    rig.cut_off = {*TRIO, in_reach}
+    ends = [an_end(rig) for _ in range(3)]
+    for end in ends:
+        assert rig.end(FIRST, end) < 1.0
+        on_disk = b"" if in_reach == STORE else b"".join(rig.platter(in_reach).files.values())
+        assert end in rig.stored() or end.request.id.encode() in on_disk
+
+
 def test_a_region_that_is_cut_off_stops_waiting_for_the_others_and_still_saves(rig):
     rig.cut_off = set(TRIO)
     ends = [an_end(rig) for _ in range(10)]
     held_s = [rig.end(FIRST, end) for end in ends]
-    assert max(held_s) < writer.HOLD_S + 0.001
-    assert held_s[-1] < 0.05
+    assert held_s[0] < writer.HOLD_S + writer.CUT_OFF_AFTER_S + 0.001
+    assert max(held_s[1:]) < 0.05
     assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
     rig.cut_off = set()
     rig.wait(5.0)
@@ -109,15 +119,20 @@ def test_a_resume_is_not_saved_by_one_recorder(rig):
     assert not rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
-def test_an_end_is_sent_again_until_it_is_saved(rig):
+def test_an_end_is_held_and_sent_again_until_it_is_saved(rig):
     rig.kill(SECOND)
     rig.start("guest")
     rig.cut_off = {"guest"}
     ends = [an_end(rig, "guest") for _ in range(20)]
-    assert max(rig.end("guest", end) for end in ends) < writer.HOLD_S + 0.001
+    released = []
+    for end in ends:
+        rig.hosts["guest"].enter(rig.records["guest"].writer.end, end, partial(released.append, end))
+        rig.wait(0.25)
     rig.wait(30.0)
+    assert not released and not rig.records["guest"].takes_requests
     rig.cut_off = set()
     rig.wait(10.0)
+    assert len(released) == 20 and rig.records["guest"].takes_requests
     assert set(rig.stored()) == set(ends)
     assert rig.records["guest"].writer.unsaved_facts == 0
 

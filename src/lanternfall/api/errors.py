@@ -30,6 +30,7 @@ class ApiError(Exception):
     retry_after_s: float = 0.0  # If it is known when the same request will be allowed. It may be infinite.
     is_local: bool = False  # Whether it is this scheduler that has no room, so that another might.
     last_known: dict[str, Any] | None = None  # What a look-up found, though it cannot give the whole answer.
+    request_ids: tuple[str, ...] = ()  # Of the prompts of an accepted call that has several.
 
     def for_a_resume(self) -> "ApiError":
         """The same error, in words that make no claim about the request.
@@ -41,10 +42,17 @@ class ApiError(Exception):
         return replace(error, message=f"{error.message} {_OUTCOME_NOT_KNOWN}", request_status="unknown")
 
     @property
-    def details(self) -> dict[str, str | None]:
-        error = {"message": self.message, "type": self._type, "param": self.param, "code": self.code}
+    def details(self) -> dict[str, Any]:
+        error: dict[str, Any] = {
+            "message": self.message,
+            "type": self._type,
+            "param": self.param,
+            "code": self.code,
+        }
         if self.request_status:
             error["request_status"] = self.request_status
+        if self.request_ids:
+            error["request_ids"] = self.request_ids
         return error
 
     @cached_property

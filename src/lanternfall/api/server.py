@@ -131,7 +131,6 @@ class ApiServer:
         self._metrics.unlogged_records = lambda: records.writer.overdue_facts
         self._metrics.wal_bytes = lambda: records.recorder.unshipped_bytes if records.recorder else 0
         self._metrics.store_writable = lambda: records.is_store_writable
-        self._metrics.lost_facts = lambda: records.writer.lost_facts
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
@@ -201,7 +200,7 @@ class ApiServer:
         """Keys are checked for each request, so only those that wait at admission need another look."""
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
             if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
-                stream.fail(replace(BAD_KEY))
+                stream.refuse(replace(BAD_KEY))
         self.streams.limits.review()
 
     async def wait_until_connected(self) -> None:
@@ -256,7 +255,9 @@ class ApiServer:
         await asyncio.sleep(0)  # An operator who waits for that count is answered before connections close.
         for task in {*self._background_tasks, *self._task_pool.tasks}:
             task.cancel()
-        await _until(lambda: not self._records.writer.held_endings, 1.0)
+        await _until(lambda: not self.streams.ending, 1.0)
+        self.streams.stop_holding_for_drain()
+        await asyncio.sleep(0)  # A call with several prompts fails in the next turn.
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
         await asyncio.gather(
@@ -278,9 +279,11 @@ class ApiServer:
         return not may_get_more and self._owes_nothing()
 
     def _owes_nothing(self) -> bool:
-        is_busy = self.streams.open or self._task_pool.tasks or self._records.writer.held_endings
+        is_busy = self.streams.open or self._task_pool.tasks or self.streams.ending
         return not (
-            is_busy or self.listener.gate.queued or any(each.is_owed for each in self.listener.connections)
+            is_busy
+            or self.listener.gate.queued
+            or any(each.is_owed or each.is_uploading for each in self.listener.connections)
         )
 
     async def _keep_sweeping(self) -> None:
@@ -367,7 +370,7 @@ class ApiServer:
             routed.on_refused = partial(self._on_refused, account)
         if not self.listener.gate.admits(account.quota.cpu):
             routed.refuse_at_once(errors.SATURATED)
-        elif route.makes_reply and self._records.writer.is_full:
+        elif route.makes_reply and not self._records.takes_requests:
             routed.refuse_at_once(errors.UNRECORDED)
         else:
             routed.is_new_work = True
@@ -485,15 +488,16 @@ class ApiServer:
     def _health(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """Whether it can serve. A degraded scheduler can, and only asks to be avoided.
 
-        One with no pod cannot. It still takes resumes, which are owed an ending, and its hint tells a client so.
+        One that has no pod, or can save nothing, cannot. It still takes resumes, which are owed an ending, and its
+        hint tells a client so.
         """
         headers = self._region_header + b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
         self._scheduler.probe_other_regions()
-        if self._has_pods():
+        if (has_pods := self._has_pods()) and self._records.takes_requests:
             headers += (hint := self.streams.health_headers) and hint + b"X-Envoy-Degraded: 1\r\n"
             connection.respond(200, b"", headers=headers, content_type=b"text/plain")
         else:
-            error = replace(errors.NO_PODS, move_to=ANY_OTHER)
+            error = replace(errors.UNRECORDED if has_pods else errors.NO_PODS, move_to=ANY_OTHER)
             connection.respond(error.status, error.body, headers=headers + error.headers)
 
     def _live(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:

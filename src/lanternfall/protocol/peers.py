@@ -20,16 +20,17 @@ class TellRunning(Message, tag="TellRunning"):
 
 
 class ClaimCompletion(Message, tag="ClaimCompletion"):
-    """Tells the scheduler that accepted a request that a resume has completed it. Only metrics rest on this."""
+    """Tells the scheduler that accepted a request that a resume has ended it. Only metrics rest on this."""
 
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
     leg: Id
+    has_failed: bool = False
 
 
 class TellCompletion(Message, tag="TellCompletion"):
     question: Id
-    leg: Id | None  # The first to complete. None while the request's first connection is open.
+    leg: Id | None  # The one whose ending counts. None while the request's first connection is open.
 
 
 class KeepReply(Message, tag="KeepReply"):

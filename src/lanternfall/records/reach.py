@@ -10,7 +10,7 @@ _SLACK_S = 0.1  # For gathering and syncing, on top of a round trip.
 
 
 class Reach:
-    """A recorder is *silent* from when it misses or refuses a batch until it next takes one."""
+    """A recorder is *silent* from when it misses or refuses a batch until it next takes one. So is the store."""
 
     def __init__(self, node: Node, trios: list[Trio]) -> None:
         self._io = node.io
@@ -24,7 +24,8 @@ class Reach:
             for name in reversed(trio.recorders)
         }
         self._silent: set[str] = set()
-        self._probed_at_s = -_PROBE_EVERY_S
+        self.is_store_silent = False
+        self._probed_at_s = self._store_probed_at_s = -_PROBE_EVERY_S
         self._choose()
 
     @property
@@ -32,8 +33,22 @@ class Reach:
         return self._trio is not None
 
     @property
-    def has_far_region(self) -> bool:
-        return bool(self._far)
+    def can_leave_region(self) -> bool:
+        """A region counts as cut off only once the store and all far recorders are silent."""
+        return bool(self._far or (self._far_rtt_s and not self.is_store_silent))
+
+    @property
+    def everyone(self) -> tuple[str, ...]:
+        return tuple(name for trio in self._trios for name in reversed(trio.recorders))
+
+    def needs_store_for_far_copy(self) -> bool:
+        """The store stands in while no far recorder answers. If it is silent too, it is tried now and then."""
+        if self._far or not self._far_rtt_s:
+            return False
+        if self.is_store_silent and self._io.now_s() < self._store_probed_at_s + _PROBE_EVERY_S:
+            return False
+        self._store_probed_at_s = self._io.now_s()
+        return True
 
     def hold_s(self, usual_s: float) -> float:
         """Returns how long to wait for a batch, which is longer only if the nearest region is very far."""

@@ -66,6 +66,11 @@ class Records:
         """Whether this node keeps facts, for its trio or for one that it was in before."""
         return bool(self.recorder or self._closing)
 
+    @property
+    def takes_requests(self) -> bool:
+        """Whether a new request's open stands a chance of being saved."""
+        return not self.writer.is_full and (self.is_store_writable or not self.writer.is_stuck)
+
     async def run(self) -> None:
         """Runs beside the node's core, from before it serves until after `drain`, and ends only if cancelled."""
         me = self._node.io.me

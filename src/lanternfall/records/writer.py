@@ -5,6 +5,10 @@ scheduler that reaches no trio.
 
 Facts that tokens wait for carry a stamp, which recorders refuse once their marks have passed it. The others, ends
 above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region.
+None is ever dropped: a scheduler takes no new work while too many are unsaved.
+
+No timer stands in for a save. One decides only that the region is cut off, after every far recorder and the store
+have missed a batch. Endings then stop waiting for the far copy.
 """
 
 import asyncio
@@ -27,9 +31,12 @@ from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
-HOLD_S = 0.25  # The longest that an ending waits for its end to be safe, after any lingering.
-MAX_UNSAVED_FACTS = 200_000  # Two minutes' worth at full load.
-_GATHER_S = 0.025  # The least time between two batches of ends, so that a busy scheduler pays for few.
+HOLD_S = 0.25  # How long a batch's first holders have to answer, before all others and the store are tried.
+CUT_OFF_AFTER_S = 0.5  # How long those then have.
+MAX_UNSAVED_FACTS = 100_000
+_GATHER_S = (
+    0.025  # The least time between two batches of opens and ends, so that a busy scheduler pays for few.
+)
 _GATHER_STAMPED_S = 0.002
 _LINGER_S = 0.1  # How long a fact that no token waits for may wait for company.
 _SECOND_TRIO_AFTER_S = 0.05
@@ -49,14 +56,28 @@ class _Save:
 
 
 @dataclass(eq=False, slots=True)
+class Wait:
+    """A `200` or an ending that waits for its fact."""
+
+    then: Callable[[], None] | None
+    needs_far_copy: bool
+    is_saved: bool = False
+
+    def cancel(self) -> None:
+        """Nothing will be called. The fact is saved all the same."""
+        self.then = None
+
+
+@dataclass(eq=False, slots=True)
 class _Sent:
     message: SaveFacts
-    endings: list[Callable[[], None]] = field(default_factory=list)
+    waits: list[Wait] = field(default_factory=list)
     saves: list[_Save] = field(default_factory=list)
     takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
     is_saved: bool = False
     went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
+    has_tried_all: bool = False  # Every recorder and the store have had their time to answer.
 
     def has_quorum(self, trio: str) -> bool:
         """For a stamped batch, a recorder does not count if another that answered knows of a later run of it."""
@@ -83,50 +104,50 @@ class Writer:
         self._shipper = shipper
         self._source = source
         self.unsaved_facts = 0
-        self.lost_facts = 0  # Dropped because too many were unsaved.
-        self.held_endings = 0
+        self.is_stuck = False  # A batch was given up, and none has been saved since it was sent.
         self._facts: list[PackedFact] = []
         self._facts_bytes = 0
-        self._endings: list[Callable[[], None]] = []
-        self._held_since_s = inf
+        self._waits: list[Wait] = []
         self._send_at_s = inf
-        self._sent_at_s = -inf
+        self._sent_at_s = self._saved_at_s = -inf
         self._saves: list[_Save] = []
         self._sent: dict[int, _Sent] = {}
-        self._overdue: deque[PackedFact] = deque()
+        self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
         self._appends: set[asyncio.Task[None]] = set()
         node.handlers |= {FactsSaved: self._on_saved, FactsRefused: self._on_refused}
 
     @property
     def is_full(self) -> bool:
-        """Whether so much is unsaved that a new request's facts might be lost."""
-        return self.unsaved_facts >= MAX_UNSAVED_FACTS // 2
+        return self.unsaved_facts >= MAX_UNSAVED_FACTS
 
     @property
     def overdue_facts(self) -> int:
         """How many are unsaved after their first batch was given up."""
-        return len(self._overdue) + (len(self._retry.message.facts) if self._retry else 0)
+        return sum(len(sent.message.facts) for sent in (*self._overdue, self._retry) if sent)
 
     def record(self, fact: Fact) -> None:
-        """Saves a fact that nothing waits for: the first leg's open, a hang-up, or an error that cannot wait."""
-        self._add(fact)
-        if fact.ending == "failed":  # It leaves with the error, so that no crash comes between the two.
-            self._send_at(self._io.now_s())
-        elif self._send_at_s == inf:
-            self._send_at(self._io.now_s() + _LINGER_S)
+        """Saves a fact that nothing waits for: a position, a receipt, a hang-up, or an error that cannot wait."""
+        now_s = self._io.now_s()
+        if fact.ending == "cancelled":
+            self._add(fact, self._sent_at_s + _GATHER_S)
+        else:  # Any other end leaves with what its client is told, so that a crash can hardly come between the two.
+            self._add(fact, now_s if fact.ending else now_s + _LINGER_S)
 
-    def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> None:
-        """Calls `then` once the end is saved, and in another region if one is in reach, or else after `HOLD_S`.
+    def open(self, fact: Fact, then: Callable[[], None]) -> Wait:
+        """Calls `then` once a first leg's open is saved."""
+        self._waits.append(wait := Wait(then, needs_far_copy=False))
+        self._add(fact, self._sent_at_s + _GATHER_S)
+        return wait
+
+    def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> Wait:
+        """Calls `then` once the end is saved, and in another region too unless this one is cut off.
 
         An end may linger if its client has every token already. A batch costs four recorders a sync each.
         """
-        self._add(fact)
-        self.held_endings += 1
-        self._endings.append(then)
-        at_s = self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S)
-        self._held_since_s = min(self._held_since_s, max(self._io.now_s(), at_s - _GATHER_S))
-        self._send_at(at_s)
+        self._waits.append(wait := Wait(then, needs_far_copy=True))
+        self._add(fact, self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S))
+        return wait
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
         """Waits until a resume's open, or a move, is saved. Returns False if that cannot be done by that time.
@@ -151,22 +172,18 @@ class Writer:
             task.cancel()
 
     def unsaved_of(self, request_ids: Collection[str]) -> list[PackedFact]:
-        batches = (sent.message.facts for sent in self._sent.values() if not sent.is_saved)
-        groups = [self._facts, self._overdue, *batches]
-        return [fact for group in groups for fact in group if fact.request_id in request_ids]
+        batches = (sent.message.facts for sent in (*self._sent.values(), *self._overdue) if not sent.is_saved)
+        return [fact for group in (self._facts, *batches) for fact in group if fact.request_id in request_ids]
 
-    def _add(self, fact: Fact) -> None:
-        if self.unsaved_facts >= MAX_UNSAVED_FACTS:
-            if not self.lost_facts:
-                log.error("neither recorders nor the store have taken facts for so long that some are lost")
-            self.lost_facts += 1
-            return
+    def _add(self, fact: Fact, send_by_s: float) -> None:
         packed = _packed(fact)
         self.unsaved_facts += 1
         self._facts.append(packed)
         self._facts_bytes += len(packed.packed)
         if self._facts_bytes >= _BATCH_BYTES:
             self._send_gathered()
+        else:
+            self._send_at(send_by_s)
 
     def _send_at(self, at_s: float) -> None:
         if at_s < self._send_at_s:
@@ -178,20 +195,20 @@ class Writer:
             self._send_gathered()
 
     def _send_gathered(self) -> None:
-        facts, endings = self._facts, self._endings
-        self._facts, self._endings = [], []
+        facts, waits = self._facts, self._waits
+        self._facts, self._waits = [], []
         self._facts_bytes = 0
         self._send_at_s = inf
-        if facts or endings:
+        if facts:
             self._sent_at_s = self._io.now_s()
-            self._send_unstamped(facts, endings)
-        self._held_since_s = inf
+            self._send_unstamped(facts, waits)
 
-    def _send_unstamped(self, facts: list[PackedFact], endings: list[Callable[[], None]]) -> _Sent:
+    def _send_unstamped(self, facts: list[PackedFact], waits: list[Wait]) -> _Sent:
         sent = self._send(facts, 0, self._reach.holders(with_far_copy=True))
-        sent.endings = endings
-        since_s = min(self._held_since_s if endings else inf, self._io.now_s())
-        self._io.call_at(since_s + self._reach.hold_s(HOLD_S), self._on_late, sent)
+        sent.waits = waits
+        if any(wait.needs_far_copy for wait in waits) and self._reach.needs_store_for_far_copy():
+            self._append_to_log(sent)
+        self._io.call_at(self._io.now_s() + self._reach.hold_s(HOLD_S), self._on_late, sent)
         return sent
 
     def _send(self, facts: list[PackedFact], stamp_ms: int, holders: tuple[str, ...]) -> _Sent:
@@ -210,31 +227,43 @@ class Writer:
             self._io.broadcast(added, sent.message)
 
     def _on_late(self, sent: _Sent) -> None:
-        """Stops waiting for the recorders that have not answered, and tries others."""
-        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+        """Tries every other recorder, and the store."""
+        self._note_silent(sent)
         if self._is_safe(sent):
             self._finish(sent)
             return
+        self._widen(sent, self._reach.everyone)
+        self._append_to_log(sent)
+        self._io.call_at(self._io.now_s() + self._reach.hold_s(CUT_OFF_AFTER_S), self._on_all_tried, sent)
+
+    def _on_all_tried(self, sent: _Sent) -> None:
+        self._note_silent(sent)
+        sent.has_tried_all = True
+        self._reach.is_store_silent |= not sent.has_left_region
         self._release(sent)
-        self._widen(sent, self._reach.holders(with_far_copy=True))
-        if not (self._reach.has_trio or sent.went_to_log):
-            self._append_to_log(sent)
-        self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
+        self._io.call_at(self._io.now_s() + _FORGET_AFTER_S - CUT_OFF_AFTER_S, self._forget, sent)
+
+    def _note_silent(self, sent: _Sent) -> None:
+        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
 
     def _forget(self, sent: _Sent) -> None:
         self._sent.pop(sent.message.batch, None)
         if not sent.is_saved and not sent.message.stamp_ms:
-            self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
-            self._overdue += sent.message.facts
+            self.is_stuck = self._saved_at_s < self._io.now_s() - _FORGET_AFTER_S
+            self._overdue.append(sent)
             if self._retry in (None, sent):
                 self._send_overdue()
 
     def _send_overdue(self) -> None:
-        facts, size_bytes = [], 0
-        while self._overdue and size_bytes < _BATCH_BYTES:
-            facts.append(self._overdue.popleft())
-            size_bytes += len(facts[-1].packed)
-        self._retry = self._send_unstamped(facts, []) if facts else None
+        facts, waits, size_bytes = list[PackedFact](), list[Wait](), 0
+        while self._overdue:
+            size_bytes += sum(len(fact.packed) for fact in self._overdue[0].message.facts)
+            if facts and size_bytes > _BATCH_BYTES:
+                break
+            sent = self._overdue.popleft()
+            facts += sent.message.facts
+            waits += [wait for wait in sent.waits if wait.then]
+        self._retry = self._send_unstamped(facts, waits) if facts else None
 
     def _queue(self, saves: list[_Save]) -> None:
         if saves and not self._saves:
@@ -259,16 +288,17 @@ class Writer:
         if sent.is_saved:
             return
         self._widen(sent, self._reach.another_trio(sent.message.holders))
-        if not sent.went_to_log:
-            self._append_to_log(sent)
+        self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _RESTAMP_AFTER_S, self._restamp, sent)
 
     def _restamp(self, sent: _Sent) -> None:
-        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+        self._note_silent(sent)
         self._queue([save for save in sent.saves if not save.is_saved.done()])
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 
     def _append_to_log(self, sent: _Sent) -> None:
+        if sent.went_to_log:
+            return
         sent.went_to_log = True
         task = asyncio.ensure_future(self._save_in_log(sent))
         self._appends.add(task)
@@ -280,6 +310,7 @@ class Writer:
         with suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(_FORGET_AFTER_S):
                 await self._shipper.ship(message.facts)
+                self._reach.is_store_silent = False
                 partitions = {partition_of(fact.page) for fact in message.facts if message.stamp_ms}
                 for partition in partitions:
                     if (await self._source.coverage(partition)).newest_ms >= message.stamp_ms:
@@ -303,6 +334,7 @@ class Writer:
     def _note_saved(self, sent: _Sent) -> None:
         if not sent.is_saved:
             sent.is_saved = True
+            self.is_stuck, self._saved_at_s = False, self._io.now_s()
             if not sent.message.stamp_ms:
                 self.unsaved_facts -= len(sent.message.facts)
             for save in sent.saves:
@@ -312,24 +344,30 @@ class Writer:
                 self._send_overdue()
         if sent.message.stamp_ms:
             self._finish(sent)
-        elif self._is_safe(sent):
+        else:
             self._release(sent)
 
     def _is_safe(self, sent: _Sent) -> bool:
-        return sent.is_saved and (sent.has_left_region or not self._reach.has_far_region)
+        return sent.is_saved and (
+            sent.has_left_region or sent.has_tried_all or not self._reach.can_leave_region
+        )
 
     def _finish(self, sent: _Sent) -> None:
         self._sent.pop(sent.message.batch, None)
         self._release(sent)
 
     def _release(self, sent: _Sent) -> None:
-        endings, sent.endings = sent.endings, []
-        self.held_endings -= len(endings)
-        for then in endings:
-            try:
-                then()
-            except Exception:  # The batch's other endings must still be sent.
-                log.exception("an ending could not be sent")
+        if not sent.is_saved:
+            return
+        is_safe = self._is_safe(sent)
+        for wait in sent.waits:
+            wait.is_saved = True
+            if (then := wait.then) and (is_safe or not wait.needs_far_copy):
+                wait.then = None
+                try:
+                    then()
+                except Exception:  # The batch's other clients must still be told.
+                    log.exception("a client could not be told what is on record")
 
 
 def _packed(fact: Fact) -> PackedFact:

@@ -15,6 +15,7 @@ from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.pod.replay import StoppedReply
 from lanternfall.protocol.serving import Attach, Reply
 from lanternfall.records.shipping import Shipper
+from lanternfall.records.writer import Wait
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.checks import Trouble
@@ -331,7 +332,13 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
         world.can_reach = lambda *ends: {*ends} != {far, STORE} and can_reach(*ends)
         delay_messages(world, far, 0.25)
         writer = world.records[far].writer
-        writer.end = lambda fact, then, **_: (writer.record(fact), io.call_at(0, then))
+
+        def end_at_once(fact, then, **_):
+            writer.record(fact)
+            io.call_at(0, then)
+            return Wait(None, needs_far_copy=False)
+
+        writer.end = end_at_once
         await reading
         whole = list(client.tokens)
         assert client.ending == "completed"

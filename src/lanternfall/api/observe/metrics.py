@@ -34,11 +34,6 @@ _MODEL_COUNTERS = (
 _COUNTERS = (
     ("deliveries", "lanternfall_deliveries", "Batches of tokens handed to a stream"),
     ("resumes", "lanternfall_resumes", "Streams resumed here"),
-    (
-        "dropped_records",
-        "lanternfall_request_log_dropped_records",
-        "Facts that no recorder and no store took",
-    ),
     ("dropped_lines", "lanternfall_request_lines_dropped", "Request log lines dropped by the rate limit"),
     ("exported_traces", "lanternfall_traces_exported", "Traces that the collector accepted"),
     ("lost_traces", "lanternfall_traces_lost", "Traces in an export that failed"),
@@ -124,7 +119,6 @@ class Metrics(Collector):
     wal_bytes: Callable[[], int]
     unlogged_records: Callable[[], int]
     store_writable: Callable[[], bool]
-    lost_facts: Callable[[], int]
 
     def __init__(self, models: Sequence[str]) -> None:
         self.deliveries = self.resumes = self.dropped_lines = 0
@@ -148,10 +142,6 @@ class Metrics(Collector):
                 else:
                     vars(total)[name] += figure
         return total
-
-    @property
-    def dropped_records(self) -> int:
-        return self.lost_facts()
 
     def count_response(self, status: int) -> None:
         self._responses[status] += 1

@@ -1,7 +1,8 @@
 """Several prompts in one call to `/v1/completions`.
 
 Each prompt is a request of its own, with its own id, plan, failover and bill. They share a connection and a fate:
-none is accepted until pods have granted all, and if one fails, the unfinished ones are cancelled.
+none is accepted until all are granted and on record, and if one fails, the unfinished ones are cancelled. So they
+enter each stage together, except that streamed replies end one by one.
 """
 
 import asyncio
@@ -19,10 +20,11 @@ from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.options.body import read_fields
+from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ReplyServices, ResponseStream, StreamOwner
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.protocol.reply import Usage, WholeReply
-from lanternfall.records.facts import Resumes
+from lanternfall.protocol.request import Request
 
 MAX_PROMPTS = 128
 BATCH_PREFIX = "batch-"
@@ -66,9 +68,11 @@ class Batch:
     def __init__(self, connection: HttpConnection, requests: list[ParsedRequest]) -> None:
         self.id = BATCH_PREFIX + requests[0].request.id.removeprefix("req-")
         self.members: list[_Member] = []
+        self.last_due = max((each.request for each in requests), key=lambda request: request.deadline_s)
         self._connection = connection
         self._requests = requests
         self._ended = 0  # The members that have no more to send.
+        self._ready: dict[Stage, list[Callable[[], None]]] = {}  # What takes each member into that stage.
         self._has_begun = False
         self._error: ApiError | None = None
         self._body = b""
@@ -92,14 +96,21 @@ class Batch:
 
     def on_disconnect(self) -> None:
         members, self.members = self.members, []
+        self._ready.clear()
         for member in members:
             member.on_disconnect()
 
-    def accept_if_granted(self) -> None:
-        if not self._error and sum(member.is_granted for member in self.members) == len(self._requests):
-            for member in self.members:
-                if not member.closed:
-                    ResponseStream.accept(member, Resumes.NEVER)
+    def enter_together(self, stage: Stage, enter: Callable[[], None]) -> None:
+        if self._error:
+            return
+        self._ready.setdefault(stage, []).append(enter)
+        if len(self._ready[stage]) < len(self._requests):
+            return
+        if stage is Stage.SAVING_END and not self._reserve_body():
+            self.fail(UNREAD)
+            return
+        for each in self._ready.pop(stage):
+            each()
 
     def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
         if not self._has_begun:
@@ -111,23 +122,17 @@ class Batch:
             self._connection.send(data)
         self.note_ended()
 
-    def complete_if_whole(self) -> None:
-        """No reply is recorded as completed before all are sure to be sent."""
-        replies = [(member, member.whole) for member in self.members if member.whole]
-        if self._error or len(replies) < len(self._requests):
-            return
-        choices = b",".join([member.encoder.whole_choices(reply) for member, reply in replies])
+    def _reserve_body(self) -> bool:
+        """No reply is recorded as completed before there is room to send them all."""
+        choices = b",".join([each.encoder.whole_choices(each.whole) for each in self.members if each.whole])
         self._body = self.members[0].encoder.body_with(choices, self._usage())
-        if not self._connection.reserve_unread(len(self._body)):
-            self.fail(UNREAD)
-            return
-        for member, reply in replies:
-            member.complete_whole(reply)
+        return self._connection.reserve_unread(len(self._body))
 
     def fail(self, error: ApiError) -> None:
         if not self._error:  # Not at once: the core may be in the middle of its queue.
             asyncio.get_running_loop().call_soon(self._cancel_the_rest, error)
             self._error = error
+            self._ready.clear()
 
     def note_ended(self) -> None:
         self._ended += 1
@@ -137,7 +142,7 @@ class Batch:
         if not (self.members or self._ended):
             self._connection.refuse(error)
         for member in self.members:
-            if not member.closed:
+            if not (member.stage is Stage.ENDED or (member.closed and member.parsed.streamed)):
                 member.fail(error, "cancelled")
 
     def _respond_if_ended(self) -> None:
@@ -145,11 +150,13 @@ class Batch:
         if not self.members or self._ended < len(self.members if error else self._requests):
             return
         first = self.members[0]
+        if error and first.accepted:
+            error = replace(error, request_ids=tuple(each.request.id for each in self._requests))
         if self._has_begun:
             last = first.parsed.dialect.errors.event(error) if error else first.encoder.closing(self._usage())
             connection.end_events(last)
         elif error:
-            connection.refuse(error)
+            connection.refuse(error, self.id if first.accepted else "")
         else:
             connection.respond(200, self._body, self.id, first.deadline_header)
         self.members = []  # They point back here, and the garbage collector seldom runs.
@@ -175,7 +182,6 @@ class _Member(ResponseStream):
         connection: HttpConnection,
         parsed: ParsedRequest,
     ) -> None:
-        self.is_granted = False
         self.whole: WholeReply | None = None
         self._batch = batch
         super().__init__(
@@ -188,20 +194,28 @@ class _Member(ResponseStream):
     def responder(self) -> Responder:
         return self._batch
 
-    def accept(self, resumes: Resumes, *, is_latest: bool = False) -> None:
-        self.is_granted = True
-        self._batch.accept_if_granted()
+    @property
+    def awaits_others(self) -> bool:
+        return self.whole is not None
+
+    def _together(self, stage: Stage, enter: Callable[[], None]) -> None:
+        self._batch.enter_together(stage, enter)
+
+    @property
+    def _last_due(self) -> Request:
+        return self._batch.last_due
 
     def pad(self) -> None:
         self.connection.pad(self._batch.id, self.deadline_header)
 
-    def complete_whole(self, reply: WholeReply) -> None:
+    def _write_whole(self) -> None:
+        if not self.whole:
+            self.whole = self.source.whole()
+            self._together(Stage.SAVING_END, partial(self._complete_whole, self.whole))
+
+    def _complete_whole(self, reply: WholeReply) -> None:
         self.writer.count_whole(reply.tokens)
         self._complete(reply.finish.reason, self._batch.note_ended)
-
-    def _write_whole(self) -> None:
-        self.whole = self.whole or self.source.whole()
-        self._batch.complete_if_whole()
 
     def _send_error(self, error: ApiError) -> None:
         self._batch.fail(error)

@@ -1,7 +1,9 @@
-"""Lets the scheduler that accepted a request say which of its connections completed it first, for the metrics.
+"""Lets the scheduler that accepted a request say which of its connections ended it, for the metrics.
+
+The first completion counts, and a failure only if nothing ended the request before it.
 
 The record log could say so too, but only at the price of a whole page, and resumes come by the thousand when a
-fleet is in trouble. A scheduler that restarts forgets its completions, together with the counters that had them.
+fleet is in trouble. A scheduler that restarts forgets those endings, together with the counters that had them.
 """
 
 import asyncio
@@ -21,20 +23,39 @@ _GONE_AFTER_S = 180.0
 _MAX_REMEMBERED = 30_000
 
 
-class CompletionClaims:
+class EndingClaims:
     def __init__(self, node: Node, running_here: Callable[[str], list[Fact]]) -> None:
         self._node = node
         self._running_here = running_here
-        self._first_to_complete: OrderedDict[str, int] = OrderedDict()  # A leg, by request.
+        # By request: the leg whose ending counts, and whether it failed.
+        self._endings: OrderedDict[str, tuple[int, bool]] = OrderedDict()
+        # The requests whose first connections were left, and that nothing has ended since.
+        self._left: OrderedDict[str, tuple[asyncio.TimerHandle, Callable[[], None]]] = OrderedDict()
         self._questions = Questions(node, TellCompletion)
         node.handlers[ClaimCompletion] = lambda sender, claim: node.io.send(sender, self._answer(claim))
 
-    def note_completion(self, request_id: str, leg: int) -> int:
-        """Returns the leg that was first."""
-        first = self._first_to_complete.setdefault(request_id, leg)
-        if len(self._first_to_complete) > _MAX_REMEMBERED:
-            self._first_to_complete.popitem(last=False)
+    def note_ending(self, request_id: str, leg: int, *, has_failed: bool) -> int:
+        """Returns the leg whose ending counts."""
+        if left := self._left.pop(request_id, None):
+            left[0].cancel()
+        first, had_failed = self._endings.setdefault(request_id, (leg, has_failed))
+        if had_failed and not has_failed:
+            first, self._endings[request_id] = leg, (leg, False)
+        if len(self._endings) > _MAX_REMEMBERED:
+            self._endings.popitem(last=False)
         return first
+
+    def note_left(self, request_id: str, left_s: float, count: Callable[[], None]) -> None:
+        """Calls `count` if no resume ends the request in the time that it has left."""
+        timer = asyncio.get_running_loop().call_later(max(left_s, 0) + _ASK_S, self._give_up_on, request_id)
+        self._left[request_id] = timer, count
+        if len(self._left) > _MAX_REMEMBERED:
+            self._give_up_on(next(iter(self._left)))
+
+    def _give_up_on(self, request_id: str) -> None:
+        _, count = self._left[request_id]
+        self.note_ending(request_id, 0, has_failed=True)
+        count()
 
     async def is_first(self, own: Fact) -> bool:
         """Waits while the request's first connection is open, or its scheduler is silent."""
@@ -51,7 +72,7 @@ class CompletionClaims:
         """An id has only some bits of its scheduler's name, so several schedulers may have to be asked."""
 
         def claim(number: int) -> ClaimCompletion:
-            return ClaimCompletion(number, own.request.id, own.leg)
+            return ClaimCompletion(number, own.request.id, own.leg, own.ending != "completed")
 
         me = self._node.io.me.name
         names = {
@@ -66,4 +87,5 @@ class CompletionClaims:
     def _answer(self, claim: ClaimCompletion) -> TellCompletion:
         if any(not each.leg for each in self._running_here(claim.request_id)):
             return TellCompletion(claim.question, None)
-        return TellCompletion(claim.question, self.note_completion(claim.request_id, claim.leg))
+        first = self.note_ending(claim.request_id, claim.leg, has_failed=claim.has_failed)
+        return TellCompletion(claim.question, first)

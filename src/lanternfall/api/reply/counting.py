@@ -2,13 +2,16 @@
 
 import asyncio
 import time
+from functools import partial
+
+from msgspec.structs import replace
 
 from lanternfall.api import errors
 from lanternfall.api.observe.metrics import Metrics, ModelMetrics
-from lanternfall.api.reply.claims import CompletionClaims
+from lanternfall.api.reply.claims import EndingClaims
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.records.facts import Ending, Fact
+from lanternfall.records.facts import RESUMABLE_FOR_MS, Ending, Fact
 
 _LEFT_BY_CLIENT = (errors.HUNG_UP.code, errors.SUPERSEDED.code)
 _RESUME_CPU_S = 0.001  # To place a resume, end it and record it.
@@ -16,7 +19,7 @@ _MAX_UNCOUNTED = 20_000
 
 
 class ReplyCounter:
-    def __init__(self, metrics: Metrics, claims: CompletionClaims) -> None:
+    def __init__(self, metrics: Metrics, claims: EndingClaims) -> None:
         self._metrics = metrics
         self._claims = claims
         self._uncounted: set[asyncio.Task[None]] = set()
@@ -32,7 +35,7 @@ class ReplyCounter:
     def count_first_token(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:
             self.count_cache_hit(stream)
-            ttft_s = stream.outcome.first_token_s - stream.parsed.request.arrived_s
+            ttft_s = max(stream.outcome.first_token_s, stream.accepted_s) - stream.parsed.request.arrived_s
             self._of(stream).first_token_s.observe(ttft_s)
             stream.parsed.account.totals.first_tokens += 1
             stream.parsed.account.totals.ttft_s += ttft_s
@@ -52,74 +55,75 @@ class ReplyCounter:
         metrics.transports[placement.transport] += 1
 
     def count_ending(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
-        account, outcome, position = stream.parsed.account, stream.outcome, stream.sse_encoder.position
         if not stream.accepted:
-            account.totals.refused += 1
+            stream.parsed.account.totals.refused += 1
         elif stream.parsed.resume_token:
-            if ending != "completed":  # A completion is counted once its ending is on record.
-                self._count(
-                    self._of(stream),
-                    account,
-                    ending,
-                    reason,
-                    position - outcome.leg.start_position,
-                    is_resume=True,
-                )
-            if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
-                _charge_for_resume(account)
+            self._count_resume(stream, ending, reason)
         else:
-            if stream.parsed.is_resumable and ending == "completed":
-                self._claims.note_completion(stream.parsed.request.id, outcome.leg.leg)
-            self.count_cache_hit(stream)
-            self._count(self._of(stream), account, ending, reason, position, is_resume=False)
-            if outcome.cached_tokens is None:
-                self._of(stream).transports[outcome.plans[0][1].transport] += 1
-
-    def count_completion_sent(self, stream: ResponseStream) -> None:
-        account, token = stream.parsed.account, stream.parsed.resume_token
-        if not token:
-            now_s = time.monotonic()
-            self._of(stream).whole_s.observe(now_s - stream.parsed.request.arrived_s)
-            if (position := stream.sse_encoder.position) > 1:  # To its ending, as `vllm bench` counts.
-                self._of(stream).token_s.observe((now_s - stream.outcome.first_token_s) / (position - 1))
-        elif len(self._uncounted) < _MAX_UNCOUNTED:
-            task = asyncio.create_task(
-                self._count_if_first(self._of(stream), account, stream.outcome.last_fact)
-            )
-            self._uncounted.add(task)
-            task.add_done_callback(self._uncounted.discard)
-        else:
-            self._count_completion(self._of(stream), account, stream.outcome.last_fact)
+            self._count_first_leg(stream, ending, reason)
 
     def close(self) -> None:
         for task in self._uncounted:
             task.cancel()
 
+    def _count_first_leg(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
+        account, request, outcome = stream.parsed.account, stream.parsed.request, stream.outcome
+        metrics, position, now_s = self._of(stream), stream.sse_encoder.position, time.monotonic()
+        self.count_cache_hit(stream)
+        if outcome.cached_tokens is None:
+            metrics.transports[outcome.plans[0][1].transport] += 1
+        account.totals.output_tokens += position
+        if ending == "completed":
+            metrics.whole_s.observe(now_s - request.arrived_s)
+            if position > 1:  # To its ending, as `vllm bench` counts.
+                metrics.token_s.observe((now_s - outcome.first_token_s) / (position - 1))
+        count = partial(_count_request, metrics, account, ending, reason)
+        if stream.parsed.is_resumable and ending == "cancelled":
+            self._claims.note_left(
+                request.id, min(request.deadline_s - now_s, RESUMABLE_FOR_MS / 1000), count
+            )
+            return
+        if stream.parsed.is_resumable:
+            self._claims.note_ending(request.id, 0, has_failed=ending == "failed")
+        count()
+
+    def _count_resume(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
+        account, outcome, metrics = stream.parsed.account, stream.outcome, self._of(stream)
+        own = replace(outcome.leg, ending=ending, reason=reason, position=stream.sse_encoder.position)
+        if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
+            _charge_for_resume(account)
+        if ending != "completed":
+            _count_tokens(metrics, account, own)
+        if ending == "cancelled":  # That ends a connection, and not its request.
+            return
+        if len(self._uncounted) < _MAX_UNCOUNTED:
+            task = asyncio.create_task(self._count_if_first(metrics, account, own))
+            self._uncounted.add(task)
+            task.add_done_callback(self._uncounted.discard)
+        else:
+            _count_as_ending(metrics, account, own)
+
     async def _count_if_first(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
         if await self._claims.is_first(own):
-            self._count_completion(metrics, account, own)
-        else:
+            _count_as_ending(metrics, account, own)
+        elif own.ending == "completed":
             _charge_for_resume(account)
 
-    def _count_completion(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
-        self._count(
-            metrics, account, "completed", own.reason, own.position - own.start_position, is_resume=True
-        )
 
-    def _count(
-        self,
-        metrics: ModelMetrics,
-        account: Account,
-        ending: Ending,
-        reason: str,
-        tokens: int,
-        *,
-        is_resume: bool,
-    ) -> None:
-        account.totals.completed += ending == "completed"
-        account.totals.output_tokens += tokens
-        metrics.generation_tokens += tokens if is_resume else 0
-        metrics.count_ending(ending == "completed", reason)
+def _count_as_ending(metrics: ModelMetrics, account: Account, resume: Fact) -> None:
+    if resume.ending == "completed":
+        _count_tokens(metrics, account, resume)
+    _count_request(metrics, account, resume.ending, resume.reason)
+
+
+def _count_tokens(metrics: ModelMetrics, account: Account, resume: Fact) -> None:
+    account.totals.output_tokens += resume.position - resume.start_position
+    metrics.generation_tokens += resume.position - resume.start_position
+
+
+def _count_request(metrics: ModelMetrics, account: Account, ending: Ending | None, reason: str) -> None:
+    account.totals.completed += ending == "completed"
+    metrics.count_ending(ending == "completed", reason)
 
 
 def _charge_for_resume(account: Account) -> None:

@@ -18,7 +18,7 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
 from lanternfall.api.reply.batch import MakeStream
-from lanternfall.api.reply.claims import CompletionClaims
+from lanternfall.api.reply.claims import EndingClaims
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
@@ -32,7 +32,6 @@ from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import CUT_OFF, TAKEN_OVER, Delta, Ending, EngineFailure, Refusal
 from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request
 from lanternfall.protocol.tokens import AT_LENGTH, SLOT, STOPPED, PackedPrompt, Rows
-from lanternfall.records import facts
 from lanternfall.records.facts import Fact, Resumes
 
 log = logging.getLogger(__name__)
@@ -57,6 +56,15 @@ def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
     return is_silent and now_s - parsed.request.arrived_s > MAX_PROXIED_WAIT_S
 
 
+def _overdue(stream: ResponseStream, now_s: float) -> errors.ApiError | None:
+    """A reply that only waits for a slow reader has left the core, so its deadline is enforced here."""
+    if stream.awaits_others:
+        return None
+    if stream.sse_encoder.deadline_s < now_s:
+        return errors.DEADLINE
+    return errors.STALLED if stream.stall_watch.has_stalled(stream.sse_encoder.position, now_s) else None
+
+
 class OutputProcessor:
     """Every open stream of one scheduler.
 
@@ -76,10 +84,11 @@ class OutputProcessor:
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
         self.open: dict[SseEncoder, ResponseStream] = {}
+        self.ending: dict[ResponseStream, None] = {}  # Those that have closed, and whose endings are held.
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits)
         self.running = RunningLegs(services.node, self._running_here)
-        self.counter = ReplyCounter(metrics, CompletionClaims(services.node, self._running_here))
+        self.counter = ReplyCounter(metrics, EndingClaims(services.node, self._running_here))
         self._scheduler = scheduler
         self._services = services
         self._metrics = metrics
@@ -106,7 +115,9 @@ class OutputProcessor:
         clock = self._services.records.clock
         if not clock.is_settled and clock.now_ms() > parsed.signed_id.deadline_ms + _LONG_OVERDUE_MS:
             raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.
-        earlier = self._streams_by_request.get(request.id)
+        if parsed.resume_token and self._services.records.writer.is_full:
+            raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
+        earlier = self._open_streams_of(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
             earlier[0].fail(errors.SUPERSEDED, "cancelled")
@@ -126,15 +137,17 @@ class OutputProcessor:
 
     def _resume(self, stream: ResponseStream) -> None:
         self._metrics.resumes += 1
-        self.recent.append(stream.outcome)
         resolver = Resolver(stream, self._services, self._pace, self.limits.submit, self._take_back)
         self._resolvers[stream] = resolver
         resolver.begin(self._repeats(stream.parsed.request))
         leg = stream.outcome.leg
         if leg.resumes is Resumes.ANY_REPLY:  # Their ends tell the resume how much they were sent.
-            for other in list(self._streams_by_request.get(leg.request.id, ())):
+            for other in self._open_streams_of(leg.request.id):
                 if other is not stream and other.outcome.leg.rank <= leg.rank:
                     other.break_off(TAKEN_OVER)
+
+    def _open_streams_of(self, request_id: str) -> list[ResponseStream]:
+        return [each for each in self._streams_by_request.get(request_id, ()) if not each.closed]
 
     def _repeats(self, request: Request) -> bool:
         return not request.sampling or self._scheduler.engines_repeat_themselves(request.model)
@@ -159,22 +172,31 @@ class OutputProcessor:
         self._free_slot(stream)
         self.limits.withdraw(stream)
 
-    def forget(self, stream: ResponseStream, ending: facts.Ending, reason: str) -> None:
-        request = stream.parsed.request
+    def note_accepted(self, stream: ResponseStream) -> None:
+        self.recent.append(stream.outcome)
+        if not stream.parsed.resume_token:
+            self.counter.count_acceptance(stream)
+        if stream.outcome.first_token_s:
+            self.counter.count_first_token(stream)
+
+    def note_closed(self, stream: ResponseStream) -> None:
         self._free_slot(stream)
         del self.open[stream.sse_encoder], self._sockets[stream]
+        self.ending[stream] = None
         self._fast_heartbeats.discard(stream.sse_encoder)
         self._resolvers.pop(stream, None)
-        self._streams_by_request[request.id].remove(stream)
-        if not self._streams_by_request[request.id]:
-            del self._streams_by_request[request.id]
         self.limits.close(stream)
-        request.client = None
-        self._tracer.note(stream, ending, reason)
-        self.counter.count_ending(stream, ending, reason)
+        stream.parsed.request.client = None
 
-    def note_completion_sent(self, stream: ResponseStream) -> None:
-        self.counter.count_completion_sent(stream)
+    def note_ended(self, stream: ResponseStream) -> None:
+        request_id, outcome = stream.parsed.request.id, stream.outcome
+        del self.ending[stream]
+        self._streams_by_request[request_id].remove(stream)
+        if not self._streams_by_request[request_id]:
+            del self._streams_by_request[request_id]
+        assert outcome.ending
+        self._tracer.note(stream, outcome.ending, outcome.reason)
+        self.counter.count_ending(stream, outcome.ending, outcome.reason)
 
     # Timers.
 
@@ -199,18 +221,18 @@ class OutputProcessor:
         for stream in [self.open[sse_encoder] for sse_encoder in quiet]:
             if stream.closed:
                 continue
-            # A reply that only waits for a slow reader has left the core, so its deadline is enforced here.
-            if stream.sse_encoder.deadline_s < now_s:
-                stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
-            elif stream.stall_watch.has_stalled(stream.sse_encoder.position, now_s):
-                stream.fail(errors.STALLED if stream.accepted else errors.BUSY)
+            if overdue := _overdue(stream, now_s):
+                if stream.accepted:
+                    stream.fail(overdue)
+                else:
+                    stream.refuse(errors.BUSY)
             elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
                 if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
-                    stream.fail(errors.KEPT_WAITING)
+                    stream.refuse(errors.KEPT_WAITING)
             elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.writer.send_keep_alive(now_s)
-            elif stream.connection.is_unheard and stream.connection.check_path():
-                stream.on_flow()
+            elif stream.connection.is_unheard and stream.check_path():
+                continue
             elif _keeps_proxy_waiting(stream, now_s):
                 stream.sse_encoder.written_s = now_s
                 stream.pad()
@@ -219,17 +241,16 @@ class OutputProcessor:
                 stream.sse_encoder.written_s = next_look_s - QUIET_S
 
     def _check_paths(self, now_s: float) -> None:
-        """Stops writing, and so billing, to connections that have died in silence. Each takes a system call."""
+        """Stops writing, and so billing, to connections that have died in silence, and records each position.
+
+        Each takes a system call.
+        """
         if not self._unchecked and now_s > self._check_at_s:
             self._unchecked, self._check_at_s = list(self._sockets.items()), now_s + _CHECK_PATHS_S
         for stream, sock in self._unchecked[-_PATHS_AT_ONCE:]:
-            if (
-                is_unanswered(sock)
-                and stream.accepted
-                and not stream.closed
-                and stream.connection.check_path()
-            ):
-                stream.on_flow()
+            if stream.accepted and not stream.closed and is_unanswered(sock):
+                stream.check_path()
+            stream.record_progress()
         del self._unchecked[-_PATHS_AT_ONCE:]
 
     def end_all_for_drain(self) -> int:
@@ -239,11 +260,15 @@ class OutputProcessor:
             next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
         return lost
 
+    def stop_holding_for_drain(self) -> None:
+        for stream in list(self.ending):
+            stream.stop_holding(errors.DRAINING, "cancelled")
+
     # What the core calls.
 
     def refused(self, request: Request, why: Refusal) -> None:
         if stream := request.client:
-            stream.fail(replace(_REFUSAL_ERRORS[why], move_to=stream.move_to))
+            stream.refuse(replace(_REFUSAL_ERRORS[why], move_to=stream.move_to))
 
     def hint(self, request: Request, move_to: str) -> None:
         request.client.suggest_moving(move_to)
@@ -265,9 +290,7 @@ class OutputProcessor:
         self._take_slot(stream, slot)
         if not request.resume:  # A resume has had its `200`.
             resumes = Resumes.SAME_REPLY if self._repeats(request) else Resumes.ANY_REPLY
-            stream.accept(resumes if stream.parsed.is_resumable else Resumes.NEVER)
-            self.recent.append(stream.outcome)
-            self.counter.count_acceptance(stream)
+            stream.grant(resumes if stream.parsed.is_resumable else Resumes.NEVER)
         request.tokens = PackedPrompt(bytes(request.tokens))
 
     def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
@@ -318,7 +341,7 @@ class OutputProcessor:
         if stream := request.client:
             stream.outcome.note_cache_hit(cached_tokens)
             stream.renew_id()
-            if stream.outcome.first_token_s:
+            if stream.outcome.first_token_s and stream.accepted:
                 self.counter.count_cache_hit(stream)
 
     def recomputed(self, request: Request) -> None:
@@ -358,7 +381,8 @@ class OutputProcessor:
         stream.outcome.note_first_token(now_s)
         if not stream.parsed.streamed:
             stream.renew_id()  # Only now may ids carry the plan's cache hit.
-        self.counter.count_first_token(stream)
+        if stream.accepted:
+            self.counter.count_first_token(stream)
 
     def _count_open_streams(self) -> None:
         models = self._metrics.of_model

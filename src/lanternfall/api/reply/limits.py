@@ -116,7 +116,7 @@ class StreamLimits:
         newest = next((each for each in reversed(self._deferrable[account]) if not each.accepted), None)
         if newest:
             problem = "This key is at its limit of open requests here, and one that was under way came first."
-            newest.fail(errors.ApiError(429, "rate_limit_exceeded", problem))
+            newest.refuse(errors.ApiError(429, "rate_limit_exceeded", problem))
         return newest is not None
 
     def _start_next(self, account: Account) -> None:

@@ -22,8 +22,10 @@ from lanternfall.protocol.reply import Usage
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import Ending, Fact, Plan, Resumes
 from lanternfall.records.service import Records
+from lanternfall.records.writer import Wait
 
 _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
+PROGRESS_EVERY_MS = 10_000  # A stream that dies with its scheduler goes unbilled for about this long at most.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
 
@@ -55,6 +57,7 @@ class Outcome:
         self.keeps_branch = False
         self.is_checked = False  # It is held to the records, so it can fail with no fault.
         self.ending: Ending | None = None
+        self.reason = ""
         self.is_recorded = False
         self._hit = Hit.FIXED if token else Hit.MEASURED
         self._inherited = self._outline_plans() if token else ()
@@ -107,7 +110,7 @@ class Outcome:
     # What happens to the leg.
 
     def open(self, resumes: Resumes, *, is_latest: bool = False) -> None:
-        """Notes the `200`. A first leg is recorded now, and a resume by `save`."""
+        """Begins the leg. A first leg is then recorded by `save_open`, and a resume by `save`."""
         opened_ms = self._ms(time.monotonic())
         self.leg = replace(self.leg, resumes=resumes, is_latest=is_latest, opened_ms=opened_ms)
         if resumes is not Resumes.ANY_REPLY:
@@ -116,8 +119,6 @@ class Outcome:
             self.leg = replace(self.leg, attempt=None, branch=None)
         if self.attempt and self.leg.attempt is not None:
             self._set_attempt(self.attempt)
-        if not self.leg.leg:
-            self.record()
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:
         if self.first_token_s or placement.cached_tokens >= self.prompt_tokens:
@@ -180,7 +181,7 @@ class Outcome:
     # Its records.
 
     def so_far(self) -> Fact:
-        """Returns the leg as it is now."""
+        """Returns the leg as it is now, but for its ending."""
         plans = list(enumerate(self.plans))
         if len(plans) > _MAX_RECORDED_PLANS:
             plans = [plans[0], *plans[1 - _MAX_RECORDED_PLANS :]]
@@ -193,46 +194,68 @@ class Outcome:
             first_token_ms=self._ms(self.first_token_s) if self.first_token_s else 0,
             plans=self._inherited
             + tuple([Plan.of(plan, self._ms(at_s), self._plan_number(n)) for n, (at_s, plan) in plans]),
-            ending=self.ending,
         )
 
     def record(self) -> None:
         """Records the leg as it is now, and waits for nothing."""
         self._records.writer.record(self._next_fact())
 
+    def record_progress(self) -> None:
+        """Records the position after the leg's first tokens, and then from time to time."""
+        last = self.last_fact
+        if self._sent.position > last.position and not self._records.writer.is_stuck:
+            is_first = last.position == last.start_position
+            if is_first or self._ms(time.monotonic()) >= last.at_ms + PROGRESS_EVERY_MS:
+                self.record()
+
+    def save_open(self, then: Callable[[], None]) -> Wait:
+        return self._records.writer.open(self._next_fact(), then)
+
     async def save(self, not_after_ms: int) -> bool:
         """Records the leg as it is now, and returns whether that could be done by then."""
         return await self._records.writer.save(self._next_fact(), not_after_ms)
 
-    def complete(self, reason: str, keeper: str, then: Callable[[], None], *, may_linger: bool) -> None:
-        """Calls `then` once the completion is safely on record, or has waited as long as it may."""
-        self.ending = "completed"
-        self.leg = replace(self.leg, reason=reason, keeper=keeper)
-        self._records.writer.end(self._next_fact(), then, may_linger=may_linger)
+    def complete(self, reason: str, keeper: str, then: Callable[[], None], *, may_linger: bool) -> Wait:
+        """Calls `then` once the completion is safely on record. `note_ending_sent` or `withdraw` must follow."""
+        self.ending, self.reason = "completed", reason
+        self.leg = replace(self.leg, keeper=keeper)
+        return self._records.writer.end(self._next_fact(is_unsent=True), then, may_linger=may_linger)
 
-    def end(
-        self, ending: Ending, reason: str, *, is_after_fault: bool, then: Callable[[], None] | None = None
-    ) -> None:
-        """Records a failure or a hang-up. A resume that was never recorded has sent nothing, and needs no end.
+    def note_ending_sent(self) -> None:
+        if self.ending == "completed":
+            self.record()
 
-        If the leg is recorded, `then` is called as for a completion.
-        """
-        self.ending = ending
-        self.leg = replace(self.leg, reason=reason)
+    def withdraw(self, ending: Ending, reason: str) -> None:
+        """Takes back a completion whose ending will never be written."""
+        self.ending, self.reason = ending, reason
+        self._records.writer.record(self._next_fact(is_unsent=True))
+
+    def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
+        """Notes a failure or a hang-up, for `record_end` or `save_end`."""
+        self.ending, self.reason = ending, reason
         if is_after_fault and self.leg.is_latest and not self.is_checked:
             # Its client has been told of the failure, whatever the old attempt goes on to do.
             self._begin_attempt()
-        if self.is_recorded and then:
-            self._records.writer.end(self._next_fact(), then)
-        elif self.is_recorded:
-            self.record()
 
-    def _next_fact(self) -> Fact:
+    def record_end(self, *, is_refused: bool) -> None:
+        """A leg that was never recorded has sent nothing, and needs no end."""
+        if self.is_recorded:
+            self._records.writer.record(self._next_fact(is_refused=is_refused))
+
+    def save_end(self, then: Callable[[], None]) -> Wait:
+        return self._records.writer.end(self._next_fact(), then)
+
+    def _next_fact(self, *, is_unsent: bool = False, is_refused: bool = False) -> Fact:
         if self.is_recorded:
             self.leg = replace(self.leg, step=self.leg.step + 1)
         self.is_recorded = True
-        self.last_fact = self.so_far()
-        return self.last_fact
+        fact = self.so_far()
+        if self.ending:
+            fact = replace(
+                fact, ending=self.ending, reason=self.reason, is_unsent=is_unsent, is_refused=is_refused
+            )
+        self.last_fact = fact
+        return fact
 
     def _begin_attempt(self, number: int | None = None) -> None:
         number = number or later_number(random.getrandbits(32))

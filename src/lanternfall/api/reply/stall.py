@@ -3,7 +3,7 @@
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.protocol.request import DEFAULT_DEADLINE_S, deadline_margin_s
 
-_MAX_QUIET_S = DEFAULT_DEADLINE_S - deadline_margin_s(DEFAULT_DEADLINE_S)
+MAX_QUIET_S = DEFAULT_DEADLINE_S - deadline_margin_s(DEFAULT_DEADLINE_S)
 # A resume counts from the last token of its event, or a client that kept resuming would never be given an ending.
 # Even one from an old event has this long for its next token.
 _RESUME_GRACE_S = 5.0
@@ -22,7 +22,7 @@ class StallWatch:
             self._position = token.position
             if parsed.streamed and not token.end:
                 token_s = request.deadline_s - (parsed.signed_id.deadline_ms - token.token_at_ms) / 1000
-                self._token_s = max(token_s, request.arrived_s - _MAX_QUIET_S + _RESUME_GRACE_S)
+                self._token_s = max(token_s, request.arrived_s - MAX_QUIET_S + _RESUME_GRACE_S)
 
     def note_token(self, now_s: float) -> None:
         """For a token that may not be written yet."""
@@ -35,4 +35,4 @@ class StallWatch:
             self._position = position
             self._token_s = now_s
         quiet_s = now_s - max(self._token_s, request.worked_s)
-        return request.has_default_deadline and quiet_s > _MAX_QUIET_S
+        return request.has_default_deadline and quiet_s > MAX_QUIET_S

@@ -2,7 +2,7 @@
 
 Data moves one way: the `Source` turns what the core delivers into `ReplyEvent`s, the dialect's `Encoder` spells
 them, and the `EventWriter` signs and sends them. The `Outcome` beside them keeps the usage and the records. This
-module decides when each may act.
+module decides when each may act, by the table in `stages`.
 """
 
 import asyncio
@@ -11,36 +11,41 @@ import time
 from array import array
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
-from typing import Protocol
+from math import inf
+from typing import NamedTuple, Protocol
 
 from lanternfall.api.dialects.base import Frame
-from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, ApiError
+from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, UNRECORDED, ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.source import source_for
-from lanternfall.api.reply.stall import StallWatch
+from lanternfall.api.reply.stages import TRAVEL_S, Stage, Staged, last_moment_s
+from lanternfall.api.reply.stall import MAX_QUIET_S, StallWatch
 from lanternfall.api.reply.transcript import Diverged
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.api.resume.ids import IdSigner, Outline
 from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import ReplyEvent, Text
+from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 from lanternfall.records.facts import Ending, Resumes
 from lanternfall.records.service import Records
+from lanternfall.records.writer import Wait
 
 log = logging.getLogger(__name__)
 
-# An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
-_TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
-_LONGEST_RECORD_WAIT_S = 1.0
+OPEN_WAIT_S = 5.0  # For the open to be saved. The request is then refused.
+_ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway.
+SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
 _NO_TEXT = Text(array("I"), "")
 _WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
 
@@ -62,11 +67,18 @@ class StreamOwner(Protocol):
 
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
-    def forget(self, stream: "ResponseStream", ending: Ending, reason: str) -> None: ...
-    def note_completion_sent(self, stream: "ResponseStream") -> None: ...
+    def note_accepted(self, stream: "ResponseStream") -> None: ...
+    def note_closed(self, stream: "ResponseStream") -> None: ...
+    def note_ended(self, stream: "ResponseStream") -> None: ...
 
 
-class ResponseStream:
+class _HeldEnding(NamedTuple):
+    write: Callable[[], None]
+    since_s: float
+    until_s: float
+
+
+class ResponseStream(Staged):
     """Drives one reply through its stages.
 
     Most tokens never pass through here: while `sse_encoder.write` is set, `OutputProcessor.deliver` writes them
@@ -82,15 +94,15 @@ class ResponseStream:
         parsed: ParsedRequest,
         writer: EventWriter | None = None,
     ) -> None:
+        super().__init__()
         self.parsed = parsed
         self.connection = connection
         self.slot: int | None = None
-        self.accepted_s = 0.0  # 0 until its `200` is written.
-        self.closed = False
+        self.accepted_s = 0.0  # When it became `OPEN`, if it ever did.
         self.is_hit_counted = (
             parsed.resume_token is not None
         )  # In the metrics, here or at an earlier scheduler.
-        self.move_to = ""  # The hint that goes with its refusal, if it is refused.
+        self.move_to = ""  # A hint that waits for its status line.
         self.source = source_for(parsed)
         self.writer = writer or EventWriter(connection, parsed, services.id_signer)
         self.sse_encoder = self.writer.sse_encoder
@@ -104,12 +116,22 @@ class ResponseStream:
         self._holds = 0  # Nothing of the reply is written while there are any.
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
-        self._send_ending: Callable[[], None] | None = None  # While the ending waits for its record.
-        self._ending_timer: asyncio.TimerHandle | None = None
+        self._early_failure: ApiError | None = None  # It came while the open was being saved.
+        self._held_ending: _HeldEnding | None = None
 
     @property
     def accepted(self) -> bool:
         return self.accepted_s > 0
+
+    @property
+    def closed(self) -> bool:
+        """Whether it has left the core and its tenant's limits. Its ending may still be held."""
+        return self.stage > Stage.OPEN
+
+    @property
+    def awaits_others(self) -> bool:
+        """Whether it has its whole reply, and waits for other prompts of its call. No time limit then applies."""
+        return False
 
     @property
     def responder(self) -> Responder:
@@ -127,15 +149,50 @@ class ResponseStream:
     @property
     def is_over(self) -> bool:
         """Whether it wants no more tokens."""
-        return bool(self.closed or self.source.end)
+        return bool(self.closed or self.source.end or self._early_failure)
 
     # What the core and the resolver tell it.
 
-    def accept(self, resumes: Resumes, *, is_latest: bool = False) -> None:
+    def grant(self, resumes: Resumes) -> None:
+        """Accepts a new request, once its open is saved."""
+        self._together(Stage.SAVING_OPEN, partial(self._save_open, resumes))
+
+    def accept_resume(self, resumes: Resumes, *, is_latest: bool) -> None:
+        self.outcome.open(resumes, is_latest=is_latest)
+        self._open()
+
+    def _together(self, stage: Stage, enter: Callable[[], None]) -> None:
+        """Enters that stage once every prompt of the call is ready to."""
+        enter()
+
+    def _save_open(self, resumes: Resumes) -> None:
+        self._enter(Stage.SAVING_OPEN)
+        self.move_to = ""
+        self.outcome.open(resumes)
+        self._wait = self.outcome.save_open(partial(self._together, Stage.OPEN, self._on_open_saved))
+        self._wake_at(
+            min(time.monotonic() + OPEN_WAIT_S, last_moment_s(self._last_due)), self._refuse_unrecorded
+        )
+
+    def _refuse_unrecorded(self) -> None:
+        self.refuse(replace(UNRECORDED, move_to=ANY_OTHER))
+
+    def _on_open_saved(self) -> None:
+        try:
+            self._open()
+        except Exception:
+            self.fail_for_a_bug()
+        if self._early_failure and not self.closed:
+            self.fail(self._early_failure)
+        elif self.move_to and not self.closed:
+            self.suggest_moving(self.move_to)
+
+    def _open(self) -> None:
         parsed = self.parsed
+        self._enter(Stage.OPEN)
         self.accepted_s = time.monotonic()
         self.connection.owed_until_s = parsed.request.deadline_s
-        self.outcome.open(resumes, is_latest=is_latest)
+        self._owner.note_accepted(self)
         if parsed.has_events:
             is_first = not parsed.resume_token or parsed.resume_token.is_unopened
             frame = self._encoder.opening(self.outcome.usage(self.sse_encoder.position), is_first=is_first)
@@ -145,7 +202,7 @@ class ResponseStream:
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:
         self.outcome.place(placement, attempt_number)
-        if not self.accepted:
+        if self.stage is Stage.WAITING:
             return
         self.renew_id()
         if self.outcome.leg.resumes is Resumes.ANY_REPLY:
@@ -163,7 +220,7 @@ class ResponseStream:
 
     def take(self, tokens: list[int], end: int) -> None:
         source = self.source
-        if source.end or self.closed:
+        if self.is_over:
             return
         if end and time.monotonic() > self.parsed.request.deadline_s:
             # This process was frozen. Its client may have been told elsewhere that the request failed.
@@ -218,7 +275,7 @@ class ResponseStream:
             is_saved = False
             with suppress(TimeoutError):
                 async with asyncio.timeout(
-                    max(self.parsed.request.give_up_s - time.monotonic(), _TRAVEL_S / 2)
+                    max(self.parsed.request.give_up_s - time.monotonic(), TRAVEL_S / 2)
                 ):
                     is_saved = await self.outcome.save(self.parsed.signed_id.deadline_ms)
             if is_saved:
@@ -246,7 +303,7 @@ class ResponseStream:
         """Suggests another scheduler. In a stream the hint is an SSE comment, which other clients skip."""
         if not self.accepted:
             self.move_to = move_to
-        elif self.parsed.is_resumable and not (self.closed or self.connection.congested):
+        elif self.parsed.is_resumable and not (self.stage is Stage.ENDED or self.connection.congested):
             self.connection.send(b": move-to %b\n" % move_to.encode())
 
     def pad(self) -> None:
@@ -254,13 +311,24 @@ class ResponseStream:
 
     # Its endings, other than a completion.
 
+    def refuse(self, error: ApiError) -> None:
+        """Ends a request that has not been accepted."""
+        self._abandon("failed", error.code)
+        self._send_error(error)
+
     def fail(self, error: ApiError, ending: Ending = "failed") -> None:
         # A resume must know that the reply has ended. None is served once it has timed out, so that need not wait.
-        is_resumable = self.accepted and self.parsed.is_resumable and self.outcome.is_recorded
-        if is_resumable and ending == "failed" and error.code != DEADLINE.code:
-            self._send_ending = partial(self._send_error, error)
-            self._abandon(ending, error.code, then=self._on_recorded)
-            self._while_ending_waits(self._send_by_s())
+        is_resumable = self.stage is Stage.OPEN and self.parsed.is_resumable and self.outcome.is_recorded
+        if self.stage is Stage.SAVING_OPEN and ending == "failed":
+            self._early_failure = (
+                self._early_failure or error
+            )  # The answer must not depend on a disk's speed.
+            self._owner.withdraw(self)
+        elif is_resumable and ending == "failed" and error.code != DEADLINE.code:
+            self._owner.withdraw(self)
+            self.outcome.end(ending, error.code, is_after_fault=True)
+            wait = self.outcome.save_end(self._on_end_saved)
+            self._hold_ending(wait, partial(self._send_error, error), _ERROR_WAIT_S)
         else:
             self._abandon(ending, error.code)
             self._send_error(error)
@@ -271,12 +339,7 @@ class ResponseStream:
         elif not self.parsed.has_events:
             self.connection.refuse(error, self.parsed.request.id)
         else:
-            told = error.for_a_resume() if self.parsed.resume_token else error
-            errors = self.parsed.dialect.errors
-            if self.parsed.streamed:
-                self.writer.end(errors.event(told, self.sse_encoder.number, self.parsed.request.id))
-            else:
-                self.writer.end(b"status: %d\ndata: %b\n\n" % (told.status, errors.body(told)))
+            self.writer.end_with_error(error)
 
     def fail_for_a_bug(self) -> None:
         """Ends the reply after an exception. The core never delivers a token twice, so there would be a hole."""
@@ -293,41 +356,60 @@ class ResponseStream:
         self.connection.transport.abort()
 
     def on_disconnect(self) -> None:
-        if not self.closed:  # Otherwise only its ending was still held.
+        if self.stage is not Stage.ENDED:
             self._abandon("cancelled", HUNG_UP.code)
 
-    def _abandon(self, ending: Ending, reason: str, then: Callable[[], None] | None = None) -> None:
-        self._owner.withdraw(self)
-        if self.accepted:
-            is_after_fault = ending == "failed" and reason != DEADLINE.code
-            self.outcome.end(ending, reason, is_after_fault=is_after_fault, then=then)
-        self._close(ending, reason)
+    def _abandon(self, ending: Ending, reason: str) -> None:
+        if not self.closed:
+            self.parsed.request.may_resume &= self.accepted
+            self._owner.withdraw(self)
+            self.outcome.end(ending, reason, is_after_fault=ending == "failed" and reason != DEADLINE.code)
+            self.outcome.record_end(is_refused=not self.accepted)
+        elif self.outcome.ending == "completed":
+            self.writer.forget_unwritten()
+            self.outcome.withdraw(ending, reason)
+        self._close(Stage.ENDED)
 
     def _withdraw_for_good(self) -> None:
         self.parsed.request.may_resume = False
         self._owner.withdraw(self)
 
-    def _close(self, ending: Ending, reason: str) -> None:
-        self.closed = True
-        self.sse_encoder.write = None
-        for task in self._tasks:
-            task.cancel()
-        self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
-        self.source.close()
-        self._owner.forget(self, ending, reason)
+    def _close(self, stage: Stage) -> None:
+        was_closed = self.closed
+        self._enter(stage)
+        if not was_closed:
+            self.sse_encoder.write = None
+            for task in self._tasks:
+                task.cancel()
+            self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
+            self.source.close()
+            self._owner.note_closed(self)
+        if stage is Stage.ENDED:
+            self._held_ending = None
+            self._owner.note_ended(self)
 
     # Writing.
 
+    def check_path(self) -> bool:
+        """Returns whether the path to the client has died or come back. All prompts of its call then hear of it."""
+        if has_changed := self.connection.check_path():
+            self.responder.on_flow()
+        return has_changed
+
+    def record_progress(self) -> None:
+        if self.stage is Stage.OPEN and not self._holds:
+            self.outcome.record_progress()
+
     def on_flow(self) -> None:
-        if self.closed or self._holds or not self.accepted_s:
+        if self.stage is not Stage.OPEN or self._holds:
             return
         has_ended, connection = self.source.end, self.connection
         if has_ended and self._may_have_lost_status_line():
             asyncio.get_running_loop().call_later(_ACKNOWLEDGED_POLL_S, self.on_flow)
             return
         try:
-            if has_ended:  # A reply is not completed into a connection that has died.
-                connection.check_path()
+            if has_ended and self.check_path():  # A reply is not completed into a connection that has died.
+                return
             if has_ended and connection.has_hung_up():
                 # Its client may have been told elsewhere that the request failed, and a completion is final.
                 self.fail(HUNG_UP, "cancelled")
@@ -365,6 +447,7 @@ class ResponseStream:
             self.writer.allow_native(self._encoder.text_pattern)
         else:
             sent.write = None
+        self.record_progress()
 
     @property
     def _has_streamed(self) -> bool:
@@ -374,6 +457,8 @@ class ResponseStream:
         if not (ending := self.source.ending(self.sse_encoder.position)):
             return
         event, finish = ending
+        if finish.is_told:
+            self.writer.hold_back()
         last = self._event(event, self.source.end) if event else b""
         usage = self.outcome.usage(self.sse_encoder.position, self.source.reasoning_tokens)
         rest = self._encoder.ending(finish, usage)
@@ -404,19 +489,15 @@ class ResponseStream:
         may_linger: bool = False,
     ) -> None:
         """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
-        self._send_ending = send_ending
-        self.outcome.complete(reason, self._keep_reply(), self._on_recorded, may_linger=may_linger)
-        self._close("completed", reason)
+        wait = self.outcome.complete(reason, self._keep_reply(), self._on_end_saved, may_linger=may_linger)
+        self._hold_ending(wait, send_ending, MAX_QUIET_S if self.parsed.request.has_default_deadline else inf)
         if last_tokens:
             self.connection.send(last_tokens)
-        send_by_s = self._send_by_s()
-        if self.parsed.has_events or send_by_s < time.monotonic() + _LONGEST_RECORD_WAIT_S:
-            self._while_ending_waits(send_by_s)
 
-    def _send_by_s(self) -> float:
-        """Returns when an ending stops waiting for its record."""
-        request = self.parsed.request
-        return request.deadline_s - min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
+    @property
+    def _last_due(self) -> Request:
+        """The request of its call whose deadline is last."""
+        return self.parsed.request
 
     def _keep_reply(self) -> str:
         """Keeps a resumable reply, and returns the other scheduler that is sent a copy, if any."""
@@ -431,33 +512,62 @@ class ResponseStream:
         kept = KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas)
         return self._kept.keep(kept, self.parsed.request.give_up_s)
 
-    def _on_recorded(self) -> None:
-        if self._ending_timer:
-            self._ending_timer.cancel()
-        if send_ending := self._send_ending:
-            self._send_ending = None
-            if self.outcome.ending == "completed":
-                self._owner.note_completion_sent(self)
-            if not self.connection.transport.is_closing():
-                send_ending()
+    # While its ending waits for the record.
 
-    def _while_ending_waits(self, send_by_s: float) -> None:
-        """The sweep no longer sees this stream, and silence would send its client elsewhere."""
-        if not self._send_ending or self.connection.transport.is_closing():
-            return
-        now_s, wake_s = time.monotonic(), send_by_s
-        if now_s >= send_by_s:
-            self._on_recorded()
-            return
-        if self.parsed.has_events:
-            interval_s = self.parsed.request.heartbeat_s / 2
-            if now_s > self.sse_encoder.written_s + interval_s / 2:
-                self.writer.send_keep_alive(now_s)
-            wake_s = min(wake_s, self.sse_encoder.written_s + interval_s)
-        wait_s = max(wake_s - now_s, 0.001)
-        self._ending_timer = asyncio.get_running_loop().call_later(
-            wait_s, self._while_ending_waits, send_by_s
+    def _hold_ending(self, wait: Wait, write: Callable[[], None], longest_s: float) -> None:
+        now_s = time.monotonic()
+        self._close(Stage.SAVING_END)
+        self._wait = wait
+        self._held_ending = held = _HeldEnding(
+            write, now_s, min(now_s + longest_s, last_moment_s(self._last_due))
         )
+        self._sleep_while_held(held, now_s)
+
+    def _sleep_while_held(self, held: _HeldEnding, now_s: float) -> None:
+        interval_s = self.parsed.request.heartbeat_s / 2
+        written_s = self.sse_encoder.written_s if self.parsed.has_events else inf
+        beat_s = (now_s if self.connection.congested else written_s) + interval_s
+        self._wake_at(min(held.until_s, beat_s), partial(self._while_held, held))
+
+    def _while_held(self, held: _HeldEnding) -> None:
+        """The sweep no longer sees this stream, and silence would send its client elsewhere."""
+        now_s = time.monotonic()
+        if now_s >= held.until_s:
+            self.stop_holding(DEADLINE)
+            return
+        if now_s > held.since_s + SUGGEST_MOVING_S:
+            self.suggest_moving(ANY_OTHER)
+            held = held._replace(since_s=now_s)
+        if self.parsed.has_events and not self.connection.congested:
+            self.writer.send_keep_alive(now_s)
+        self._sleep_while_held(held, now_s)
+
+    def stop_holding(self, error: ApiError, ending: Ending = "failed") -> None:
+        """Time is up. A saved completion does without its far copy, and an unsaved one becomes that error."""
+        if not self._wait:
+            return
+        if self._wait.is_saved or self.outcome.ending != "completed":
+            self._on_end_saved()
+        else:
+            self.fail(error, ending)
+
+    def _on_end_saved(self) -> None:
+        self._stop_waiting()
+        if self.outcome.ending == "completed" and self.connection.has_hung_up():
+            self.fail(HUNG_UP, "cancelled")
+        elif self.parsed.streamed:
+            self._write_ending()
+        else:
+            self._together(Stage.ENDED, self._write_ending)
+
+    def _write_ending(self) -> None:
+        held = self._held_ending
+        assert held
+        self._close(Stage.ENDED)
+        held.write()
+        self.outcome.note_ending_sent()
+
+    # Its events.
 
     def _event(self, event: ReplyEvent, end: int) -> bytes:
         frame = self._encoder.event(event, self.outcome.usage(self.sse_encoder.position + len(event.tokens)))

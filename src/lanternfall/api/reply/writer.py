@@ -5,6 +5,7 @@ from array import array
 from typing import Protocol
 
 from lanternfall.api.dialects.base import Frame
+from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import IdSigner, Stem
@@ -44,6 +45,7 @@ class EventWriter:
         self._marks = ""  # A passthrough's change with every event.
         self._id_line = b""
         self._preamble = b""  # What must be written together with the next event.
+        self._written: tuple[int, int, int, bytes] | None = None  # As of `hold_back`.
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
         self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
@@ -81,8 +83,19 @@ class EventWriter:
             before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
         )
 
+    def hold_back(self) -> None:
+        """What counts as sent from now on is written only with the ending."""
+        sent = self.sse_encoder
+        self._written = sent.position, sent.digest, sent.number, self._preamble
+
+    def forget_unwritten(self) -> None:
+        if self._written:
+            sent = self.sse_encoder
+            sent.position, sent.digest, sent.number, self._preamble = self._written
+
     def count_whole(self, tokens: "array[int]") -> None:
         """Counts the tokens of a reply that is not streamed as sent."""
+        self.hold_back()
         self.sse_encoder.position = len(tokens)
         if self._parsed.is_resumable:
             self.sse_encoder.digest = digest_of(tokens.tobytes(), self._digest_key)
@@ -114,6 +127,14 @@ class EventWriter:
 
     def end(self, last_events: bytes) -> None:
         self._response.end_events(self._after_preamble(self._numbered(last_events)))
+
+    def end_with_error(self, error: ApiError) -> None:
+        parsed = self._parsed
+        told = error.for_a_resume() if parsed.resume_token else error
+        if parsed.streamed:
+            self.end(parsed.dialect.errors.event(told, self.sse_encoder.number, parsed.request.id))
+        else:
+            self.end(b"status: %d\ndata: %b\n\n" % (told.status, parsed.dialect.errors.body(told)))
 
     def _numbered(self, events: bytes) -> bytes:
         if NUMBER not in events:

@@ -22,7 +22,8 @@ from functools import partial
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
-from lanternfall.api.reply.stream import LATE_MARGIN_S, ReplyServices, ResponseStream
+from lanternfall.api.reply.stages import LATE_MARGIN_S
+from lanternfall.api.reply.stream import SUGGEST_MOVING_S, ReplyServices, ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
 from lanternfall.protocol.interfaces import ANY_OTHER
@@ -39,7 +40,6 @@ _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
 _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept reply too.
 _OUTPOST_ASKS, _ASK_OUTPOSTS_AGAIN_S = 7, 0.04
-_SUGGEST_MOVING_S = 1.5
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
 _ASK_AGAIN_S, _AWAIT_ENDS_S = 0.25, 3.0  # An open leg whose client has left ends within moments, if it can.
 _UNPACED_RESUMES, _PACE_S, _MAX_COUNTED_REQUESTS = 200, 0.5, 20_000
@@ -113,7 +113,7 @@ class Resolver:
         is_late = self._needs_tokens and self._request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S
         is_latest = self._may_be_latest() and not (repeats or is_late)
         stream.hold()
-        stream.accept(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
+        stream.accept_resume(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
         stream.start(self._run(is_late))
 
     def on_attempt_stopped(self) -> None:
@@ -367,9 +367,7 @@ class Resolver:
 
     async def _save(self, not_after_ms: int) -> bool:
         """If this scheduler reaches no recorders, another may."""
-        hint = asyncio.get_running_loop().call_later(
-            _SUGGEST_MOVING_S, self._stream.suggest_moving, ANY_OTHER
-        )
+        hint = asyncio.get_running_loop().call_later(SUGGEST_MOVING_S, self._stream.suggest_moving, ANY_OTHER)
         try:
             return await self._stream.outcome.save(not_after_ms)
         finally:

@@ -33,7 +33,7 @@ class Attach:
 
 def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: bool) -> Attach | Refusal:
     """`facts` is a complete view. `says_latest` is the client's word that it has nothing beyond its event."""
-    others = [leg for leg in standing(with_first_leg(legs_of([*facts, own]))) if leg.leg != own.leg]
+    others = [leg for leg in standing(with_first_leg(_legs([*facts, own]))) if leg.leg != own.leg]
     open_legs = [] if says_latest else [leg for leg in others if not leg.ending]
     source = token.stem.attempt
     # A first leg that is not on record has not moved, or its move would be.
@@ -65,12 +65,17 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
 
 def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
     """Returns a completion to repeat to a client that has nothing beyond its event. The view may be partial."""
-    completion = winning_completion(standing([leg for leg in legs_of(facts) if leg.leg != own.leg]))
+    completion = winning_completion(standing([leg for leg in _legs(facts) if leg.leg != own.leg]))
     if not completion:
         return None
     outline = _outline_of(completion) if completion.plans else token.stem.plan
     sent = frozenset([(completion.position, completion.digest)])
     return Attach(completion.attempt or 0, completion.branch or 0, outline, sent, True, True, completion)
+
+
+def _legs(facts: list[Fact]) -> list[Fact]:
+    """A reply whose connection broke just before its ending is whole all the same, and a resume is owed it."""
+    return legs_of(fact for fact in facts if not (fact.is_unsent and fact.ending == "cancelled"))
 
 
 def _outline_of(leg: Fact) -> Outline:
