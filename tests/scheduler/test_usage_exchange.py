@@ -96,3 +96,39 @@ def test_every_scheduler_hears_of_a_prompt_that_was_given_back(number):
     buckets[number].spend(LIMIT, -50_000)
     rig.run_for(4)
     assert [each.used_s(LIMIT) for each in buckets] == [0] * 6
+
+
+@pytest.mark.parametrize("fault", ["none", "killed", "frozen", "reports lost"])
+@pytest.mark.parametrize("after_s", [0.3, 5])
+def test_a_scheduler_never_forgets_what_it_admitted_and_the_others_learn_of_it(fault, after_s):
+    rig = Rig(schedulers=3, decode=1)
+    rig.run_for(5)
+    aggregator = rig.schedulers()[0].admission.exchange.aggregator()
+    host = rig.cluster.hosts[aggregator]
+    other, own = (each.token_buckets for each in rig.schedulers() if each.io.me.name != aggregator)
+    own.spend(LIMIT, 15_000)
+    rig.run_for(3)
+    if fault == "reports lost":
+        rig.tamper = lambda sender, to, message: None if isinstance(message, SchedulerUsage) else message
+    elif fault != "none":
+        rig.cluster.kill(aggregator) if fault == "killed" else host.pause()
+    rig.run_for(after_s)
+    own.spend(LIMIT, 45_000)
+    for tick in range(1, 200):
+        if tick == 60:
+            rig.tamper = lambda sender, to, message: message
+            host.wake()
+        rig.run_for(0.05)
+        assert own.used_s(LIMIT) == pytest.approx(57 - after_s - tick / 20, abs=1.1)
+    assert other.used_s(LIMIT) == pytest.approx(own.used_s(LIMIT), abs=0.1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no request waits for another scheduler's count"
+)
+def test_a_burst_at_several_schedulers_takes_only_one_bucket():
+    rig = Rig(schedulers=2, decode=1)
+    rig.run_for(5)
+    first, second = (each.token_buckets for each in rig.schedulers())
+    first.spend(LIMIT, 60_000)
+    assert second.used_s(LIMIT) > 0

@@ -54,6 +54,10 @@ class SchedulerUsage(Message, tag="SchedulerUsage"):
 
     by_model: dict[str, Usage]
     spent_s: dict[TokenLimit, Seconds]  # Since its last report, in seconds of each limit's rate.
+    number: int = 0  # One more than that of its last report, if that went to the same aggregator.
+    used_s: dict[TokenLimit, Seconds] | None = (
+        None  # Its own levels, while the aggregator may lack some spending.
+    )
 
 
 class RegionUsage(Message, tag="RegionUsage"):
@@ -75,3 +79,5 @@ class FleetUsage(Message, tag="FleetUsage"):
 
     by_model: dict[str, Usage]  # Of all the other schedulers, in every region.
     used_s: dict[TokenLimit, Seconds]  # How long each limit needs until it is whole again.
+    # The number of the report up to which those include all the receiver's spending, or else 0.
+    counted: int | None = None

@@ -5,7 +5,7 @@ is kept, and nothing soon after that. `UsageExchange` carries what each schedule
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from heapq import nlargest
 
 from lanternfall.protocol.tenants import TokenLimit
@@ -49,14 +49,16 @@ class TokenBuckets:
         limits = nlargest(_MAX_REPORTED, self._whole_at_s, key=self._whole_at_s.__getitem__)
         return {limit: self.used_s(limit) for limit in limits}
 
-    def adopt(self, used_s: Mapping[TokenLimit, float]) -> None:
-        """Takes the aggregator's figures, which include all that this scheduler has reported."""
-        now_s = self._now_s()
+    def adopt(
+        self, used_s: Mapping[TokenLimit, float], uncounted_s: Sequence[Mapping[TokenLimit, float]]
+    ) -> None:
+        """Takes the aggregator's figures, which include all of this scheduler's reports but those."""
+        now_s, later = self._now_s(), [self._unreported_s, *uncounted_s]
         for limit, seconds in used_s.items():
-            self._whole_at_s[limit] = now_s + seconds + self._unreported_s.get(limit, 0.0)
+            self._whole_at_s[limit] = now_s + seconds + sum(spent_s.get(limit, 0.0) for spent_s in later)
 
     def catch_up(self, used_s: Mapping[TokenLimit, float]) -> None:
-        """Takes another region's figures where they are higher."""
+        """Takes another scheduler's figures where they are higher."""
         behind_s = {limit: max(seconds - self.used_s(limit), 0.0) for limit, seconds in used_s.items()}
         self.add(behind_s, is_to_report=False)
 

@@ -6,6 +6,9 @@ regions' sums. A message names only a few tenants for each model, so its size do
 Nobody is elected. A scheduler aggregates unless it has lately heard an older one of its region do so. So when an
 aggregator is lost, all the others take its place for a second, and then the oldest of them remains. Lost messages
 only make the figures low.
+
+A scheduler lowers a token bucket's level only for an aggregator that has had all of its reports. Until then it
+sends its own levels too, and both keep the higher. So no scheduler forgets what it has admitted.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -15,11 +18,20 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.tenants import EVERYONE, FleetUsage, RegionUsage, SchedulerUsage, Usage, Work
+from lanternfall.protocol.tenants import (
+    EVERYONE,
+    FleetUsage,
+    RegionUsage,
+    SchedulerUsage,
+    TokenLimit,
+    Usage,
+    Work,
+)
 from lanternfall.scheduler.admission.token_buckets import TokenBuckets
 
 REPORT_LASTS_S = 2.5
 _NEW_FOR_S = 30.0  # Later, another region's figures could bring back tokens that were given back here.
+_KEPT_REPORTS = 4
 _NAMED_TENANTS = 8  # For each model.
 
 ByModel = dict[str, Usage]
@@ -95,6 +107,11 @@ class UsageExchange:
         self._from_regions: dict[str, _Report] = {}
         self._started_s = node.io.now_s()
         self._gave_levels: set[str] = set()  # The regions that have told this scheduler the buckets' levels.
+        self._number = 0  # Of its latest report.
+        self._reports_to = ""
+        self._reports: dict[int, dict[TokenLimit, float]] = {}  # The latest that it sent there, by number.
+        self._is_counted = False  # Whether that aggregator has had all its spending.
+        self._counted: dict[str, int] = {}  # By scheduler, as in `FleetUsage`.
         self.handlers: dict[type, Callable[[str, Any], None]] = {
             SchedulerUsage: self._on_scheduler_usage,
             RegionUsage: self._on_region_usage,
@@ -109,14 +126,21 @@ class UsageExchange:
     def exchange(self, own: ByModel) -> ByModel:
         """Reports this scheduler's usage, and returns the sum of all the others'. Call it each second."""
         self._buckets.forget_whole()
-        if (aggregator := self.aggregator()) == self._io.me.name:
+        self._number += 1
+        if (aggregator := self.aggregator()) != self._reports_to:
+            self._reports_to, self._reports, self._is_counted = aggregator, {}, False
+        if aggregator == self._io.me.name:
             return self._aggregate(own)
-        self._io.send(aggregator, SchedulerUsage(own, self._buckets.take_unreported_s()))
+        spent_s = self._reports[self._number] = self._buckets.take_unreported_s()
+        self._reports.pop(self._number - _KEPT_REPORTS, None)
+        levels = None if self._is_counted else self._buckets.emptiest()
+        self._io.send(aggregator, SchedulerUsage(own, spent_s, self._number, levels))
         return self._from_aggregators[aggregator].usage
 
     def _aggregate(self, own: ByModel) -> ByModel:
         io, me = self._io, self._io.me
         self._from_schedulers = self._fresh(self._from_schedulers)
+        self._counted = {name: self._counted[name] for name in self._from_schedulers}
         self._from_regions = self._fresh(self._from_regions)
         here = summed([own, *(report.usage for report in self._from_schedulers.values())])
         everywhere = summed([here, *(report.usage for report in self._from_regions.values())])
@@ -133,9 +157,8 @@ class UsageExchange:
         for name in self._node.names_of("scheduler", me.region):
             if name != me.name:
                 report = self._from_schedulers.get(name)
-                io.send(
-                    name, FleetUsage(_without(everywhere, report.usage) if report else everywhere, used_s)
-                )
+                others = _without(everywhere, report.usage) if report else everywhere
+                io.send(name, FleetUsage(others, used_s, self._counted.get(name, 0)))
         return _without(everywhere, own)
 
     def _wants_levels_of(self, region: str) -> bool:
@@ -149,6 +172,9 @@ class UsageExchange:
     def _on_scheduler_usage(self, sender: str, message: SchedulerUsage) -> None:
         self._from_schedulers[sender] = _Report(self._io.now_s(), sender, message.by_model)
         self._buckets.add(message.spent_s, is_to_report=True)
+        self._buckets.catch_up(message.used_s or {})
+        has_all = message.used_s is not None or 0 < self._counted.get(sender, 0) == message.number - 1
+        self._counted[sender] = message.number if has_all else 0
 
     def _on_region_usage(self, sender: str, message: RegionUsage) -> None:
         if sender == message.aggregator and (aggregator := self.aggregator()) != self._io.me.name:
@@ -167,5 +193,12 @@ class UsageExchange:
 
     def _on_fleet_usage(self, sender: str, message: FleetUsage) -> None:
         self._from_aggregators[sender] = _Report(self._io.now_s(), sender, message.by_model)
-        if sender == self.aggregator():
-            self._buckets.adopt(message.used_s)
+        if sender != self.aggregator():
+            return
+        # An aggregator of an earlier release does not say.
+        counted = self._number if message.counted is None else message.counted
+        self._is_counted = sender == self._reports_to and counted in self._reports
+        if self._is_counted:
+            self._buckets.adopt(message.used_s, [each for n, each in self._reports.items() if n > counted])
+        else:
+            self._buckets.catch_up(message.used_s)
