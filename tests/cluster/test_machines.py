@@ -1,5 +1,6 @@
 """Several machines, played by several supervisors on loopback, with TLS on every hop."""
 
+import json
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -13,10 +14,11 @@ from msgspec.structs import replace
 from lanternfall.cli import serve
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.cluster.manifest import read_manifest
+from lanternfall.config.models import Model
 from lanternfall_lab.emulation.events import Kill
 from tests.api.rig import tenant
 from tests.cluster.bare import hold_ports
-from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
+from tests.cluster.live import eventually, fetch, named, patient_fleet, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live
 
@@ -83,6 +85,32 @@ def test_a_machine_whose_file_is_copied_afresh_keeps_the_published_tenants(start
     second = start(1)
     for node in second.nodes("scheduler"):
         assert fetch(second, f"{node.url}/v1/models", key="guest")
+
+
+def test_either_machine_comes_back_on_a_file_that_has_dropped_the_first_model(start_cluster, tmp_path):
+    def start(n, fleet):
+        return start_cluster(fleet, tmp_path / str(n), options=[*options, f"--machine={n}"])
+
+    def replies():
+        body = {"model": "new", "prompt": [1, 2, 3], "max_tokens": 4}
+        answers = (fetch(machines[0], f"{node.url}/v1/completions", body) for node in schedulers)
+        return {json.loads(answer)["choices"][0]["text"] for answer in answers}
+
+    later = replace(small_fleet(2), stores=1, controllers=0, models=(Model(name="new"),))
+    later = replace(later, objectives=patient_fleet().objectives)
+    (secret := tmp_path / "secret").write_text("a secret that both machines hold")
+    options = [f"--secret-file={secret}", "--machines=127.0.0.1,localhost", f"--base-port={free_base_port()}"]
+    with ThreadPoolExecutor() as pool:
+        machines = list(pool.map(start, (0, 1), [replace(later, model="old")] * 2))
+    schedulers = machines[0].nodes("scheduler")
+    (path := tmp_path / "new.json").write_bytes(msgspec.json.encode(later))
+    serve.publish(str(path), state=machines[0].state, secret_file=secret)
+    before = eventually(replies)  # One machine has the only pod of that model.
+    for n in 1, 0:
+        machines[n].process.kill()
+        machines[n].process.wait()
+        machines[n] = start(n, later)
+        assert eventually(replies, within_s=90) == before
 
 
 def test_a_machine_with_another_chat_template_does_not_join(start_cluster, tmp_path):

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.models import Model
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.builds import LATER_FIELD, LATER_VERSION, Builds
 from tests.cluster.live import eventually, fetch, patient_fleet, serves_exactly
@@ -102,6 +104,29 @@ def test_a_model_with_one_pod_is_found_before_any_node_is_restarted(start_cluste
     done = subprocess.run([*command, "roll", f"--state={cluster.state}"], capture_output=True, text=True)
     assert done.returncode == 2 and "--force rolls anyway" in done.stderr
     assert cluster.nodes() == before
+
+
+def test_two_rolls_at_once_need_no_removed_models_files_and_keep_the_options_of_up(start_cluster, tmp_path):
+    def lanternfall(*words):
+        command = [sys.executable, "-m", "lanternfall", *words, f"--state={cluster.state}"]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    (template := tmp_path / "old.jinja").write_text("{{ messages[-1].content }}")
+    later = replace(two_pods(), models=(Model(name="new"),))
+    later = replace(later, regions=(replace(later.regions[0], schedulers=2),))
+    fleet = replace(later, model="old", chat_template=str(template))
+    cluster = start_cluster(fleet, options=["--schedulers=1", "--shed=0"])
+    (path := tmp_path / "later.json").write_bytes(msgspec.json.encode(later))
+    assert "which changes models." in lanternfall("publish", f"--fleet={path}").stdout
+    template.unlink()
+    with ThreadPoolExecutor() as threads:
+        rolls = list(threads.map(lambda _: lanternfall("roll", "--force"), range(2)))
+    assert sorted(each.stderr for each in rolls) in (
+        ["", ""],
+        ["", "lanternfall: another `roll` is under way\n"],
+    )
+    assert b'"new"' in fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models")
+    assert lanternfall("publish", f"--fleet={path}", "--check").stdout == "Would publish laptop.\n"
 
 
 def measure(folder):

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import msgspec
 import openai
@@ -18,7 +19,7 @@ from lanternfall.client import connect
 from lanternfall.protocol import reference
 from lanternfall_lab.emulation.events import Wipe
 from tests.api.rig import tenant
-from tests.cluster.live import eventually, fetch, named, small_fleet
+from tests.cluster.live import eventually, fetch, named, patient_fleet, small_fleet
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK, of `completions`.
 
@@ -127,3 +128,19 @@ def test_a_schedulers_drain_waits_as_long_as_it_is_told_and_fails_if_it_cuts_a_s
         )
     assert ("1 of its streams did not end in time" in said) == is_lost
     assert isinstance(reading.exception(), openai.APIError) == is_lost
+
+
+@pytest.mark.parametrize(("streams", "within_s"), [(1, 0), (0, 3600)])
+def test_a_pods_drain_counts_the_streams_that_it_cuts_at_once_and_waits_for_no_idle_pod(
+    start_cluster, streams, within_s
+):
+    cluster = start_cluster(patient_fleet())
+    client = openai.OpenAI(
+        base_url=f"{cluster.nodes('scheduler')[0].url}/v1", api_key=cluster.api_key, max_retries=20
+    )
+    options = {"model": "lanternfall", "stream": True, "extra_body": {"ignore_eos": True}}
+    with ExitStack() as opened:
+        for _ in range(streams):
+            next(opened.enter_context(client.completions.create(prompt="Hi", max_tokens=100_000, **options)))
+        said = run(cluster.state, "drain", "us-east-pod-0", f"--within={within_s}", "--force", status=streams)
+    assert ("1 of its streams" if streams else "drained and ended") in said

@@ -145,3 +145,12 @@ async def test_a_pod_that_is_only_heard_of_is_no_heir(scheduler, cut, name, may_
         uncut, poller.admin.call = poller.admin.call, call
         with nullcontext() if may_go else pytest.raises(InputError, match="nowhere to go"):
             await check_drain(poller, name, force=False)
+
+
+async def test_a_pod_that_is_between_two_schedulers_is_not_called_stopped():
+    async with poller_of(2, {FIRST}) as poller:
+        nodes = poller.manifest.nodes
+        index, pod = next((n, node) for n, node in enumerate(nodes) if node.name == "us-east-pod-0")
+        nodes[index] = replace(pod, running=False)
+        asyncio.get_running_loop().call_later(0.5, nodes.__setitem__, index, pod)
+        assert await check_drain(poller, pod.name, force=False) == pod

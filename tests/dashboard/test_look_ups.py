@@ -1,6 +1,7 @@
 """`explain` says no more of a request than its scheduler did, and `usage` waits out an election."""
 
-from contextlib import aclosing
+import io
+from contextlib import aclosing, redirect_stdout
 from pathlib import Path
 
 import pytest
@@ -8,10 +9,11 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from lanternfall.api import outcomes
+from lanternfall.cli import operate
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
-from lanternfall.records.usage import Query
+from lanternfall.records.usage import Query, Row
 from tests.cluster.live import small_fleet
 
 CASES = {
@@ -48,3 +50,32 @@ async def test_an_export_outlasts_an_election_in_the_store():
         manifest = ClusterManifest("", "", [node], "", "", [], [], None, small_fleet(regions=1))
         async with aclosing(Poller(Path(), manifest, None)) as poller:
             assert await poller.usage(Query()) == [] == statuses
+
+
+async def test_every_region_is_asked_however_many_schedulers_the_first_has():
+    async def answer(request):
+        return web.json_response(
+            {"data": []}, status=503 if request.match_info["region"] == "us-east" else 200
+        )
+
+    app = web.Application()
+    app.router.add_get("/{region}/v1/{rest:.*}", answer)
+    async with TestServer(app) as server:
+        nodes = [
+            NodeEntry(
+                f"scheduler-{n}", "scheduler", region, 0, f"http://{server.host}:{server.port}/{region}"
+            )
+            for n, region in enumerate(["us-east"] * 3 + ["eu-west"])
+        ]
+        manifest = ClusterManifest("", "", nodes, "", "", [], [], None, small_fleet(regions=2))
+        async with aclosing(Poller(Path(), manifest, None)) as poller:
+            assert await poller.look_up("req-1") and await poller.usage(Query()) == []
+
+
+@pytest.mark.parametrize("as_json", [False, True])
+def test_a_bill_is_whole_and_in_utf_8_whatever_the_locale(as_json, monkeypatch):
+    row = Row("hour", "tenant", "灯笼", *[0] * (len(Row.__struct_fields__) - 3))
+    monkeypatch.setattr(operate, "with_poller", lambda *_: [row])
+    with redirect_stdout(io.TextIOWrapper(written := io.BytesIO(), "cp1252", write_through=True)):
+        operate.usage(state=Path(), as_json=as_json)
+        assert "灯笼".encode() in written.getvalue()

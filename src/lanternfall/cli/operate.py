@@ -25,6 +25,7 @@ from lanternfall.cli.options import (
     find_cluster,
     print_json,
     with_poller,
+    write_utf8,
 )
 from lanternfall.config.errors import InputError
 
@@ -108,6 +109,7 @@ def usage(
     if as_json:
         print_json(rows)
         return
+    write_utf8()
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(Row.__struct_fields__)
     writer.writerows(map(_as_cell, msgspec.structs.astuple(row)) for row in rows)

@@ -1,5 +1,6 @@
 """The options that several commands share, and how a command finds a running cluster and prints its answer."""
 
+import io
 import os
 import re
 import sys
@@ -81,7 +82,14 @@ def store_addresses(option: str) -> list[str]:
     return option.split(",")
 
 
+def write_utf8() -> None:
+    """For output that a program reads, whatever the locale can write."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
+
+
 def print_json(value: object) -> None:
+    write_utf8()
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 

@@ -118,10 +118,12 @@ def up(
     from lanternfall.cluster.local.reload import take_inheritance
     from lanternfall.cluster.local.up import tls_from
     from lanternfall.cluster.store.placement import noted_count
-    from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models, with_shed
+    from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models
+    from lanternfall.config.overrides import Overrides
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
+    overrides = Overrides(shed, schedulers, str(tokenizer.absolute()) if tokenizer else "")
     if inheritance := take_inheritance():
         launch.carry_on(
             inheritance,
@@ -129,6 +131,7 @@ def up(
             state.resolve(),
             machine=machine,
             api_host=host,
+            overrides=overrides,
             drain_s=drain_seconds,
             secret=read_secret(secret_file) if secret_file else None,
             tls=tls_from(tls, ()) if tls else None,
@@ -153,14 +156,10 @@ def up(
         if engine
         else fleet or "laptop"
     )
-    chosen, hosts = with_shed(load_fleet(fleet, scale), shed), [host.strip() for host in machines.split(",")]
+    chosen, hosts = load_fleet(fleet, scale), [host.strip() for host in machines.split(",")]
     if stores:
         chosen = replace(chosen, stores=stores)
-    if schedulers:
-        chosen = _with_schedulers(chosen, schedulers)
-    if tokenizer:
-        chosen = replace(chosen, tokenizer=str(tokenizer.absolute()))
-    chosen = with_models(chosen, models)
+    chosen = with_models(overrides.over(chosen), models)
     if not all(re.fullmatch(r"[\w.-]+", host) for host in hosts):
         raise InputError(f"--machines must list host names or IPv4 addresses, not {machines}")
     for name, value in ("--machine", machine), ("--wire-machines", wire_machines):
@@ -197,6 +196,7 @@ def up(
         base_port=base_port or (_DEFAULT_BASE_PORT if len(hosts) > 1 else None),
         api_host=host,
         api_port=port,
+        overrides=overrides,
         drain_s=drain_seconds,
         secret=read_secret(secret_file) if secret_file else None,
         tls=tls_from(tls, [*hosts, host or LOOPBACK]) if tls else None,
@@ -216,18 +216,6 @@ def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path, stor
         asyncio.run(fleet_file_for(urls, tokenizer, partial(print, flush=True), stores)), encoding="utf-8"
     )
     return path
-
-
-def _with_schedulers(fleet: "Fleet", option: str) -> "Fleet":
-    from msgspec.structs import replace
-
-    from lanternfall.config.loader import checked
-
-    counts = option.split(",") if "," in option else [option] * len(fleet.regions)
-    if len(counts) != len(fleet.regions) or not all(re.fullmatch("[0-9]{1,2}", n) for n in counts):
-        raise InputError(f"--schedulers must be one number under 100, or one for each region, not {option}")
-    regions = (replace(region, schedulers=int(n)) for region, n in zip(fleet.regions, counts, strict=True))
-    return checked(replace(fleet, regions=tuple(regions)), f"--schedulers {option}")
 
 
 def node(
@@ -437,15 +425,18 @@ def publish(
     """Write a fleet to the store. Running nodes apply its models, tenants, keys, limits and SLOs at once."""
     from msgspec.structs import replace
 
+    from lanternfall.cluster.manifest import read_users_manifest
     from lanternfall.cluster.settings import publish as publishing
     from lanternfall.config.loader import is_built_in, load_fleet, with_models
     from lanternfall.dashboard.text import in_runs
 
-    chosen = with_models(load_fleet(fleet, scale), models)
+    chosen = load_fleet(fleet, scale)
     access = find_cluster(state, store, secret_file, tls)
     is_under_up = isinstance(access, Path)
     if isinstance(access, Path):
+        chosen = read_users_manifest(access).overrides.over(chosen)
         access = store_of(access, secret_file)
+    chosen = with_models(chosen, models)
     if (
         is_built_in(fleet) and len(access.stores) == 3
     ):  # A large fleet keeps a store that was made with three.

@@ -23,6 +23,7 @@ from lanternfall.cluster.pod_lists import last_pod_incarnation, with_pods
 from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.overrides import Overrides
 from lanternfall.config.settings import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
 from lanternfall.runtime.members import MemberRecord, read_members, record_in
@@ -41,7 +42,7 @@ T = TypeVar("T")
 
 BOOTSTRAP_KEY = "invitation"
 _AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
-_CHECK_S, _RETRY_S = 30.0, 0.25
+_CHECK_S, _POLL_S, _RETRY_S = 30.0, 1.0, 0.25
 
 
 _HOUR_MS = 3_600_000
@@ -89,6 +90,7 @@ class ClusterManifest(Struct, frozen=True):
     stores: list[str]  # Addresses, for `lanternfall node`.
     ca_file: str | None
     fleet: Fleet
+    overrides: Overrides = Overrides()
 
     @property
     def is_emulated(self) -> bool:
@@ -137,20 +139,27 @@ class BootstrapConfig(Struct):
         0  # No node serves on older live settings. Except under `up`, its fleet has those very ones.
     )
     text_digest: str = ""
-    catalog: Catalog | None = None  # Under `up`: the one that was in force at its start.
+    catalog: Catalog | None = None  # Under `up`: the one that is in force.
 
     @property
     def model_digest(self) -> str:
         return model_digest(self.layout.fleet, self.alphabet, self.text_digest)
 
 
-async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
-    content, written = msgspec.msgpack.encode(bootstrap), 0
+async def keep_published(
+    table: Table, bootstrap: BootstrapConfig, catalog: Callable[[], Catalog | None]
+) -> None:
+    """Keeps it in the store, with the latest catalog. The store may lose every disk, and this with them."""
+    written, check_at_s = 0, 0.0
     while True:
+        if catalog() not in (None, bootstrap.catalog):
+            bootstrap.catalog, written, check_at_s = catalog(), 0, 0.0
         try:
-            if not written or (await table.get(BOOTSTRAP_KEY)).revision != written:
-                written = await table.put(BOOTSTRAP_KEY, content)
-            await rest(_CHECK_S)  # The store may lose every disk, and the bootstrap config with them.
+            if time.monotonic() >= check_at_s:
+                if not written or (await table.get(BOOTSTRAP_KEY)).revision != written:
+                    written = await table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(bootstrap))
+                check_at_s = time.monotonic() + _CHECK_S
+            await rest(_POLL_S)
         except StoreAway:
             await rest(_RETRY_S)
 

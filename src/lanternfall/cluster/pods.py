@@ -6,18 +6,15 @@ from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import replace
 from functools import partial
-from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from lanternfall.cluster.local.layout import Setup
-from lanternfall.cluster.settings.copies import newest_copy_in
+from lanternfall.cluster.settings.copies import fleet_in_force, newest_settings
 from lanternfall.config.catalog import founder_of
 from lanternfall.config.engines import shared_name_in
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import Settings, SettingsStatus
+from lanternfall.config.settings import SettingsStatus
 from lanternfall.engine.backends import backend_for, client_for
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.remote.errors import EngineError, Refused
@@ -101,23 +98,13 @@ def model_of_engine(config: ClusterConfig, served_name: str) -> str:
     return config.pod_model or founder_of(fleet)
 
 
-def _newest_settings(setup: Setup) -> Settings | None:
-    """Only `up` needs these, since its layout has the fleet file, which publications do not change."""
-    if not setup.layout.nodes:
-        return None
-    known = [newest_copy_in(setup.state / "settings", setup.secret, needs_tenants=False)]
-    known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
-    newest = max(filter(None, known), key=attrgetter("serial"), default=None)
-    return newest if newest and newest.serial >= setup.settings_serial else None
-
-
 async def starting_config(setup: Setup, name: str, engine_url: str) -> ClusterConfig:
     """Returns a pod's config, with the models that were last published and with its engine's model."""
     config = setup.config
-    if (newest := _newest_settings(setup)) and newest.catalog:
+    if (fleet := fleet_in_force(setup)) is not config.fleet:
         if not (engine_url or config.pod_model):  # A deal over the newer models would give it another.
             config = replace(config, pod_model=starting_model(config.fleet, name).name)
-        config = replace(config, fleet=newest.catalog.over(config.fleet))
+        config = replace(config, fleet=fleet)
     if engine_url and list(config.fleet.model_named) != [founder_of(config.fleet)]:
         with suppress(EngineError, TimeoutError):
             async with asyncio.timeout(_ASK_ENGINE_S), aclosing(client_for(engine_url)) as client:
@@ -132,7 +119,7 @@ async def restart_for_another_model(
     """Stops a pod that should run another of the fleet's models, once its disk has the settings that list it."""
 
     def would_start_with_its_settings() -> bool:
-        newest, own = _newest_settings(setup), status()
+        newest, own = newest_settings(setup), status()
         return own.is_saved and not (newest and newest.serial > own.serial)
 
     while True:

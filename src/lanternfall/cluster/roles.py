@@ -19,6 +19,7 @@ from typing import Any, Protocol, cast
 import uvloop
 from prometheus_client import REGISTRY
 
+from lanternfall.api.models import load_offering
 from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
@@ -34,6 +35,7 @@ from lanternfall.cluster.pods import (
     restart_for_another_model,
     starting_config,
 )
+from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
@@ -48,7 +50,7 @@ from lanternfall.controller.controller import Controller
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls, paced_regions
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, paced_regions
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
 from lanternfall.records.settling import SETTLING_ROLES
@@ -267,10 +269,19 @@ def _connection_for_records(setup: Setup, runtime: NodeRuntime) -> RelayedConnec
     )
 
 
+def _schedulers_config(setup: Setup) -> ClusterConfig:
+    """It starts on the models in force, since a removed one's files may be gone, unless it cannot load them."""
+    if (fleet := fleet_in_force(setup)).model_named != setup.config.fleet.model_named:
+        with suppress(InputError):  # It then refuses that publication, and says why.
+            load_offering(fleet)
+            return replace(setup.config, fleet=fleet)
+    return setup.config
+
+
 async def _run_scheduler(
     setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping, port: PortHandover
 ) -> None:
-    scheduler = setup.cores.scheduler(runtime.io, setup.config)
+    scheduler = setup.cores.scheduler(runtime.io, _schedulers_config(setup))
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
@@ -368,7 +379,7 @@ async def _run_behind_admin_server(
         bootstrap = BootstrapConfig(
             setup.layout, alphabet, setup.settings_serial, setup.text_digest, setup.published_catalog
         )
-        jobs = [keep_published(runtime.control, bootstrap)]
+        jobs = [keep_published(runtime.control, bootstrap, lambda: settings.catalog)]
         if emulation := find_emulation():
             node, job = emulation.build_cloud(setup, runtime, server)
             jobs.append(job)

@@ -17,6 +17,7 @@ from lanternfall.cluster.manifest import (
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
@@ -24,6 +25,8 @@ from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 _RESTART_S = 45.0
 _POLL_S = 0.2
 _LEAVING_S = 30.0  # By then the schedulers show that it drains.
+_REGISTER_S = 20.0  # For a pod to find another scheduler.
+_START_S = 180.0
 _MAX_ASKED = 32
 _MAX_SCHEDULERS = 48
 Outcome = Literal["ended", "restarted", "stopped"]
@@ -32,7 +35,7 @@ _POD_S = 30.0  # How long its streams have, unless the operator says.
 
 async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     """The node of that name, unless it cannot or should not be drained."""
-    snapshot = await poller.snapshot()
+    snapshot = await _snapshot_listing(poller, name)
     nodes = {node.name: node for node in poller.manifest.nodes}
     if not (node := nodes.get(name)):
         raise InputError(f"no node is named {name}; `lanternfall status --json` lists them")
@@ -67,6 +70,21 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
             "so its streams would have nowhere to go; --force drains it anyway"
         )
     return node
+
+
+async def _snapshot_listing(poller: Poller, name: str) -> ClusterSnapshot:
+    """Without `up`, only schedulers list pods. So while one is down, a pod that is not listed may be running."""
+    give_up_s = time.monotonic() + _REGISTER_S
+    while True:
+        snapshot = await poller.snapshot()
+        nodes = poller.manifest.nodes
+        is_known = any(node.name == name and (node.running or node.role not in POD_ROLES) for node in nodes)
+        down = [node.name for node in nodes if node.role == "scheduler" and node.name in snapshot.down]
+        if is_known or poller.manifest.is_supervised or not down:
+            return snapshot
+        if time.monotonic() > give_up_s:
+            raise NoAnswer(f"no scheduler lists {name}, but {down[0]} is down, so such a pod may be running")
+        await asyncio.sleep(_POLL_S)
 
 
 def _nearest(fleet: Fleet, node: NodeEntry, schedulers: list[NodeEntry]) -> list[NodeEntry]:
@@ -144,6 +162,17 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
     if node.role == "scheduler":
         return await _drain_scheduler(poller, node, within_s)
     within_s = _POD_S if within_s is None else within_s
+    # A simulated pod's streams fail over exactly, if `check_drain` has found another pod.
+    may_lose_streams = is_pod and (force or poller.manifest.fleet.has_real_engines)
+    streams_cut = 0
+
+    async def count_streams() -> None:
+        nonlocal streams_cut
+        if may_lose_streams:
+            with suppress(Unreachable):
+                streams_cut = int(await poller.admin.call(node.url, "streams", None, int))
+
+    await count_streams()  # It may be gone before it can be asked again.
     give_up_s = time.monotonic() + _RESTART_S + within_s
     while True:
         try:
@@ -155,15 +184,11 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
                     error if isinstance(error, NoAnswer) else f"{node.name} does not answer"
                 ) from None
             await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
-    streams_cut = 0
     while not (outcome := await _outcome(poller, node)):
         if time.monotonic() > give_up_s:
             must_return = poller.manifest.is_supervised and not is_pod
             raise NoAnswer(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
-        # A simulated pod's streams fail over exactly, if `check_drain` has found another pod.
-        if is_pod and (force or poller.manifest.fleet.has_real_engines):
-            with suppress(Unreachable):
-                streams_cut = int(await poller.admin.call(node.url, "streams", None, int))
+        await count_streams()
         await asyncio.sleep(_POLL_S)
     return Drained(outcome, streams_cut)
 
@@ -208,7 +233,12 @@ async def progress_of(poller: Poller, node: NodeEntry) -> Progress | None:
 
 async def _await_interim(poller: Poller, node: NodeEntry) -> int:
     """Returns how many streams the scheduler's latest drain cut, once no interim is left of it."""
+    ready_s = time.monotonic()
     while (progress := await progress_of(poller, node)) and progress.has_interim:
+        if progress.is_ready:
+            ready_s = time.monotonic()
+        elif time.monotonic() > ready_s + _START_S:
+            raise NoAnswer(f"{node.name} has not come back, and an interim serves its port; see its log")
         await asyncio.sleep(_POLL_S)
     return progress.streams_cut if progress else 0
 
@@ -216,7 +246,10 @@ async def _await_interim(poller: Poller, node: NodeEntry) -> int:
 async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> None:
     manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
     if is_pod and manifest.is_emulated:
-        await poller.tell_emulation("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
+        await _give_notice(poller, node, within_s)
+        with suppress(Unreachable):  # The notice then runs out.
+            await call(manifest.supervisors[node.machine], "retire", node.name)
+            await call(node.url, "drain", within_s)
     elif not manifest.is_supervised:
         await call(node.url, "drain", within_s if is_pod else None)
     elif is_pod:
@@ -226,12 +259,29 @@ async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> None
         await call(manifest.supervisors[node.machine], "fault", Fault("drain", [node.name], 0))
 
 
+async def _give_notice(poller: Poller, pod: NodeEntry, notice_s: float) -> None:
+    await poller.tell_emulation("preempt", msgspec.json.encode({"pod": pod.name, "notice_s": notice_s}))
+
+
+async def _is_draining(poller: Poller, node: NodeEntry) -> bool:
+    with suppress(Unreachable):
+        return bool(await poller.admin.call(node.url, "leaving", None, bool))
+    return False
+
+
 async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
     await poller.refresh_manifest()
     now = next((each for each in poller.manifest.nodes if each.name == node.name), None)
     if not poller.manifest.is_supervised or (node.role in POD_ROLES and not poller.manifest.is_emulated):
-        return None if now and now.running and now.incarnation == node.incarnation else "stopped"
+        is_listed = now and now.running and now.incarnation == node.incarnation
+        # A pod also drops from the list when its scheduler goes.
+        return (
+            None if is_listed or (node.role in POD_ROLES and await _is_draining(poller, node)) else "stopped"
+        )
     if node.role in POD_ROLES:
+        if now and not now.running:
+            with suppress(InputError, NoAnswer):  # It may have been ended already.
+                await _give_notice(poller, node, 0)
         return None if now else "ended"
     # A restart is done only once the node answers, so that the next of a rolling restart is safe.
     if (

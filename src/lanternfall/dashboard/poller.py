@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from datetime import UTC, datetime
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -81,6 +82,14 @@ class Poller:
             (node for node in self.manifest.nodes if node.role == "scheduler" and node.url), key=rank
         )
 
+    def _some_of_each_region(self) -> list[NodeEntry]:
+        """Returns up to three schedulers of each, with the regions in turn, since any may be cut off."""
+        by_region = defaultdict[str, list[NodeEntry]](list)
+        for node in self.schedulers():
+            by_region[node.region].append(node)
+        turns = list(zip_longest(*by_region.values()))[:3]
+        return [node for turn in turns for node in turn if node]
+
     async def refresh_manifest(self) -> None:
         before, self.manifest = self.manifest, await self._read_manifest()
         if startup_digest(self.manifest.fleet) != startup_digest(before.fleet):
@@ -118,7 +127,7 @@ class Poller:
         unknown = InputError("no accepted request has that id")
         if not (request_id.isascii() and request_id.replace("-", "").replace("_", "").isalnum()):
             raise unknown
-        for scheduler in self.schedulers()[:3]:
+        for scheduler in self._some_of_each_region():
             try:
                 async with self.session.get(f"{scheduler.url}/v1/requests/{request_id}") as response:
                     if response.status == 404:
@@ -146,7 +155,7 @@ class Poller:
         give_up_s = time.monotonic() + _ELECTION_S
         while True:
             is_store_away = False
-            for scheduler in self.schedulers()[:3]:
+            for scheduler in self._some_of_each_region():
                 with suppress(aiohttp.ClientError, OSError):
                     async with self.session.get(
                         f"{scheduler.url}/v1/usage", params=parameters, timeout=_EXPORT

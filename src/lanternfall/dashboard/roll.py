@@ -1,16 +1,17 @@
 """`lanternfall roll`: restarts the nodes of `up` one at a time, on the release that is now installed."""
 
 import asyncio
+import secrets
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import aiohttp
 from msgspec import Struct
 
-from lanternfall.cluster.admin import Unreachable
-from lanternfall.cluster.local.reload import RELOAD_S, Release
+from lanternfall.cluster.admin import NotOffered, Unreachable
+from lanternfall.cluster.local.reload import RELOAD_S, ROLL_LEASE_S, Release
 from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry, store_greets
 from lanternfall.config.errors import InputError
@@ -21,7 +22,9 @@ from lanternfall.protocol.node import POD_ROLES
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
 _SERVING = {"serving", "slow"}
 _RETURN_S = 180.0
+_EXEC_S = 30.0  # A supervisor answers nothing while it reloads.
 _HEIR_S = 30.0
+_STORES_S = 15.0  # Longer than an election usually takes.
 _GREETING_S = 2.0
 _POLL_S = 0.2
 
@@ -35,28 +38,89 @@ class Step(Struct, frozen=True):
 
 async def roll(poller: Poller, force: bool) -> AsyncIterator[Step]:
     """Stops at the first node that does not come back. The two releases can then serve together for good."""
-    if not force:
-        await _check(poller)
-    versions = []
-    for machine, url in enumerate(poller.manifest.supervisors):
-        started_s = time.monotonic()
-        versions.append(await _reload(poller, url))
-        yield Step(f"supervisor-{machine}", versions[machine], round(time.monotonic() - started_s, 1))
-    # A link emulator stands for the network, and would cut its link by restarting.
-    nodes = [node for node in poller.manifest.nodes if node.running and not node.is_link_emulator]
-    for name in [node.name for node in sorted(nodes, key=lambda node: _ORDER.index(node.role))]:
-        started_s = time.monotonic()
-        await poller.refresh_manifest()
-        if node := next((each for each in poller.manifest.nodes if each.name == name), None):
+    async with _lease(poller) as renew:
+        if not force:
+            await _check(poller)
+        versions = []
+        for machine, url in enumerate(poller.manifest.supervisors):
+            started_s = time.monotonic()
+            versions.append(await _reload(poller, url))
+            yield Step(f"supervisor-{machine}", versions[machine], round(time.monotonic() - started_s, 1))
+        # A link emulator stands for the network, and would cut its link by restarting.
+        nodes = [node for node in poller.manifest.nodes if node.running and not node.is_link_emulator]
+        unrolled = ""
+        for name in [node.name for node in sorted(nodes, key=lambda node: _ORDER.index(node.role))]:
+            started_s = time.monotonic()
+            await poller.refresh_manifest()
+            if not (node := next((each for each in poller.manifest.nodes if each.name == name), None)):
+                continue
+            if node.role == "store" and (unwell := await _unwritable_store(poller, besides=name)):
+                unrolled = (
+                    f"{unwell} takes no writes, so the other store nodes were not all restarted; roll again"
+                )
+                continue
+            if not await renew():
+                raise NoAnswer("another `roll` has taken over")
             streams_cut = await _restart(poller, node, force)
             yield Step(name, versions[node.machine], round(time.monotonic() - started_s, 1), streams_cut)
+        if unrolled:
+            raise NoAnswer(unrolled)
+
+
+@asynccontextmanager
+async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]:
+    """Holds the first supervisor's `RollLease`. Yields a function that renews it, and says whether it is held."""
+    url, own_id = poller.manifest.supervisors[0], secrets.token_hex(8)
+
+    async def claim() -> bool:
+        give_up_s = time.monotonic() + _EXEC_S
+        while True:
+            try:
+                return bool(await poller.admin.call(url, "roll/claim", own_id, bool))
+            except NotOffered:  # Its release has no lease.
+                return True
+            except Unreachable:
+                if time.monotonic() > give_up_s:
+                    raise NoAnswer(f"the supervisor at {url} does not answer") from None
+                await asyncio.sleep(_POLL_S)
+
+    async def keep_renewing() -> None:
+        while True:
+            with suppress(NoAnswer):
+                await claim()
+            await asyncio.sleep(ROLL_LEASE_S / 10)
+
+    give_up_s = time.monotonic() + 1.2 * ROLL_LEASE_S
+    while not await claim():
+        if time.monotonic() > give_up_s:
+            raise NoAnswer("another `roll` is under way")
+        await asyncio.sleep(_POLL_S)
+    renewing = asyncio.create_task(keep_renewing())
+    try:
+        yield claim
+    finally:
+        renewing.cancel()
+        with suppress(Unreachable):
+            await poller.admin.call(url, "roll/release", own_id)
+
+
+async def _unwritable_store(poller: Poller, besides: str = "") -> str:
+    """Returns the name of a store node that takes no writes. Another that restarted would wait for that one."""
+    stores = [node for node in poller.manifest.nodes if node.role == "store" and node.name != besides]
+    give_up_s = time.monotonic() + _STORES_S
+    while stores := [node for node in stores if not await _takes_writes(poller, node)]:
+        if time.monotonic() > give_up_s:
+            return stores[0].name
+        await asyncio.sleep(_POLL_S)
+    return ""
 
 
 async def _check(poller: Poller) -> None:
     snapshot = await poller.snapshot()
     nodes = poller.manifest.nodes
-    if down := [node.name for node in nodes if node.name in snapshot.down and node.role not in POD_ROLES]:
-        raise InputError(f"{down[0]} is down, so the cluster may have no node to spare; --force rolls anyway")
+    silent = (node.name for node in nodes if node.name in snapshot.down and node.role not in POD_ROLES)
+    if down := next(silent, "") or await _unwritable_store(poller):
+        raise InputError(f"{down} is down, so the cluster may have no node to spare; --force rolls anyway")
     pods = [pod for region in snapshot.regions for pod in region.pods]
     decoders = Counter(pod.model for pod in pods if pod.role == "decode" and pod.model is not None)
     decoders = decoders or Counter({"": 0})

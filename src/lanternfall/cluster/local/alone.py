@@ -108,6 +108,8 @@ def node(
 
 def _checked_text_digest(bootstrap: BootstrapConfig) -> str:
     """Only schedulers read the model's files. Of those, 0.2.0 published only the alphabet."""
+    if bootstrap.catalog:  # Each model's files are checked against that as they are loaded.
+        return bootstrap.text_digest
     fleet = bootstrap.layout.fleet
     own = text_digest(fleet)
     if bootstrap.text_digest:

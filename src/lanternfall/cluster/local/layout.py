@@ -17,7 +17,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import combinations
 from math import comb
@@ -31,6 +31,7 @@ from lanternfall.cluster.stopping import DRAIN_S
 from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.overrides import Overrides
 from lanternfall.config.settings import Settings, digest, model_digest
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role, starting_nodes, store_regions
 from lanternfall.protocol.reference import Tokens
@@ -373,6 +374,7 @@ class Setup:
     pod_model: str = ""  # As in `ClusterConfig`.
     drain_s: float = DRAIN_S  # How long streams have after SIGTERM.
     api_host: str = ""  # Where schedulers listen for clients, if not where they listen for other nodes.
+    overrides: Overrides = field(default_factory=Overrides)
 
     @cached_property
     def config(self) -> ClusterConfig:

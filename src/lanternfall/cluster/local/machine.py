@@ -26,6 +26,7 @@ from lanternfall.cluster.local.layout import (
     Setup,
     Spec,
 )
+from lanternfall.cluster.local.lineage import models_served_by
 from lanternfall.cluster.local.manifest_writer import (
     AWAIT_OTHERS_S,
     LOST_S,
@@ -36,6 +37,7 @@ from lanternfall.cluster.local.manifest_writer import (
 from lanternfall.cluster.local.reload import (
     Inheritance,
     Release,
+    RollLease,
     become_installed_release,
     try_installed_release,
 )
@@ -92,6 +94,7 @@ class Machine:
         self._origin = origin
         self._release = Release(version("lanternfall"), 0)
         self._reloading = asyncio.Lock()
+        self._roll_lease = RollLease(origin.roll_holder if isinstance(origin, Inheritance) else "")
         self._uncompared = {
             url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
         }
@@ -131,9 +134,12 @@ class Machine:
         admin.offer("progress", supervisor.progress, str)
         admin.offer("release", lambda: self._release)
         admin.offer("reload", self._reload)
+        admin.offer("roll/claim", self._roll_lease.claim, str)
+        admin.offer("roll/release", self._roll_lease.release, str)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
         admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
+        admin.offer("models", lambda: models_served_by(supervisor.setup))
         if emulation := find_emulation():
             emulation.meter_machine(setup, supervisor, admin)
         try:
@@ -205,6 +211,9 @@ class Machine:
             ports=self._ports.in_use(),
             children=self._supervisor.bequest(),
             spent_cpu_s=dict(self._supervisor.spent_cpu_s),
+            roll_holder=self._roll_lease.holder,
+            alphabet=setup.alphabet.tobytes(),
+            text_digest=setup.text_digest,
         )
 
     def _adopt(self, inheritance: Inheritance) -> None:

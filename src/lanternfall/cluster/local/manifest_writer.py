@@ -145,6 +145,7 @@ class ManifestWriter:
             stores=[layout.address(store) for store in layout.stores],
             ca_file=str(setup.tls.ca_file) if setup.tls else None,
             fleet=self._fleet,
+            overrides=setup.overrides,
         )
         manifest.write(setup.state)
         self._rests_until_s = monotonic() + _REST_S_PER_NODE * sum(map(len, self._elsewhere.values()))

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from time import monotonic
 from typing import NoReturn
 
 import msgspec
@@ -22,9 +23,9 @@ from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import write_atomically
 
 _VARIABLE = "LANTERNFALL_INHERITANCE"
-_FILE = "inheritance"
 _TRIAL_S = 120.0
 RELOAD_S = 2 * _TRIAL_S
+ROLL_LEASE_S = 10.0
 
 
 class Inheritance(Struct, frozen=True, kw_only=True):
@@ -41,11 +42,31 @@ class Inheritance(Struct, frozen=True, kw_only=True):
     children: list[InheritedChild]
     spent_cpu_s: dict[str, float]
     is_trial: bool = False
+    roll_holder: str = ""  # Of the `RollLease`.
+    # Those of the model that the cluster began with, whose files may have been deleted since it was removed.
+    alphabet: bytes = b""
+    text_digest: str = ""
 
 
 class Release(Struct, frozen=True):
     version: str
     reloads: int
+
+
+class RollLease:
+    """Lets one `roll` run at a time. The lease of one that was killed runs out."""
+
+    def __init__(self, holder: str = "") -> None:
+        self.holder, self._until_s = holder, monotonic() + ROLL_LEASE_S
+
+    def claim(self, claimant: str) -> bool:
+        if self.holder in ("", claimant) or monotonic() > self._until_s:
+            self.holder, self._until_s = claimant, monotonic() + ROLL_LEASE_S
+        return self.holder == claimant
+
+    def release(self, claimant: str) -> None:
+        if self.holder == claimant:
+            self.holder = ""
 
 
 def take_inheritance() -> Inheritance | None:
@@ -88,8 +109,9 @@ def become_installed_release(inheritance: Inheritance, state: Path) -> NoReturn:
 
 
 def _environment_with(inheritance: Inheritance, state: Path) -> dict[str, str]:
-    write_atomically(state / _FILE, msgspec.msgpack.encode(inheritance))
-    return {**os.environ, _VARIABLE: str(state / _FILE)}
+    path = state / ("inheritance-on-trial" if inheritance.is_trial else "inheritance")
+    write_atomically(path, msgspec.msgpack.encode(inheritance))
+    return {**os.environ, _VARIABLE: str(path)}
 
 
 def _command() -> list[str]:

@@ -18,6 +18,7 @@ from pathlib import Path
 from time import time_ns
 
 import msgspec
+import numpy as np
 import trustme
 
 from lanternfall.api.models import load_offering
@@ -35,6 +36,7 @@ from lanternfall.cluster.local.layout import (
     own_secret,
     with_api_ports,
 )
+from lanternfall.cluster.local.lineage import in_running_lineage
 from lanternfall.cluster.local.machine import Machine, RunDashboard
 from lanternfall.cluster.local.reload import Inheritance
 from lanternfall.cluster.manifest import (
@@ -42,13 +44,15 @@ from lanternfall.cluster.manifest import (
     ClusterManifest,
 )
 from lanternfall.cluster.roles import check_up_can_run
+from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.fleet_file import FleetFile
 from lanternfall.cluster.store.disk import require_capacity
 from lanternfall.cluster.store.placement import note_count
 from lanternfall.cluster.store.server import stores_served_by
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import FileVersion
+from lanternfall.config.overrides import Overrides
+from lanternfall.config.settings import FileVersion, Settings
 from lanternfall.native import describe_missing
 from lanternfall.records.jetstream import disk_bytes, live_bytes
 from lanternfall.runtime.cores import Cores
@@ -94,6 +98,7 @@ def up(
     base_port: int | None,
     api_host: str,
     api_port: int | None,
+    overrides: Overrides,
     drain_s: float,
     secret: bytes | None,
     tls: Tls | None,
@@ -142,8 +147,14 @@ def up(
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     launched_ms = time_ns() // 10**6 if len(hosts) == 1 else 0
     setup = dataclasses.replace(
-        setup, text_digest=text_digest(fleet), launched_ms=launched_ms, drain_s=drain_s, api_host=api_host
+        setup,
+        text_digest=text_digest(fleet),
+        launched_ms=launched_ms,
+        drain_s=drain_s,
+        api_host=api_host,
+        overrides=overrides,
     )
+    setup = asyncio.run(in_running_lineage(setup))
     # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
     fleet_file = FleetFile(setup, FileVersion() if machine else file)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
@@ -163,6 +174,7 @@ def carry_on(
     *,
     machine: int,
     api_host: str,
+    overrides: Overrides,
     drain_s: float,
     secret: bytes | None,
     tls: Tls | None,
@@ -172,21 +184,27 @@ def carry_on(
     """As `up`, for a cluster that an earlier program of this process started."""
     layout, fleet = inheritance.layout, inheritance.layout.fleet
     check_up_can_run(fleet)
-    alphabet = load_tokenizer(fleet.tokenizer).alphabet
+    # `load_offering` checks each model's files against the catalog.
+    if inheritance.text_digest and msgspec.msgpack.decode(inheritance.published, type=Settings).catalog:
+        alphabet, text = np.frombuffer(inheritance.alphabet, np.uint32), inheritance.text_digest
+    else:
+        alphabet, text = load_tokenizer(fleet.tokenizer).alphabet, text_digest(fleet)
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     setup = dataclasses.replace(
         setup,
-        text_digest=text_digest(fleet),
+        text_digest=text,
+        published=inheritance.published,
         launched_ms=inheritance.launched_ms,
         drain_s=drain_s,
         api_host=api_host,
+        overrides=overrides,
     )
     if (setup.config.model_digest, setup.operator_key) != (
         inheritance.model_digest,
         inheritance.operator_key,
     ):
         raise InputError("the secret, the tokenizer or the chat template has changed since `up` started")
-    load_offering(fleet)
+    load_offering(fleet_in_force(setup))
     if inheritance.is_trial:
         return
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")

@@ -3,6 +3,7 @@
 import glob
 import hmac
 from contextlib import suppress
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ from lanternfall.cluster.manifest import (
     read_copy,
 )
 from lanternfall.cluster.settings.order import newer_of
+from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
     Settings,
 )
@@ -62,3 +64,19 @@ def newest_copy_in(folder: Path, secret: bytes, *, needs_tenants: bool = True) -
             if settings.basis and (settings.tenants or not needs_tenants):
                 newest = newer_of(newest or settings, settings)
     return newest
+
+
+def newest_settings(setup: Setup) -> Settings | None:
+    """Only `up` needs these, since its layout has the fleet file, which publications do not change."""
+    if not setup.layout.nodes:
+        return None
+    known = [newest_copy_in(setup.state / "settings", setup.secret, needs_tenants=False)]
+    known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
+    newest = max(filter(None, known), key=attrgetter("serial"), default=None)
+    return newest if newest and newest.serial >= setup.settings_serial else None
+
+
+def fleet_in_force(setup: Setup) -> Fleet:
+    """Returns the node's fleet, with the models that were last published as far as this machine knows."""
+    newest = newest_settings(setup)
+    return newest.catalog.over(setup.config.fleet) if newest and newest.catalog else setup.config.fleet

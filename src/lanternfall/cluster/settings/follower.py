@@ -25,7 +25,7 @@ from lanternfall.cluster.settings.order import (
     with_common_keys,
     without_cluster_key,
 )
-from lanternfall.config.catalog import redefined_models
+from lanternfall.config.catalog import Catalog, redefined_models
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import problems
@@ -110,6 +110,10 @@ class SettingsFollower:
             is_busy=self._taking.locked(),
             publication_id=self._newest.history[-1] if self._newest.history else 0,
         )
+
+    @property
+    def catalog(self) -> Catalog | None:
+        return self._newest.catalog
 
     @property
     def former_tenants(self) -> tuple[Tenant, ...]:

@@ -1,0 +1,63 @@
+"""Lets a machine rejoin a cluster whose models have changed since its other machines started.
+
+A lineage goes by the model that the cluster began with, which the fleet file may have dropped since.
+"""
+
+import asyncio
+import dataclasses
+import zlib
+from contextlib import aclosing, suppress
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.api.models import model_digests
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.settings.copies import fleet_in_force
+from lanternfall.config.catalog import Catalog, catalog_of, founded, succeeding
+
+
+class ModelsServed(Struct, frozen=True):
+    catalog: Catalog
+    alphabet_checksum: int  # The catalog leaves out the alphabet that pods start with.
+
+
+def models_served_by(setup: Setup) -> ModelsServed:
+    return ModelsServed(catalog_of(fleet_in_force(setup)), zlib.crc32(setup.alphabet.tobytes()))
+
+
+async def in_running_lineage(setup: Setup) -> Setup:
+    """Returns the setup in another machine's lineage, if that one means the same by each of this file's models."""
+    fleet, alphabet_checksum = setup.layout.fleet, zlib.crc32(setup.alphabet.tobytes())
+    for served in await _ask_other_machines(setup):
+        lineage = served.catalog.lineage
+        if not lineage or lineage.model_digest == setup.config.model_digest:
+            continue
+        theirs, own = (
+            served.catalog.over(fleet),
+            founded(fleet, setup.config.model_digest, model_digests(fleet)),
+        )
+        if (
+            served.alphabet_checksum == alphabet_checksum
+            and own.model_named.keys() <= theirs.model_named.keys()
+            and succeeding(theirs, own, is_running=True).lineage == lineage
+        ):
+            layout = replace(
+                setup.layout, fleet=replace(fleet, lineage=lineage), basis=setup.layout.settings_basis
+            )
+            return dataclasses.replace(setup, layout=layout)
+    return setup
+
+
+async def _ask_other_machines(setup: Setup) -> list[ModelsServed]:
+    answers = []
+
+    async def ask(url: str) -> None:
+        with suppress(Unreachable):
+            answers.append(await client.call(url, "models", None, ModelsServed))
+
+    others = [url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine]
+    async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
+        await asyncio.gather(*map(ask, others))
+    return answers

@@ -1,0 +1,67 @@
+"""`roll` restarts no store node while another is away, and no node while another `roll` runs."""
+
+import asyncio
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from lanternfall.cluster.local import reload
+from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.config.errors import InputError
+from lanternfall.dashboard import roll
+from lanternfall.dashboard.poller import NoAnswer
+
+STORES = [f"store-{number}" for number in range(3)]
+
+
+@pytest.fixture
+def stores(monkeypatch):
+    async def restart(poller, node, force):
+        stores.restarted.append(node.name)
+        await asyncio.sleep(0)
+
+    async def takes_writes(poller, node):
+        return node.name != stores.hung
+
+    async def call(url, name, claimant, reply_type=None):
+        return getattr(stores.lease, name.removeprefix("roll/"))(claimant)
+
+    async def run(force=True):
+        return [step async for step in roll.roll(poller, force)]
+
+    nodes = [NodeEntry(name, "store", "here", 0, "") for name in STORES]
+    poller = AsyncMock(
+        manifest=SimpleNamespace(nodes=nodes, supervisors=["url"]), admin=SimpleNamespace(call=call)
+    )
+    stores = SimpleNamespace(roll=run, restarted=[], hung="", lease=reload.RollLease())
+    stand_ins = {"_restart": restart, "_takes_writes": takes_writes, "_reload": AsyncMock(), "_STORES_S": 0}
+    for name, stand_in in stand_ins.items():
+        monkeypatch.setattr(roll, name, stand_in)
+    return stores
+
+
+@pytest.mark.parametrize(
+    ("force", "error", "restarted"), [(False, InputError, []), (True, NoAnswer, ["store-2"])]
+)
+async def test_no_other_store_node_is_restarted_beside_a_hung_one(stores, force, error, restarted):
+    stores.hung = "store-2"
+    with pytest.raises(error, match="store-2"):
+        await stores.roll(force)
+    assert stores.restarted == restarted
+
+
+async def test_two_rolls_at_once_take_turns(stores):
+    await asyncio.gather(stores.roll(), stores.roll())
+    assert stores.restarted == STORES * 2
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_roll_is_refused_unless_the_one_before_it_has_stopped(stores, monkeypatch, is_killed):
+    monkeypatch.setattr(reload, "ROLL_LEASE_S", -1 if is_killed else 3600)
+    monkeypatch.setattr(roll, "ROLL_LEASE_S", 0.1)
+    stores.lease.claim("another")
+    with nullcontext() if is_killed else pytest.raises(NoAnswer, match="under way"):
+        await stores.roll()
+    assert stores.restarted == STORES * is_killed
