@@ -55,12 +55,6 @@ groups:
         annotations:
           summary: "Accepted streams in {{ $labels.region }} end in an engine's error, or in ours."
 
-      - alert: LanternfallRequestLogLosingRecords
-        expr: increase(lanternfall_request_log_dropped_records_total[10m]) > 0
-        labels: { severity: page }
-        annotations:
-          summary: "{{ $labels.instance }} can write outcomes to neither a recorder nor the store."
-
       - alert: LanternfallStoreAway
         expr: avg by (region) (lanternfall_store_connected) < 0.5
         for: 5m
@@ -209,9 +203,9 @@ groups:
       - alert: LanternfallOutcomesUnsaved
         expr: max_over_time(lanternfall_request_log_unlogged_records[2m]) > 0
         for: 3m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has outcomes that only its memory holds."
+          summary: "{{ $labels.instance }} can save no record, so it refuses requests."
 
       - alert: LanternfallMessagesDropped
         expr: rate(lanternfall_node_errors_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1

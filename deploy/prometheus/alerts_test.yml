@@ -165,27 +165,6 @@ tests:
           - exp_labels: { region: us-east, severity: page }
             exp_annotations: { summary: "Accepted streams in us-east are running out of time." }
 
-  - name: RequestLogLosingRecords stays quiet
-    interval: 1m
-    input_series:
-      - series: 'lanternfall_request_log_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
-        values: 3x40
-    alert_rule_test:
-      - eval_time: 20m
-        alertname: LanternfallRequestLogLosingRecords
-
-  - name: RequestLogLosingRecords fires
-    interval: 1m
-    input_series:
-      - series: 'lanternfall_request_log_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
-        values: 0x15 1x25
-    alert_rule_test:
-      - eval_time: 20m
-        alertname: LanternfallRequestLogLosingRecords
-        exp_alerts:
-          - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: page }
-            exp_annotations: { summary: "a can write outcomes to neither a recorder nor the store." }
-
   - name: StoreAway stays quiet
     interval: 1m
     input_series:
@@ -288,8 +267,8 @@ tests:
       - eval_time: 20m
         alertname: LanternfallOutcomesUnsaved
         exp_alerts:
-          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
-            exp_annotations: { summary: "a has outcomes that only its memory holds." }
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: page }
+            exp_annotations: { summary: "a can save no record, so it refuses requests." }
 
   - name: NoControllerLeads stays quiet
     interval: 1m

@@ -1,9 +1,11 @@
 """Several prompts in one call are several requests with one response."""
 
 import asyncio
+import time
 
 import pytest
 
+from lanternfall.api.reply.batch import ASKING_AT_ONCE
 from lanternfall.protocol.reply import Ending, Refusal
 from tests.api.rig import TOKENIZER, completion, eventually, expected, tenant
 from tests.api.test_one_call import ASK, call_async
@@ -53,6 +55,7 @@ async def test_one_prompt_that_is_refused_refuses_the_call_and_nothing_is_billed
     assert (await ask(site, streams)).response.status_code == 429
     assert holds_nothing(site)
     assert [await rig.legs(site, each.id) for each in requests] == [[]] * (granted + 1)
+    assert not site.api_server._metrics.of_all_models().prompt_tokens
 
 
 @either_way
@@ -66,7 +69,8 @@ async def test_one_prompt_that_fails_ends_the_call_and_none_is_recorded_as_compl
         site.core.end(requests[0], Ending.STOP)
     site.core.end(requests[1], Ending.DEADLINE)
     heard = await asking
-    assert (heard.events[-1] if streams else heard.response.json())["error"]["code"] == "deadline_exceeded"
+    error = (heard.events[-1] if streams else heard.response.json())["error"]
+    assert (error["code"], error["request_ids"]) == ("deadline_exceeded", [each.id for each in requests])
     await rig.pass_time(700)
     assert [(await rig.final(site, each.id))["status"] for each in requests] == [
         "cancelled",
@@ -103,3 +107,68 @@ async def test_prompts_that_together_could_never_be_within_a_token_limit_are_not
     await site.publish(tenants=(tenant("ada", max_tokens_per_min=1000),))
     response = (await ask(site, prompt=[[1] * 400] * 3)).response
     assert (response.status_code, response.headers["x-should-retry"]) == (429, "false")
+
+
+async def accepted(site):
+    await eventually(lambda: len(site.core.jobs) == 3 and site.core.last.client.accepted)
+    return list(site.core.jobs)
+
+
+@either_way
+async def test_each_prompt_of_a_repeated_call_is_billed_once(rig, site, streams):
+    waived = []
+    for _ in range(2):
+        heard = await ask(site, streams)
+        events = heard.events[:-1] if streams else [heard.response.json()]
+        ids = {choice["request_id"] for event in events for choice in event["choices"]}
+        waived += [(await rig.final(site, each)).get("waived", False) for each in ids]
+    assert waived == [False] * 3 + [True] * 3
+
+
+async def test_each_prompt_adds_its_own_wait_to_the_queue_time(site):
+    began_s = time.monotonic()
+    await ask(site)
+    waits = site.api_server._metrics.of_model["lanternfall"].queue_s
+    assert waits.buckets()["+Inf"] == 3 and 0 < waits.total_s < 3 * (time.monotonic() - began_s) + 1
+
+
+async def test_a_prompt_that_has_finished_waits_for_the_others_however_long_they_take(rig):
+    site = await rig.start(stepping=True)
+    asking = ask(site, streams=False)
+    first, *others = await accepted(site)
+    site.core.end(first, Ending.STOP)
+    later_s = time.monotonic() + 700
+    for request in others:
+        request.worked_s = request.client.sse_encoder.deadline_s = later_s + 1
+    site.api_server.streams.sweep(later_s)
+    while site.core.jobs:
+        site.core.emit(7)
+    assert (await asking).response.status_code == 200
+
+
+async def test_every_prompt_ends_once_a_silent_path_is_back(rig, monkeypatch):
+    site, is_silent = await rig.start(stepping=True), True
+    asking = ask(site)
+    await accepted(site)
+    monkeypatch.setattr("lanternfall.api.http.connection.is_unanswered", lambda _: is_silent)
+    while site.core.jobs:
+        site.core.emit(7)
+    assert len(site.api_server.streams.open) == 3
+    is_silent = False
+    async with asyncio.timeout(20):
+        assert (await asking).events[-1] == "[DONE]"
+
+
+async def test_a_prompts_time_for_admission_is_not_spent_behind_the_others(rig):
+    site, asked = await rig.start(), []
+    grant, site.core.submit = site.core.submit, asked.append
+    asking = ask(site, streams=False, prompt=[[1, 2]] * (ASKING_AT_ONCE + 1))
+    await eventually(lambda: asked)
+    assert len(asked) == ASKING_AT_ONCE
+    turn_s = time.monotonic()
+    grant(asked.pop(0))
+    await eventually(lambda: len(asked) == ASKING_AT_ONCE)
+    assert asked[-1].arrived_s >= turn_s
+    for request in asked:
+        grant(request)
+    assert len((await asking).response.json()["choices"]) == ASKING_AT_ONCE + 1

@@ -433,14 +433,7 @@ async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_
     assert is_healed or not east.core.jobs
 
 
-@pytest.mark.parametrize(
-    ("is_latest", "tries_before"),
-    [
-        ("0", "1"),
-        ("1", "1"),
-        pytest.param("1", "0", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
-    ],
-)
+@pytest.mark.parametrize(("is_latest", "tries_before"), [("0", "1"), ("1", "1"), ("1", "0")])
 async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_completes_nothing(
     rig, east, west, is_latest, tries_before
 ):
@@ -450,11 +443,29 @@ async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_complete
         west, await resume(west, event_id, headers={"x_sent_before": tries_before, "x_is_latest": is_latest})
     )
     await recorded(west)
-    late = await east.open(STREAMED, last_event_id=event_id, x_is_latest=is_latest)
-    await eventually(lambda: east.core.jobs or not east.api_server.streams.open)
-    if east.core.jobs:
-        await finish(east, late, 40)
+    async with asyncio.timeout(20):
+        late = await east.run(STREAMED, last_event_id=event_id, x_is_latest=is_latest)
+    assert late.ending == "resume_mismatch"
     assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latest resume waits for no other region")
+async def test_nor_does_an_uncounted_one_that_cannot_read_the_records(rig, east, west):
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    rig.cut_off = {FAR}
+    await fail(west, await resume(west, event_id))
+    await finish(east, await resume(east, event_id), 40)
+    assert (await settled(rig, east, first))[:2] == ("failed", 5)
+
+
+async def test_a_client_may_try_again_as_latest_after_a_checked_resume_has_failed(rig, east, west):
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    await fail(west, await resume(west, event_id, headers={}))
+    again = await resume(east, event_id)
+    await rig.legs(east, first.id)
+    await finish(east, again, 40)
 
 
 async def test_no_token_is_sent_until_its_resume_and_each_move_are_saved(rig, east):

@@ -5,6 +5,7 @@ from contextlib import closing
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.records import writer
@@ -135,6 +136,14 @@ def test_an_end_is_held_and_sent_again_until_it_is_saved(rig):
     assert len(released) == 20 and rig.records["guest"].takes_requests
     assert set(rig.stored()) == set(ends)
     assert rig.records["guest"].writer.unsaved_facts == 0
+
+
+def test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off():
+    regions = tuple(replace(region, schedulers=1, gates=1) for region in LAPTOP.regions)
+    with running(replace(LAPTOP, regions=regions, controllers=1)) as rig:
+        small = [name for name, (_, region) in rig.nodes.items() if region == regions[-1].name]
+        rig.cut_off = set(small)
+        assert rig.end(small[0], an_end(rig, small[0])) < 1.0
 
 
 def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):

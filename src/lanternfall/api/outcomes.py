@@ -10,7 +10,7 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.workers import TaskPool
 from lanternfall.api.reply.batch import BATCH_PREFIX
-from lanternfall.api.reply.stream import ReplyServices
+from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.accounts import Account

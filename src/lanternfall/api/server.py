@@ -48,7 +48,7 @@ from lanternfall.api.observe.tracing import Tracer, collector_from
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.batch import Batch, may_be_batch, split_batch
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
-from lanternfall.api.reply.stream import ReplyServices
+from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring

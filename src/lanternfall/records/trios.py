@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Member, Role, starting_nodes
 from lanternfall.records.marks import quorum_of, trio_name
 
 SCHEDULERS_PER_TRIO = 12
@@ -27,23 +27,33 @@ class Trio:
 
 def planned_trios(fleet: Fleet) -> list[Trio]:
     """Returns a trio for each dozen schedulers of a region: two of them, and a node that carries no requests."""
-    # A controller may stop any pod, so pods are hosts only in a fleet that has none.
-    lasting = [node for node in starting_nodes(fleet) if node[1] not in POD_ROLES or not fleet.controllers]
+    nodes = starting_nodes(fleet)
+    # A controller may stop any pod, so pods are hosts only in a fleet that has none, or as a last resort.
+    lasting = [node for node in nodes if node[1] not in POD_ROLES or not fleet.controllers]
     trios = []
     for region in fleet.regions:
-        here = [(name, role) for name, role, place in lasting if place == region.name]
-        schedulers = [name for name, role in here if role == "scheduler"]
-        idle = (name for name, role in here if role in ("link", "controller"))
-        pods = (name for name, role in here if role in POD_ROLES)
-        for first in range(0, len(schedulers), SCHEDULERS_PER_TRIO):
-            group = schedulers[first : first + SCHEDULERS_PER_TRIO]
-            hosts = group[:2]
-            for spare in idle, group[2:], pods:
-                hosts += islice(spare, 3 - len(hosts))
-            if len(hosts) == 3:
-                trios.append(Trio(region.name, tuple(hosts), tuple(group)))
+        own = _trios_of(region.name, lasting)
+        if not own and len(fleet.regions) > 1:  # With no trio, it could not serve while it is cut off.
+            own = _trios_of(region.name, nodes)
+        trios += own
     alone = [Trio(place, (name,), (name,)) for name, role, place in lasting if role == "scheduler"]
     return trios or alone[:1]
+
+
+def _trios_of(region: str, nodes: list[tuple[str, Role, str]]) -> list[Trio]:
+    here = [(name, role) for name, role, place in nodes if place == region]
+    schedulers = [name for name, role in here if role == "scheduler"]
+    idle = (name for name, role in here if role in ("link", "controller"))
+    pods = (name for name, role in here if role in POD_ROLES)
+    trios = []
+    for first in range(0, len(schedulers), SCHEDULERS_PER_TRIO):
+        group = schedulers[first : first + SCHEDULERS_PER_TRIO]
+        hosts = group[:2]
+        for spare in idle, group[2:], pods:
+            hosts += islice(spare, 3 - len(hosts))
+        if len(hosts) == 3:
+            trios.append(Trio(region, tuple(hosts), tuple(group)))
+    return trios
 
 
 def nearest_first(trios: list[Trio], fleet: Fleet, me: Member) -> list[Trio]:

@@ -164,16 +164,17 @@ class Writer:
         self._send_gathered()
         while self.unsaved_facts and self._io.now_s() < until_s:
             await asyncio.sleep(_GATHER_S)
-        if self.unsaved_facts:
-            log.error("some facts could not be saved", extra={"facts": self.unsaved_facts})
 
     def close(self) -> None:
         for task in self._appends:
             task.cancel()
 
     def unsaved_of(self, request_ids: Collection[str]) -> list[PackedFact]:
+        return [fact for fact in self.unsaved() if fact.request_id in request_ids]
+
+    def unsaved(self) -> list[PackedFact]:
         batches = (sent.message.facts for sent in (*self._sent.values(), *self._overdue) if not sent.is_saved)
-        return [fact for group in (self._facts, *batches) for fact in group if fact.request_id in request_ids]
+        return [fact for group in (self._facts, *batches) for fact in group]
 
     def _add(self, fact: Fact, send_by_s: float) -> None:
         packed = _packed(fact)

@@ -98,7 +98,7 @@ PLANTED = {
         "_continues",
         lambda stream, _: stream.is_moving,
     ),
-    "an ending is never sent": ("lost", CALM, ResponseStream, "_on_recorded", lambda _: None),
+    "an ending is never sent": ("lost", CALM, ResponseStream, "_write_ending", lambda _: None),
     "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),
     "every answer is called final": ("changed", SIMULATED, lookups, "answer_of", call_all_final),
     "a request is settled at its first fact": ("untrue", SIMULATED, settler, "due_of", lambda _: Due(0, 0)),

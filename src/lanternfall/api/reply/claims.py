@@ -47,7 +47,7 @@ class EndingClaims:
 
     def note_left(self, request_id: str, left_s: float, count: Callable[[], None]) -> None:
         """Calls `count` if no resume ends the request in the time that it has left."""
-        timer = asyncio.get_running_loop().call_later(max(left_s, 0) + _ASK_S, self._give_up_on, request_id)
+        timer = asyncio.get_running_loop().call_later(left_s + _ASK_S, self._give_up_on, request_id)
         self._left[request_id] = timer, count
         if len(self._left) > _MAX_REMEMBERED:
             self._give_up_on(next(iter(self._left)))

@@ -22,7 +22,8 @@ from lanternfall.api.reply.claims import EndingClaims
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
-from lanternfall.api.reply.stream import ReplyServices, ResponseStream
+from lanternfall.api.reply.services import ReplyServices
+from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -53,7 +54,7 @@ _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal
 def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
     connection, parsed = stream.connection, stream.parsed
     is_silent = stream.accepted and not (parsed.has_events or connection.chunked or connection.congested)
-    return is_silent and now_s - parsed.request.arrived_s > MAX_PROXIED_WAIT_S
+    return is_silent and now_s - stream.arrived_s > MAX_PROXIED_WAIT_S
 
 
 def _overdue(stream: ResponseStream, now_s: float) -> errors.ApiError | None:
@@ -133,7 +134,7 @@ class OutputProcessor:
         if parsed.resume_token:
             self._resume(stream)
         else:
-            self.limits.submit(stream)
+            stream.submit_in_turn(self.limits.submit)
 
     def _resume(self, stream: ResponseStream) -> None:
         self._metrics.resumes += 1
@@ -227,7 +228,7 @@ class OutputProcessor:
                 else:
                     stream.refuse(errors.BUSY)
             elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
-                if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
+                if now_s - stream.arrived_s > MAX_PROXIED_WAIT_S:
                     stream.refuse(errors.KEPT_WAITING)
             elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.writer.send_keep_alive(now_s)

@@ -11,7 +11,7 @@ import time
 from array import array
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
@@ -22,22 +22,20 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
+from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.source import source_for
 from lanternfall.api.reply.stages import TRAVEL_S, Stage, Staged, last_moment_s
 from lanternfall.api.reply.stall import MAX_QUIET_S, StallWatch
 from lanternfall.api.reply.transcript import Diverged
 from lanternfall.api.reply.writer import EventWriter
-from lanternfall.api.resume.ids import IdSigner, Outline
-from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.api.resume.ids import Outline
 from lanternfall.protocol.interfaces import ANY_OTHER
-from lanternfall.protocol.node import Node
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import ReplyEvent, Text
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 from lanternfall.records.facts import Ending, Resumes
-from lanternfall.records.service import Records
 from lanternfall.records.writer import Wait
 
 log = logging.getLogger(__name__)
@@ -48,16 +46,6 @@ _ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway
 SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
 _NO_TEXT = Text(array("I"), "")
 _WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
-
-
-@dataclass(frozen=True)
-class ReplyServices:
-    """What all the streams of one API server share."""
-
-    node: Node
-    id_signer: IdSigner
-    records: Records
-    kept: CompletedReplies
 
 
 class StreamOwner(Protocol):
@@ -98,6 +86,7 @@ class ResponseStream(Staged):
         self.parsed = parsed
         self.connection = connection
         self.slot: int | None = None
+        self.arrived_s = parsed.request.arrived_s
         self.accepted_s = 0.0  # When it became `OPEN`, if it ever did.
         self.is_hit_counted = (
             parsed.resume_token is not None
@@ -152,6 +141,9 @@ class ResponseStream(Staged):
         return bool(self.closed or self.source.end or self._early_failure)
 
     # What the core and the resolver tell it.
+
+    def submit_in_turn(self, submit: Callable[["ResponseStream"], None]) -> None:
+        submit(self)
 
     def grant(self, resumes: Resumes) -> None:
         """Accepts a new request, once its open is saved."""

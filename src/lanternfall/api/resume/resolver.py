@@ -5,7 +5,7 @@ served. Beyond that, there are three kinds:
 
 - Where engines repeat themselves, any attempt will do.
 - A *latest* resume is from a recent event, and its client says that it has no later one. It claims that event's
-  attempt and asks nobody else. If the pod has failed, it fails over as any stream does, on a new branch.
+  attempt and waits for nobody else. If the pod has failed, it fails over as any stream does, on a new branch.
 - Any other is *checked* against all of the request's records, by `rules.decide`. So is a latest one whose pod is
   well but has stopped the attempt. A tenant can arrange that, and a new branch would drop what it was sent before
   from its bill.
@@ -22,8 +22,9 @@ from functools import partial
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
+from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stages import LATE_MARGIN_S
-from lanternfall.api.reply.stream import SUGGEST_MOVING_S, ReplyServices, ResponseStream
+from lanternfall.api.reply.stream import SUGGEST_MOVING_S, ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
 from lanternfall.protocol.interfaces import ANY_OTHER
@@ -190,6 +191,8 @@ class Resolver:
             return await self._serve_checked()
         stream.release()
         stream.start(self._finish_if_slow())
+        if not stream.parsed.tries_before:
+            stream.start(self._fail_if_overtaken())
         if error := await self._setbacks.get():
             return error
         facts, is_complete = await self._view_within(self._longest_view_s())
@@ -281,6 +284,14 @@ class Resolver:
         # The answers have as long to come as an error would have to arrive.
         await asyncio.sleep(self._left_s - (request.deadline_s - request.give_up_s))
         await self._finish_if_kept(extends_time=True)
+
+    async def _fail_if_overtaken(self) -> None:
+        """An uncounted try may be one that its client gave up, before it was told of an error."""
+        is_overtaken = partial(rules.has_last_word, own=self._stream.outcome.leg)
+        view = await self._services.records.views.view(self._token.signed_id, is_overtaken)
+        self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
+        if is_overtaken(view.facts):
+            self._stream.fail(errors.MISMATCH)
 
     async def _finish_if_slow(self) -> None:
         await asyncio.sleep(_FIRST_TOKEN_S)

@@ -45,7 +45,7 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     is_repeat = completion and source and source.branch == completion.branch
     if own.rank < latest_rank(facts) and not (is_repeat and all(leg.ending for leg in others)):
         return Refusal.OVERTAKEN
-    if not completion and any(leg.rank > own.rank and leg.is_last_word for leg in others):
+    if has_last_word(facts, own):
         return Refusal.OVERTAKEN
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
     for leg in sorted(others, key=lambda leg: (leg is completion, leg.position, leg.rank)):
@@ -61,6 +61,18 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     if completion and not open_attempts <= {completion.attempt}:
         completion = None
     return Attach(*candidates[-1], frozenset(sent), not open_legs, has_ended, completion)
+
+
+def has_last_word(facts: list[Fact], own: Fact) -> bool:
+    """Whether a try that its client may have sent after this one was told that the request had failed.
+
+    Uncounted tries from one event have one rank. Of those, only a latest one has the last word, since the error
+    of another may advise its client to try again as latest.
+    """
+    others = [leg for leg in standing(_legs([*facts, own])) if leg.leg != own.leg]
+    return not winning_completion(others) and any(
+        leg.is_last_word and leg.rank + leg.is_latest > own.rank for leg in others
+    )
 
 
 def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
