@@ -15,16 +15,17 @@ import pytest
 
 from lanternfall.cluster.store.streams import open_all
 from lanternfall.config.errors import InputError
+from lanternfall.migrations.entry import is_pending, run_for_up
 from lanternfall.migrations.request_log import watermarks
 from lanternfall.migrations.request_log.ids import RequestId
-from lanternfall.migrations.request_log.migrate import migrate
+from lanternfall.migrations.request_log.migrate import Report, migrate
 from lanternfall.migrations.request_log.pages import patiently
 from lanternfall.records.jetstream import StoreLog, UsageTable
 from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.settling import Pace, PartitionRunner, Progress
 from lanternfall.records.usage import Query, export_usage
 from lanternfall.records.verdicts import decode_verdicts
-from lanternfall.runtime.archive import LiveLog
+from lanternfall.runtime.archive import LiveLog, LogReader
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.cluster.bare import free_port_pair
 from tests.migrations.frozen_state import FrozenState
@@ -185,3 +186,45 @@ async def test_it_refuses_while_an_old_scheduler_runs(tmp_path, no_waiting):
             await store.migrate(store.disks)
         reporting.cancel()
         assert not await store.verdicts()
+
+
+async def test_a_later_run_leaves_out_what_an_earlier_one_copied(tmp_path, no_waiting):
+    """By then the log may have dropped the first verdicts, and second ones would be billed."""
+    async with old_store("5f4403d7", tmp_path) as store:
+        first = await store.migrate(None)
+        second = await store.migrate(None, give_up_on=first.awaited)
+        third = await store.migrate(store.disks)
+        counts = [each.statuses.total() for each in (first, second, third)]
+        assert (
+            counts[0]
+            and counts[2]
+            and sum(counts) == len(store.frozen.requests) == len(await store.verdicts())
+        )
+
+
+async def test_what_the_old_release_served_after_a_migration_is_migrated_too(
+    tmp_path, no_waiting, monkeypatch
+):
+    async def read_first_half(self, after, *rest, read=LogReader.read):
+        batch = await read(self, after, *rest)
+        batch.messages = [each for each in batch.messages if not each.subject.startswith("outcomes-1.")]
+        return batch
+
+    async with old_store("5f4403d7", tmp_path) as store:
+        gone = ["home-scheduler-0", "home-scheduler-1"]
+        with monkeypatch.context() as earlier:
+            earlier.setattr(LogReader, "read", read_first_half)
+            first = await store.migrate(None, give_up_on=gone)
+        second = await store.migrate(None)
+        assert second.statuses.total() == len(await store.verdicts()) - first.statuses.total() > 0
+
+
+def test_up_migrates_a_store_that_was_restored_into_its_state_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr("lanternfall.migrations.entry.run", lambda *_: Report())
+    old_log = tmp_path / "disks/store-0/jetstream/$G/streams/outcomes-0"
+    for _ in range(2):
+        old_log.mkdir(parents=True)
+        assert is_pending(tmp_path)
+        run_for_up(lambda: None, b"", tmp_path)
+        assert not is_pending(tmp_path)
+        shutil.rmtree(tmp_path / "disks/store-0")

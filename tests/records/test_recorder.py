@@ -315,7 +315,7 @@ def test_a_fleet_that_starts_afresh_retires_the_trios_of_a_region_that_has_gone(
 def test_a_trio_that_is_gone_holds_views_up_until_it_is_retired(rig):
     def retire_the_trio():
         records = rig.records[FAR]
-        return retire(Shipper(records.log), rig.coverage(), GATE)
+        return retire(Shipper(records.log), [rig.coverage()], GATE)
 
     with pytest.raises(InputError, match="not gone"):
         retire_the_trio().send(None)
@@ -332,7 +332,7 @@ def test_a_trio_that_is_gone_holds_views_up_until_it_is_retired(rig):
 def test_a_retired_trio_that_comes_back_is_waited_for_again(rig):
     rig.cut_off = set(TRIO)
     rig.wait(70.0)
-    rig.finish(FAR, retire(Shipper(rig.records[FAR].log), rig.coverage(), GATE))
+    rig.finish(FAR, retire(Shipper(rig.records[FAR].log), [rig.coverage()], GATE))
     rig.cut_off = set()
     rig.wait(10.0)
     assert rig.view(FAR, rig.request(FAR)).is_complete

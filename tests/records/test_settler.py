@@ -427,10 +427,10 @@ def test_every_partition_has_one_settler_among_the_nodes_that_carry_no_requests(
     assert owners(scheduler, pod) == {"s": {0, 1, 2, 3}}
 
 
-async def test_a_neighbour_stands_in_for_a_listed_node_that_settles_nothing(rig):
-    members = {
-        name: Member(name, role, "us-east", 1) for name, role in (("c", "controller"), ("s", "scheduler"))
-    }
+@pytest.mark.parametrize("idle", ["c", "cd"], ids=["the owner", "the owner and its neighbour"])
+async def test_another_node_stands_in_for_listed_nodes_that_settle_nothing(rig, idle):
+    members = {name: Member(name, "controller", "us-east", 1) for name in idle}
+    members["s"] = Member("s", "scheduler", "us-east", 1)
     config = SimpleNamespace(fleet=load_fleet("laptop"))
     node = SimpleNamespace(io=SimpleNamespace(me=members["s"]), members=members, config=config)
     pace = Pace(round_s=0.001, idle_s=0.02, choose_s=0.001)

@@ -50,26 +50,27 @@ def recorders(
     found = find_cluster(state, store, secret_file, tls)
     connection = (store_of(found, secret_file) if isinstance(found, Path) else found).connection()
 
-    async def run() -> Coverage:
+    async def run() -> list[Coverage]:
         log = StoreLog(connection)
         marks = MarkReader(log, UsageTable(connection))
         async with connection.kept(), asyncio.timeout(_AWAIT_STORE_S):
-            coverage = None
+            coverages = None
             while True:
                 with suppress(StoreAway):
-                    coverage = coverage or await marks.coverage(0)
+                    coverages = coverages or await marks.coverages()
                     if not gone:
-                        return coverage
-                    await retire(Shipper(log), coverage, gone)
-                    return await marks.coverage(0)
+                        return coverages
+                    await retire(Shipper(log), coverages, gone)
+                    return await marks.coverages()
                 await asyncio.sleep(0.1)
 
     try:
-        trios = listed_trios(asyncio.run(run()))
+        trios = listed_trios(*asyncio.run(run()))
     except TimeoutError:
         raise failure("the store did not answer") from None
     if as_json:
         print_json(trios)
         return
     for trio in trios:
-        print(f"{', '.join(trio.recorders)}: {trio.behind_s:.0f} s behind")
+        awaited = f", waiting for {', '.join(trio.awaited)}" if trio.awaited else ""
+        print(f"{', '.join(trio.recorders)}: {trio.behind_s:.0f} s behind{awaited}")

@@ -13,9 +13,7 @@ from lanternfall.records.jetstream import StoreLog
 from lanternfall.runtime.process import write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
-_DONE = (
-    "request-log.migrated"  # In a state directory, so that `up` need not wait for the store at each start.
-)
+_DONE = "request-log.migrated"  # So that `up` need not wait for the store at each start.
 _OLD_TRACES = ("*/ledger*", "*/jetstream/$G/streams/outcomes-*", "*/archive/*/outcomes-*")
 _AWAIT_OTHERS_S = 30.0
 
@@ -38,19 +36,27 @@ def is_pending(state: Path) -> bool:
     disks = state / "disks"
     if any(map(leftovers.files_on, disks.glob("*"))):
         return True
-    return not (state / _DONE).exists() and any(any(disks.glob(pattern)) for pattern in _OLD_TRACES)
+    is_done = all(mark.exists() for mark in _done_marks(state))
+    return not is_done and any(any(disks.glob(pattern)) for pattern in _OLD_TRACES)
+
+
+def _done_marks(state: Path) -> list[Path]:
+    """They lie on this machine's store disks, if it has any, since a restore replaces those."""
+    return [folder / _DONE for folder in [each.parent for each in state.glob("disks/*/jetstream")] or [state]]
 
 
 def run_for_up(connect: Callable[[], StoreConnection], secret: bytes, state: Path) -> bytes:
     """Waits for the store for as long as it takes, and briefly for other machines. Returns any warning, encoded."""
-    (state / _DONE).unlink(missing_ok=True)
+    for mark in _done_marks(state):
+        mark.unlink(missing_ok=True)
     give_up_s = None
     while True:
         with suppress(StoreAway):
             report = run(connect(), secret, state)
             give_up_s = give_up_s or time.monotonic() + _AWAIT_OTHERS_S
             if not report.awaited:
-                write_atomically(state / _DONE, b"", durably=True)
+                for mark in _done_marks(state):
+                    write_atomically(mark, b"", durably=True)
                 return "\n".join(caveats(report)).encode()
             if time.monotonic() > give_up_s:
                 return "\n".join([*caveats(report), what_is_awaited(report)]).encode()

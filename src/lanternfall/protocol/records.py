@@ -51,6 +51,7 @@ class RecorderBeat(Message, tag="RecorderBeat"):
         Amount, ...
     ]  # In the trio's order: the number of its own run, and the highest known of the others.
     has_backlog: bool
+    closed: tuple[str, ...] = ()  # The recorders whose last mark it knows to be a closing one.
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -136,6 +136,13 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     # fact is its *receipt*, which clears the flag, or its *withdrawal*, which keeps it and has another ending.
     is_unsent: bool = False
     is_refused: bool = False  # It ended while its open was being saved, so its request was never accepted.
+    # In a copy that a settler made, so that the original could be dropped: it had no verdict up to this entry.
+    carried_through: int = 0
+
+    @property
+    def begun_ms(self) -> int:
+        """No record of its request is older. A deferred request has none until it is accepted."""
+        return self.request.arrived_ms if self.leg else max(self.request.arrived_ms, self.opened_ms)
 
     @property
     def is_last_word(self) -> bool:

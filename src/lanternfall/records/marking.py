@@ -6,6 +6,8 @@ confirm the time.
 
 The lock on a disk shows that the last run has ended. A run on a new or doubtful disk has no such proof, since the
 machine that it replaces may only be cut off. So it counts for nothing until both peers know of it.
+
+A run that stops in order ends with a closing mark, which speaks for all the time until the next run is in the log.
 """
 
 import asyncio
@@ -81,6 +83,9 @@ class Marker:
         self._peers = [name for name in recorders_of(trio) if name != io.me.name]
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
+        self._closed: set[str] = set()  # Those whose last mark there is a closing one.
+        self._has_stopped = False
+        self._marking = asyncio.Lock()
         self._highest_mark_ms = 0
         self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
         self._numbers = dict.fromkeys(recorders_of(trio), 0)  # The highest that is known of each.
@@ -104,8 +109,12 @@ class Marker:
 
     def takes(self, stamp_ms: int) -> bool:
         is_sole_run = bool(self._run and self._run.from_ms < FOREVER_MS) or self._is_known_to_peers()
+        is_listed = self._has_read_log or self._is_known_as_listed()
         return (
-            is_sole_run and self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
+            is_sole_run
+            and is_listed
+            and not self._has_stopped
+            and self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
         )
 
     def answer(self) -> Mark | None:
@@ -127,7 +136,9 @@ class Marker:
             log.error("the recorder's last mark cannot be read, so its disk counts as new: %s", error)
             return
         self._learn_of_mark(kept.highest_mark_ms)
-        if kept.confirmed != _NONE and not kept.mark.is_closing:
+        if kept.mark.is_closing:
+            self._closed.add(self._io.me.name)
+        elif kept.confirmed != _NONE:
             self._listed.add(self._io.me.name)
 
     def beat(self) -> None:
@@ -139,6 +150,7 @@ class Marker:
             listed,
             self.runs,
             not self._shipped_through_ms(),
+            tuple(sorted(self._closed)),
         )
         self._io.broadcast(self._peers, beat)
 
@@ -164,9 +176,12 @@ class Marker:
         while True:
             self._catch_up_from_peers()
             try:
-                await self._check_log()
-                self._vouch_once_known()
-                await self._mark()
+                async with self._marking:
+                    if self._has_stopped:
+                        return
+                    await self._check_log()
+                    self._vouch_once_known()
+                    await self._mark()
             except (StoreAway, OSError):
                 await asyncio.sleep(BEAT_EVERY_S)
                 continue
@@ -176,6 +191,18 @@ class Marker:
                 self._run.started_ms + TRAIL_MS,
             )
             await asyncio.sleep(MARK_EVERY_S if has_marked else BEAT_EVERY_S if self._run else _RETRY_S)
+
+    def stop_taking(self) -> None:
+        self._has_stopped = True
+
+    async def end_run(self) -> None:
+        """Closes this run, after `stop_taking`. All that it took with a stamp must have been shipped."""
+        async with self._marking:
+            # Reading first spares the next run a wait for a store that is already away.
+            last = self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
+            run = self._run
+            if run and last and last.started_ms == run.started_ms and run.from_ms < FOREVER_MS:
+                await self._send(replace(run, started_ms=run.started_ms + 1, is_closing=True))
 
     async def close(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
@@ -207,7 +234,10 @@ class Marker:
 
     def _is_known_as_listed(self) -> bool:
         me = self._io.me.name
-        return me in self._listed or any(me in beat.listed for beat, _ in self._beats.values())
+        beats = [beat for beat, _ in self._beats.values()]
+        if me in self._closed or any(me in beat.closed for beat in beats):
+            return False
+        return me in self._listed or any(me in beat.listed for beat in beats)
 
     def _is_ahead(self, run: Mark) -> bool:
         """Whether the clock has been corrected since that run started, which can happen until it is settled."""
@@ -253,6 +283,7 @@ class Marker:
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
         }
+        self._closed = {name for name, mark in last.items() if mark.is_closing}
         self._learn_of_mark(max((mark.through_ms for mark in marks if not mark.is_closing), default=0))
         return last.get(self._io.me.name)
 
@@ -266,7 +297,7 @@ class Marker:
         """Lists a new run, unless the log lists the present one and has kept its marks."""
         me = self._io.me.name
         marks = (await self._source.coverage(0)).marks_of(self._trio)
-        was_listed = self._is_known_as_listed()
+        was_listed = self._is_known_as_listed() or self.is_caught_up
         last = self._compare_with_log(marks)
         run = self._run
         if run and last and self.is_caught_up and me in self._listed and _progress(last) >= self._confirmed:
@@ -282,8 +313,16 @@ class Marker:
         if not run or self.is_caught_up:  # Otherwise the store did not answer the last try at listing it.
             runs_ms = [mark.started_ms for mark in marks if mark.recorder in (me, OPERATOR)]
             run = self._start_run(self._intact_from_ms(last), after_ms=max(runs_ms, default=0))
+            ends = [each for each in marks if each.is_closing and each.recorder in (me, OPERATOR)]
             if not (last or was_listed):  # So no earlier run has taken a stamp.
                 run = self._run = replace(run, from_ms=0, intact_from_ms=0)
+            elif ends and not (
+                was_listed or me in self._listed
+            ):  # Nor has one since it closed, or was retired.
+                from_ms = max(max(each.from_ms, each.through_ms) for each in ends)
+                run = self._run = replace(
+                    run, from_ms=from_ms, intact_from_ms=min(run.intact_from_ms, from_ms)
+                )
             self._confirmed = _progress(last)
         self._refuses_through_ms = FOREVER_MS
         self._has_read_log = False

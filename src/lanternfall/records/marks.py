@@ -19,6 +19,7 @@ FOREVER_MS = 2**62
 # on its way when the store was lost is not as far ahead of the others.
 _AHEAD_OF_MARKS_MS = 10_000
 _RESENT_MS = 5000  # A scheduler sends its unsaved ends again more often than this.
+_GAPS_MATTER_MS = 30 * 3600_000  # A request may be resumed for a day, and then waits six hours for a gap.
 # In place of a trio's name, in a mark that only tells the time. Schedulers write those while no recorder marks.
 NO_TRIO = ""
 OPERATOR = ""  # In place of a recorder's name, in the mark that retires a trio whose recorders are gone.
@@ -104,13 +105,30 @@ class Coverage:
         return list(self._runs.get(trio, {}).values())
 
     def open_trios(self) -> list[str]:
-        """Returns the trios that have neither closed nor been retired."""
-        return [trio for trio in self._runs if self.reached_ms(trio) < FOREVER_MS]
+        """Returns the trios that verdicts wait for."""
+        return [trio for trio in self._runs if self.whole_through_ms(trio) < FOREVER_MS]
 
     def reached_ms(self, trio: str) -> int:
         """Returns the last moment that the trio has covered, though there may be gaps behind it."""
         gaps = self._gaps_of(trio) if trio != NO_TRIO else []
         return gaps[-1][0] if gaps and gaps[-1][1] == FOREVER_MS else FOREVER_MS
+
+    def awaited_since_ms(self, trio: str) -> dict[str, int]:
+        """Returns the silent recorders whose disks might fill a gap behind the trio's marks, and its start."""
+        marks = self.marks_of(trio)
+        gaps = self._gaps_of(trio) if trio != NO_TRIO else []
+        recent = [gap for gap in gaps if self._newest_ms - _GAPS_MATTER_MS < gap[1] < FOREVER_MS]
+        awaited = {}
+        for name in recorders_of(trio) if recent else ():
+            reach_ms = max((_reach_ms(each, marks) for each in marks if each.recorder == name), default=0)
+            if starts_ms := [after for after, through in recent if reach_ms < through]:
+                awaited[name] = starts_ms[0]
+        is_retired = any(each.recorder == OPERATOR and _reach_ms(each, marks) == FOREVER_MS for each in marks)
+        return {} if is_retired else awaited
+
+    def whole_through_ms(self, trio: str) -> int:
+        """Returns the moment after which verdicts wait for that trio."""
+        return min([self.reached_ms(trio), *self.awaited_since_ms(trio).values()])
 
     def void(self) -> None:
         """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.
@@ -160,10 +178,12 @@ class Coverage:
         """
 
         def has_shipped(trio: str) -> bool:
-            if self.reached_ms(trio) == FOREVER_MS:  # One that was retired may only be cut off.
-                return self._covered_through_ms(trio, from_ms) >= through_ms
             marks = self.marks_of(trio)
-            past = (each for each in marks if each.through_ms >= max(through_ms, each.from_ms) + _RESENT_MS)
+            if self.reached_ms(trio) == FOREVER_MS and self._covered_through_ms(trio, from_ms) >= through_ms:
+                return True
+            past = (
+                each for each in marks if _reach_ms(each, marks) >= max(through_ms, each.from_ms) + _RESENT_MS
+            )
             return {each.recorder for each in past} >= {*recorders_of(trio)}
 
         is_whole = min(self._newest_ms, _before_next(self._voids, from_ms)) >= through_ms

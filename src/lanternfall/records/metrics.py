@@ -29,7 +29,7 @@ class SettlerMetrics(Collector):
                 )
         yield verdicts
         yield CounterMetricFamily(
-            "lanternfall_verdicts_waived", "Those that repeated a call.", progress.waived
+            "lanternfall_verdicts_waived", "Those that were not billed.", progress.waived
         )
         yield CounterMetricFamily(
             "lanternfall_settler_expired_facts",
@@ -50,11 +50,7 @@ class SettlerMetrics(Collector):
         yield _by_partition(
             "marks_lag_seconds",
             "How far the slowest trio of recorders is behind that.",
-            {
-                number: max(settler.now_ms - settler.covered_ms, 0) / 1000
-                for number, settler in settlers
-                if settler.covered_ms
-            },
+            {number: settler.marks_lag_ms / 1000 for number, settler in settlers if settler.covered_ms},
         )
         yield _by_partition(
             "pending_requests",

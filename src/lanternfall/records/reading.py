@@ -7,9 +7,10 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from lanternfall.records.log import Entry, History, Kind, Log, Table
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
 from lanternfall.records.marks import Coverage, decode_mark
 from lanternfall.records.settling import read_checkpoint
+from lanternfall.records.tasks import map_concurrently
 from lanternfall.runtime.store import StoreAway
 
 _MAX_PAGES = 1024
@@ -145,6 +146,10 @@ class MarkReader:
         self._log = log
         self._table = table
         self._partitions: dict[int, _Marks] = {}
+
+    async def coverages(self) -> list[Coverage]:
+        """Returns every partition's. A mark is appended to each apart, so they can differ."""
+        return await map_concurrently(self.coverage, range(PARTITIONS))
 
     async def coverage(self, partition: int) -> Coverage:
         """Returns the coverage of every mark that was confirmed before this call. It never changes afterwards."""

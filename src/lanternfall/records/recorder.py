@@ -105,11 +105,14 @@ class Recorder:
             self._spool = None
             self._disk.unlock()
 
-    async def ship_all(self) -> None:
-        """Ships what is in memory without waiting for receipts, as the node stops. The disk keeps what fails."""
+    async def stop(self) -> None:
+        """Ships what is in memory without waiting for receipts, and ends its run. The disk keeps what fails."""
+        self._marker.stop_taking()
         if spool := self._spool:
-            with suppress(StoreAway):
+            with suppress(StoreAway, OSError):
                 await self._ship(spool, list(spool.batches.values()))
+                if not spool.backlog:
+                    await self._marker.end_run()
 
     async def close(self) -> None:
         """Ships the disk of a trio that the fleet file no longer has, and tells the log that it has closed."""

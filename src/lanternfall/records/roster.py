@@ -1,9 +1,10 @@
 """Lists the trios that settlers wait for, and retires one whose recorders are gone for good."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
-from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of
+from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, trio_name
 from lanternfall.records.shipping import Shipper
 
 _SILENT_FOR_MS = 60_000  # A trio whose marks are less far behind than this is taken to be running.
@@ -12,13 +13,18 @@ _SILENT_FOR_MS = 60_000  # A trio whose marks are less far behind than this is t
 class ListedTrio(Struct, frozen=True):
     recorders: list[str]
     behind_s: float  # How far its coverage is behind the newest mark.
+    awaited: list[str] = []  # The silent recorders that it needs to vouch for a past restart of another.
 
 
-def listed_trios(coverage: Coverage) -> list[ListedTrio]:
-    return [
-        ListedTrio(recorders_of(trio), _behind_ms(coverage, trio) / 1000)
-        for trio in sorted(coverage.open_trios())
+def listed_trios(*coverages: Coverage) -> list[ListedTrio]:
+    """Takes each partition's coverage, and describes each trio as it is where it is furthest behind."""
+    listed = [
+        ListedTrio(recorders_of(trio), _behind_ms(each, trio) / 1000, sorted(each.awaited_since_ms(trio)))
+        for each in coverages
+        for trio in each.open_trios()
     ]
+    by_name = {trio_name(each.recorders): each for each in sorted(listed, key=lambda each: each.behind_s)}
+    return [by_name[name] for name in sorted(by_name)]
 
 
 def retirement(trio: str, at_ms: int) -> Mark:
@@ -26,20 +32,28 @@ def retirement(trio: str, at_ms: int) -> Mark:
     return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True)
 
 
-async def retire(shipper: Shipper, coverage: Coverage, recorder: str) -> list[str]:
-    """Retires the silent trios that have that recorder, and returns their names."""
-    trios = [trio for trio in coverage.open_trios() if recorder in recorders_of(trio)]
-    if not trios:
+async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> None:
+    """Retires the silent trios that have that recorder. Of a trio that still marks, it gives up only that disk."""
+    found = [
+        (each, trio) for each in coverages for trio in each.open_trios() if recorder in recorders_of(trio)
+    ]
+    if not found:
         raise InputError(f"{recorder} is in no trio that is waited for; `lanternfall recorders` lists them")
-    silent = [trio for trio in trios if _behind_ms(coverage, trio) > _SILENT_FOR_MS]
-    if not silent:
+    at_ms = max(each.newest_ms for each in coverages)
+    marks: dict[str, Mark] = {}
+    for coverage, trio in found:
+        silent_since_ms = coverage.newest_ms - _SILENT_FOR_MS
+        if coverage.reached_ms(trio) < silent_since_ms:
+            marks[trio] = retirement(trio, at_ms)
+        elif coverage.awaited_since_ms(trio).get(recorder, at_ms) < silent_since_ms:
+            marks.setdefault(trio, replace(retirement(trio, at_ms), recorder=recorder))
+    if not marks:
         raise InputError(
             f"the trio of {recorder} has marked within {_SILENT_FOR_MS // 1000} s, so it is not gone"
         )
-    for trio in silent:
-        await shipper.mark(retirement(trio, coverage.newest_ms))
-    return silent
+    for mark in marks.values():
+        await shipper.mark(mark)
 
 
 def _behind_ms(coverage: Coverage, trio: str) -> int:
-    return max(coverage.newest_ms - coverage.reached_ms(trio), 0)
+    return max(coverage.newest_ms - coverage.whole_through_ms(trio), 0)

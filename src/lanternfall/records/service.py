@@ -96,7 +96,7 @@ class Records:
         if self.recorder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(within_s / 2):
-                    await self.recorder.ship_all()
+                    await self.recorder.stop()
 
     async def _mark_start(self) -> None:
         """Tells settlers not to wait for the ends of the connections that this scheduler's last run died with."""
@@ -133,9 +133,9 @@ class Records:
         planned = {trio.name for trio in self._trios}
         while True:
             with suppress(StoreAway):
-                coverage = await self.marks.coverage(0)
-                now_ms = max(self.clock.now_ms(), coverage.newest_ms)
-                for trio in sorted(set(coverage.open_trios()) - planned):
+                coverages = await self.marks.coverages()
+                now_ms = max(self.clock.now_ms(), *(each.newest_ms for each in coverages))
+                for trio in sorted({trio for each in coverages for trio in each.open_trios()} - planned):
                     await self._shipper.mark(retirement(trio, now_ms))
                 return
             await asyncio.sleep(_RETRY_S)

@@ -165,9 +165,15 @@ class Settler:
         """The first sequence number that the log must keep."""
         return min([self.through + 1, *(page.first_sequence for page in self.open_pages.values())])
 
+    @property
+    def marks_lag_ms(self) -> int:
+        """How far the trio that holds verdicts back most is behind the newest mark."""
+        whole_ms = map(self.coverage.whole_through_ms, self.coverage.open_trios())
+        return max(self.now_ms - min([self.covered_ms, *filter(None, whole_ms)]), 0)
+
     def lagging_trios(self) -> list[str]:
-        expected_ms = self.now_ms - _MARKS_LAG_MS
-        return self.coverage.lagging(expected_ms, expected_ms) if self.covered_ms < expected_ms else []
+        coverage, expected_ms = self.coverage, self.now_ms - _MARKS_LAG_MS
+        return [trio for trio in coverage.open_trios() if coverage.whole_through_ms(trio) < expected_ms]
 
     def checkpoint(self) -> Checkpoint:
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 SETTLING_ROLES = ("controller", "link", "scheduler")
 _AFTER_BUG_S = 10.0
 _STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the owner is back.
+_LAST_TURN = 3  # Stand-ins begin in turn, so that one is usually enough, but all within two minutes.
 # A round's writes take seconds in a store that spans the world, so a round must be able to take in more than that.
 # These are about ten seconds of 22,000 requests/s.
 _MAX_READS = 32
@@ -96,20 +97,30 @@ class Progress:
         ]
 
 
-def partitions_of(
-    name: str, members: Collection[Member], store_regions: Collection[str], rank: int = 0
-) -> set[int]:
-    """Returns that node's share. Nodes that carry no requests go first, and then those beside a store node.
+def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
+    """Returns that node's share."""
+    lines = lines_of_settlers(members, store_regions)
+    return {partition for partition, line in enumerate(lines) if line[0] == name}
 
-    With a `rank` of 1 it returns the partitions that the node stands by for.
+
+def lines_of_settlers(members: Collection[Member], store_regions: Collection[str]) -> list[list[str]]:
+    """Returns each partition's owner, and then its stand-ins: its neighbour, and one of each role and region.
+
+    Nodes that carry no requests go first, and then those beside a store node.
     """
 
     def cost(member: Member) -> tuple[bool, bool]:
         return member.role == "scheduler", member.region not in store_regions
 
-    able = sorted((cost(member), member.name) for member in members if member.role in SETTLING_ROLES)
-    cheapest = sum(each == able[0][0] for each, _ in able)
-    return {n for n in range(PARTITIONS) if able and able[(n % cheapest + rank) % len(able)][1] == name}
+    able = sorted(
+        (each for each in members if each.role in SETTLING_ROLES), key=lambda each: (cost(each), each.name)
+    )
+    cheapest = sum(cost(each) == cost(able[0]) for each in able)
+    unlike = {(each.role, each.region): each.name for each in able}.values()
+    firsts = [
+        [able[(n % cheapest + rank) % len(able)].name for rank in (0, 1)] for n in range(PARTITIONS) if able
+    ]
+    return [list(dict.fromkeys([*first, *unlike])) for first in firsts]
 
 
 def checkpoint_key(partition: int) -> str:
@@ -129,26 +140,29 @@ async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int
 async def settle_own_share(
     node: Node, records: Log, table: Table, progress: Progress, pace: Pace | None = None
 ) -> None:
-    """Settles the partitions that the membership gives this node, and stands by for those of the node before it."""
+    """Settles the partitions that the membership gives this node, and stands by for some others."""
     beside_store = set(store_regions(node.config.fleet))
     pace = pace or Pace()
     adopted: set[int] = set()
 
-    def share(rank: int = 0) -> set[int]:
-        return partitions_of(node.io.me.name, node.members.values(), beside_store, rank)
+    def share() -> set[int]:
+        return partitions_of(node.io.me.name, node.members.values(), beside_store)
 
     async def stand_by(partition: int) -> None:
         """A node that cannot reach the store stays in the member lists of the peers that still hear it."""
         revision, unchanged_s = -1, 0.0
         while True:
             await rest(pace.idle_s / 2)
-            if partition not in share(rank=1):
+            lines = lines_of_settlers(node.members.values(), beside_store)
+            stand_ins = lines[partition][1:] if lines else []
+            if node.io.me.name not in stand_ins:
                 unchanged_s = 0.0
                 continue
             with suppress(StoreAway):
                 before, revision = revision, (await table.get(checkpoint_key(partition))).revision
                 unchanged_s = unchanged_s + pace.idle_s / 2 if revision == before else 0.0
-            if unchanged_s > pace.idle_s:
+            turn = min(stand_ins.index(node.io.me.name), _LAST_TURN)
+            if unchanged_s > pace.idle_s * (1 + turn / 2):
                 log.warning("standing in for a settler that saves nothing", extra={"partition": partition})
                 adopted.add(partition)
                 await rest(_STAND_IN_IDLE_ROUNDS * pace.idle_s)

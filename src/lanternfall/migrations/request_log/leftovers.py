@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lanternfall.migrations.request_log.pages import batches_of, page_of, patiently
 from lanternfall.migrations.request_log.records import salvage, split
+from lanternfall.runtime.archive import NO_LIMIT
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import sync_directory
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table, length_header, open_stream
@@ -56,11 +57,11 @@ async def is_taken(connection: StoreConnection, scheduler: str) -> bool:
     return bool((await Table(connection, CONTROL_TABLE).get(_TAKEN + scheduler)).revision)
 
 
-async def read(connection: StoreConnection) -> tuple[int, dict[int, list[bytes]]]:
+async def read(connection: StoreConnection, through: int = NO_LIMIT) -> tuple[int, dict[int, list[bytes]]]:
     """Returns the last message's number, and the messages' bodies by page."""
     last_seq, bodies = 0, dict[int, list[bytes]]()
     async for batch in batches_of(connection, STREAM):
-        for message in batch.messages:
+        for message in (each for each in batch.messages if each.seq <= through):
             bodies.setdefault(page_of(message), []).append(message.body)
             last_seq = message.seq
     return last_seq, bodies

@@ -1,7 +1,8 @@
 """Gives every request of the old log a verdict, whose answer is the one that the old release gave or would give.
 
 It may be killed at any point, and run again or on several machines at once. Only a request's first verdict counts,
-for look-ups and for usage, and every run works out the same verdict from what is in the store. Nothing old is
+for look-ups and for usage, and every run works out the same verdict from what is in the store. But the log may
+have dropped that first verdict, so a run also leaves out what earlier ones are known to have copied. Nothing old is
 deleted.
 
 A request with no final answer is settled only once the store has the leftovers of every scheduler that was killed,
@@ -16,12 +17,13 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.migrations.request_log import answers, leftovers, watermarks
 from lanternfall.migrations.request_log.fleet import NOT_KNOWN, read_fleet
 from lanternfall.migrations.request_log.ids import Owners, RequestId
-from lanternfall.migrations.request_log.pages import STREAM, Page, Shard, patiently
+from lanternfall.migrations.request_log.pages import STREAM, Page, Shard, has_messages_after, patiently
 from lanternfall.migrations.request_log.records import decisive
 from lanternfall.migrations.request_log.watermarks import Watermark, Watermarks
 from lanternfall.records.log import Log
@@ -53,6 +55,12 @@ class _Progress(Struct, tag=1):
     settles_all: bool = False
     through: dict[str, int] = {}  # By stream: every page that ends by this number has been copied.
     is_done: bool = False
+    earlier: list["_Progress"] = []  # What other runs had copied before.
+
+    def then(self, leftovers_through: int = 0, *, settles_all: bool = False) -> "_Progress":
+        """Returns the progress of a pass that starts afresh."""
+        last = [replace(self, earlier=[])] if self.through or self.is_done else []
+        return _Progress(leftovers_through, settles_all, earlier=self.earlier + last)
 
 
 async def migrate(
@@ -73,6 +81,9 @@ async def migrate(
         return report
     stored = (await patiently(partial(control.get, _PROGRESS))).value
     progress = msgspec.json.decode(stored, type=_Progress) if stored else _Progress()
+    for stream in streams:  # The old release may have run again.
+        if progress.is_done and await has_messages_after(connection, stream, progress.through.get(stream, 0)):
+            progress = progress.then()
     if progress.is_done and progress.settles_all and not with_files:
         return report
     marks = await patiently(partial(Watermarks.read, connection))
@@ -83,7 +94,8 @@ async def migrate(
     if strangers := {*give_up_on} - marks.entries.keys():
         raise InputError(f"the old request log knows no scheduler named {min(strangers)}")
     if with_files:  # A run that is killed once they are shipped must leave the next one something to do.
-        await patiently(partial(control.put, _PROGRESS, msgspec.json.encode(_Progress())))
+        progress = progress.then()
+        await patiently(partial(control.put, _PROGRESS, msgspec.json.encode(progress)))
     for name in sorted(with_files | (marks.unstopped() & here.keys())):
         report.leftover_records += await leftovers.ship(connection, here[name])
     for name in give_up_on:
@@ -118,10 +130,13 @@ class _Run:
         self._model = model
         self._owners = owners
         self._left: dict[int, list[bytes]] = {}
+        self._earlier: list[
+            tuple[_Progress, dict[int, list[bytes]]]
+        ] = []  # Each with the leftovers that it had.
 
     async def copy(self, streams: list[str], earlier: _Progress) -> None:
         connection = self._connection
-        progress = _Progress(settles_all=not self._report.awaited)
+        progress = earlier.then(settles_all=not self._report.awaited)
         if leftovers.STREAM in await patiently(partial(stream_names, connection)):
             progress.leftovers_through, self._left = await leftovers.read(connection)
         if (earlier.leftovers_through, earlier.settles_all) == (
@@ -131,6 +146,13 @@ class _Run:
             progress = earlier
         if progress.is_done:
             return
+        for each in progress.earlier:
+            left = (
+                (await leftovers.read(connection, each.leftovers_through))[1]
+                if each.leftovers_through
+                else {}
+            )
+            self._earlier.append((each, left))
         shards = [await Shard.survey(connection, stream, self._marks) for stream in streams]
         for shard in shards:
             async for through, pages in shard.pages(connection, progress.through.get(shard.stream, 0)):
@@ -158,7 +180,8 @@ class _Run:
         stored, is_intact = page.requests()
         left, _ = Page(page.number, self._left.get(page.number, [])).requests()
         found = []
-        for request in map(RequestId.read, stored | left):
+        copied = self._copied(shard, page)
+        for request in (RequestId.read(each) for each in stored | left if each not in copied):
             is_whole = is_intact and request.arrived_ms >= shard.whole_since_ms
             # Nothing that comes after an outcome counts, so the leftovers' outcomes go last.
             more = sorted(left.get(request.id, ()), key=lambda record: decisive([record]) is not None)
@@ -171,6 +194,21 @@ class _Run:
                 doubted = self._marks.unaccounted_for(request) | shard.unbacked
                 found.append((request, answers.last_answer(request, records, doubted, is_whole)))
         return found
+
+    def _copied(self, shard: Shard, page: Page) -> set[str]:
+        """Returns the page's requests that earlier passes gave their verdicts."""
+        copied: set[str] = set()
+        for progress, left in self._earlier:
+            through = progress.through.get(shard.stream, 0)
+            if progress.is_done or 0 < shard.last_seqs.get(page.number, 0) <= through:
+                stored, _ = page.as_of(through).requests()
+                if progress.settles_all:
+                    copied |= {*stored, *Page(page.number, left.get(page.number, [])).requests()[0]}
+                else:
+                    copied |= {
+                        each for each in stored if answers.given_answer(RequestId.read(each), stored[each])
+                    }
+        return copied
 
     def _verdict(self, request: RequestId, answer: answers.Answer) -> Verdict:
         tenant, usage = self._owners.of(request.id), answer["usage"]

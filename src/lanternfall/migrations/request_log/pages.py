@@ -36,10 +36,17 @@ async def patiently(attempt: Callable[[], Awaitable[T]], patience_s: float = _PA
     raise StoreAway
 
 
-async def batches_of(connection: StoreConnection, stream: str) -> AsyncIterator[Batch]:
-    reader, batch = LogReader(connection, stream), Batch(0)
+async def batches_of(connection: StoreConnection, stream: str, after: int = 0) -> AsyncIterator[Batch]:
+    reader, batch = LogReader(connection, stream), Batch(after)
     while not batch.is_at_end:
         yield (batch := await patiently(partial(reader.read, batch.through)))
+
+
+async def has_messages_after(connection: StoreConnection, stream: str, after: int) -> bool:
+    async for batch in batches_of(connection, stream, after):
+        if batch.messages:
+            return True
+    return False
 
 
 def page_of(message: Message) -> int:
@@ -51,9 +58,18 @@ class Page:
     number: int
     bodies: list[bytes] = field(default_factory=list)
     given_back: list[tuple[int, int]] = field(default_factory=list)  # First numbers, and places in `bodies`.
+    messages: list[Message] = field(default_factory=list)
+
+    def as_of(self, seq: int) -> "Page":
+        earlier = Page(self.number)
+        for message in self.messages:
+            if message.seq <= seq:
+                earlier.add(message)
+        return earlier
 
     def add(self, message: Message) -> None:
         """Several disks may each have given back a part, so such messages go by the numbers that they first had."""
+        self.messages.append(message)
         if not (first := _FIRST_SEQ.search(message.headers)):
             self.bodies.append(message.body)
             return

@@ -1,0 +1,14 @@
+# Going back to an earlier trio made outcomes unknown
+
+**Status:** fixed
+
+**Found by:** a model that tested records and bills on a live cluster.
+
+**How it showed.** After three schedulers, then two, then three, cancelled requests were final as `unknown`.
+
+**Cause.** A closing mark or a retirement ended at the next run's start, and that run vouched only from a second later.
+
+**Fix.** A run that follows a closing mark or a retirement vouches from that mark on, whatever its disk, since no run can
+have taken a stamp in between.
+
+**Test.** `test_changing_the_number_of_schedulers_leaves_no_gap` in `tests/records/test_regrouping.py`.

@@ -1,0 +1,113 @@
+"""Planned stops, and changes of trios, leave no gap in the marks. A gap that waits for a node is shown."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.errors import InputError
+from lanternfall.records.log import Kind
+from lanternfall.records.marks import encode_mark
+from lanternfall.records.roster import listed_trios, retire, retirement
+from lanternfall.records.shipping import Shipper
+from tests.records.recorders import FIRST, GATE, LAPTOP, SECOND, STORE, one_region, running
+
+FAR = f"{LAPTOP.regions[1].name}-scheduler-0"
+
+
+def stop(rig, *names):
+    for name in names:
+        rig.finish(name, rig.records[name].drain(2.0))
+        rig.kill(name)
+
+
+def restart_as(rig, fleet):
+    stop(rig, *(name for name in rig.nodes if rig.hosts[name].alive))
+    rig.fleet = fleet
+    rig.start_all(is_founding=True)
+    rig.wait(12.0)
+
+
+def is_covered_since(rig, at_ms):
+    return rig.coverage().covers(at_ms, rig.now_ms() - 6000)
+
+
+def retire_gate(rig):
+    records = rig.records[FAR]
+    rig.finish(FAR, retire(Shipper(records.log), rig.finish(FAR, records.marks.coverages()), GATE))
+
+
+@pytest.mark.parametrize("counts", [(2,), (2, 3), (2, 3, 2)])
+def test_changing_the_number_of_schedulers_leaves_no_gap(counts):
+    with running(one_region(3, 0)) as rig:
+        began_ms = rig.now_ms()
+        for count in counts:
+            restart_as(rig, one_region(count, 0))
+        assert is_covered_since(rig, began_ms)
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+def test_a_region_that_returns_on_new_disks_leaves_no_gap(was_killed):
+    with running() as rig:
+        others = [name for name, (_, region) in rig.nodes.items() if region == LAPTOP.regions[2].name]
+        rig.kill(*others) if was_killed else stop(rig, *others)
+        kept = {each.name for each in LAPTOP.regions[:2]}
+        links = tuple(each for each in LAPTOP.links if {each.source, each.target} <= kept)
+        restart_as(rig, replace(LAPTOP, regions=LAPTOP.regions[:2], links=links))
+        began_ms = rig.now_ms()
+        for name in others:
+            del rig.platters[name]
+        restart_as(rig, LAPTOP)
+        assert is_covered_since(rig, began_ms)
+
+
+def test_a_planned_restart_beside_a_dead_recorder_leaves_no_gap():
+    with running() as rig:
+        began_ms = rig.now_ms()
+        rig.kill(GATE)
+        stop(rig, SECOND)
+        rig.wait(3.0)
+        rig.start(SECOND)
+        rig.wait(12.0)
+        assert is_covered_since(rig, began_ms)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty", "old"])
+def test_a_recorder_that_has_closed_takes_no_resume_until_the_log_lists_it(disk):
+    with running(one_region(3, 0)) as rig:
+        platter = rig.platter(SECOND)
+        disks = {"empty": {}, "old": dict(platter.files)}
+        stop(rig, SECOND)
+        rig.wait(3.0)
+        rig.cut_off = {STORE}
+        platter.files = disks.get(disk, platter.files)
+        rig.start(SECOND)
+        rig.wait(3.0)
+        marker = rig.records[SECOND].recorder._marker
+        assert not marker.takes(rig.now_ms())
+        rig.cut_off = set()
+        rig.wait(3.0)
+        assert marker.takes(rig.now_ms())
+
+
+def test_a_crash_beside_a_dead_recorder_is_shown_and_its_wait_can_be_ended():
+    with running() as rig:
+        began_ms = rig.now_ms()
+        rig.kill(GATE, SECOND)
+        rig.start(SECOND)
+        rig.wait(30.0)
+        with pytest.raises(InputError, match="not gone"):
+            retire(None, [rig.coverage()], GATE).send(None)
+        rig.wait(40.0)
+        assert [trio.awaited for trio in listed_trios(rig.coverage()) if trio.behind_s > 60] == [[GATE]]
+        retire_gate(rig)
+        assert is_covered_since(rig, began_ms)
+
+
+def test_a_retirement_that_reached_one_partition_can_be_finished():
+    with running() as rig:
+        trio, records = rig.records[GATE].recorder.trio, rig.records[FAR]
+        rig.kill(FIRST, SECOND, GATE)
+        rig.wait(70.0)
+        rig.finish(FAR, records.log.append(Kind.MARKS, 0, encode_mark(retirement(trio, rig.now_ms(FAR)))))
+        assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 3
+        retire_gate(rig)
+        assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 2
