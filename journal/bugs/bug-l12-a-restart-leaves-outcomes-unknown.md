@@ -41,4 +41,10 @@ with `503`. One that cannot tell how it ended holds them for up to 10 s. Waterma
 
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_true_outcomes.py`.
 
-**Known issue.** A stream that was open at a scheduler when it was killed, and that no resume completes, settles with `usage_in_doubt` (as `unknown`, if nobody resumed it), and is billed only for what its records prove.
+**A second attempt.** [The `200` waits for the open](../recording-before-telling.md), so every accepted request has a record.
+A stream records its position after its first tokens and then every 10 s, which bounds what a crash leaves unbilled. The
+tests are `tests/api/test_record_safety.py::test_no_200_is_sent_before_the_request_is_on_record` and
+`tests/api/test_true_outcomes.py::test_a_stream_whose_scheduler_is_killed_is_billed_up_to_its_last_recorded_position`.
+
+**Known issue.** A stream that dies with its scheduler, and that no resume completes, has `usage_in_doubt`, and about its
+last 10 s of tokens are not billed. A kill before a write and one after it leave the same records, so no count can be exact.

@@ -18,4 +18,11 @@ the error, as the error may advise, and reads it to the end. Every node sees the
 
 **Cost.** On real engines, a client that was told of such an error cannot go back to an event of a connection before the one that it had resumed from.
 
-**Known issue.** On real engines, a resume that its client gave up, and that is served only after a later one has ended in an error, can still complete the reply, which is then billed, so count your resumes in `X-Sent-Before`, as our client does.
+**A second attempt.** Only a checked resume's error advises another try, so a latest resume's error now overtakes a try of
+its own rank too. An uncounted latest resume reads the records while its tokens flow, and ends with `resume_mismatch` if it
+finds such an error. That costs one view for each such resume, and a client that tries again after such an error must send
+`X-Sent-Before`. To hold its tokens for the view would make every failover wait for other regions. The case with no count now
+passes, and `test_nor_does_an_uncounted_one_that_cannot_read_the_records` is expected to fail.
+
+**Known issue.** An uncounted resume that its client gave up can still complete the reply after an error, if it is cut off
+from that error's record or finishes before it has read it. The record then has `usage_in_doubt`.

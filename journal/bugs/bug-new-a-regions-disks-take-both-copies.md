@@ -41,4 +41,10 @@ after a lost disk. One more message.
 
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_record_safety.py`.
 
-**Known issue.** A reply that completes while every other region is out of reach becomes `unknown` if its region's recorders lose their disks before the store has its record.
+**A second attempt.** The writer took its region for cut off as soon as one far recorder missed one batch. It now tries every
+recorder and the store first, and uses the store for the far copy while only that answers. The first endings of a real cut
+wait 0.75 s. The test is
+`tests/records/test_recorder.py::test_every_end_leaves_its_region_while_anything_outside_is_in_reach`.
+
+**Known issue.** A reply that completes while no other region and no store answers within 0.75 s, or by its deadline, becomes
+`unknown` if its region's recorders lose their disks before any copy has left.

@@ -1,6 +1,6 @@
 # New: A reply was `completed` though its ending was never sent
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent tester of the core
 
@@ -18,4 +18,12 @@ The other order loses the bill of a reply that its client saw complete, which is
 
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_record_safety.py`.
 
-**Known issue.** If a scheduler dies, or a connection breaks, between a completion's record and its ending (a round trip to the nearest region, and at most 0.25 s), the reply is `completed` and billed though its client saw no ending, or if it is not streamed no reply, so use a client that resumes, as ours does.
+**A second attempt.** The gap remains, but it need not be hidden. [A completion is saved as
+unsent](../recording-before-telling.md), and then gets a receipt or a withdrawal. So a connection that breaks in the gap
+leaves `cancelled`, billed for what was written, and a scheduler that dies in it leaves `usage_in_doubt`. Each completion
+costs one more fact. The tests are
+`tests/api/test_record_safety.py::test_a_completion_is_withdrawn_if_its_client_leaves_before_the_ending` and
+`test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_in_doubt`.
+
+**Known issue.** If a scheduler dies between a completion's record and its ending, the reply is `completed` and billed, with
+`usage_in_doubt`, though its client may have seen no ending.

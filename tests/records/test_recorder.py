@@ -146,6 +146,19 @@ def test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off():
         assert rig.end(small[0], an_end(rig, small[0])) < 1.0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a fleet has no three lasting nodes")
+def test_an_end_outlives_the_disk_of_a_lone_recorder():
+    with running(one_region(1, 1)) as rig:
+        rig.cut_off = {STORE}
+        rig.end(FIRST, end := an_end(rig))
+        rig.kill(FIRST)
+        rig.platter(FIRST).files = {}
+        rig.cut_off = set()
+        rig.start(FIRST)
+        rig.wait(10.0)
+        assert end in rig.stored()
+
+
 def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):
     rig.cut_off = {STORE}
     assert rig.save(FIRST, resume := a_resume(rig))

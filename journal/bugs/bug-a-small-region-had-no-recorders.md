@@ -1,0 +1,21 @@
+# A small region had no recorders, and a small fleet has only one
+
+**Status:** partly fixed
+
+**Found by:** a model that read the documents and `planned_trios`
+
+**How it showed.** A region with one scheduler and one gate, in a fleet with a controller, had no trio. While it was cut off,
+its ends were only in memory. A fleet with no three lasting nodes in any region had one recorder.
+
+**Cause.** Pods were never hosts where a controller may stop them.
+
+**Fix.** In a fleet of several regions, pods fill up a region's only trio. If the controller stops that pod, the other two
+still save. Where nodes lack the planned names, nothing is told that the store has not saved.
+
+A fleet of one region with one scheduler and one controller keeps its lone recorder. A trio there would stop all serving once
+its pod was given back and the controller and the store were away.
+
+**Test.** `tests/records/test_recorder.py::test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off`.
+`test_an_end_outlives_the_disk_of_a_lone_recorder` is expected to fail.
+
+**Cost.** Such a fleet gets new trios as it is upgraded, and verdicts wait for them as for any other.
