@@ -37,6 +37,7 @@ a small chance of losing both disks.
 
 - A scheduler that reaches no two recorders and no store serves nothing. That includes a fleet whose disks are all full.
 - A stream has four facts where it had two, and one more for every 10 s. A reply that is not streamed has three.
+- At 75 requests/s a recorder syncs 0.7 to 0.8 times for each request, where it synced under 0.3 times (simulated).
 - A `200` waits for one sync, and at a busy scheduler up to 25 ms more. The prefill runs meanwhile.
 - The first endings after a region is cut off wait 0.75 s, and not 0.25 s.
 - A settler of the release before ignores the two new flags. It may settle a completion that is then withdrawn, or bill the
@@ -46,6 +47,10 @@ prompt of a refused request.
 
 Receipts first waited up to 25 ms for company. A region that was cut off just after a reply then kept its receipt, and the
 verdict waited for that region. A receipt now leaves in the same turn of the loop as its ending.
+
+At first a reply that is not streamed waited for its open too. On a scheduler that is short of CPU, two saves in a row take
+several long turns of the loop, and the replies that were on time in an overload fell to between 75 and 142, where the test
+needs 160 (simulated). Its `200` already waits for the completion, so it no longer waits for the open.
 
 Two things were seen in time. An engine's error can come while the open is being saved, and would have been a status on a
 slow disk and an event on a quick one, so it waits for the `200`. And a resume must still find a reply whose completion was

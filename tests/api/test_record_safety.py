@@ -75,14 +75,14 @@ async def test_no_200_is_sent_before_the_request_is_on_record(rig, patient, stre
     assert heard.response.is_success and (not stream or heard.events[-1] == "[DONE]")
 
 
-@every_call
-async def test_a_request_whose_open_cannot_be_saved_is_refused_and_not_billed(
-    rig, monkeypatch, stream, resumable, prompt
+@pytest.mark.parametrize(("resumable", "prompt"), [("1", ONE), ("0", ONE), ("0", SEVERAL)])
+async def test_a_stream_whose_open_cannot_be_saved_is_refused_and_not_billed(
+    rig, monkeypatch, resumable, prompt
 ):
     monkeypatch.setattr("lanternfall.api.reply.stream.OPEN_WAIT_S", 0.05)
     site = await rig.start(stepping=True)
     rig.cut_off = {"a"}
-    response = (await site.open(completion(stream=stream, prompt=prompt), x_resumable=resumable)).response
+    response = (await site.open(completion(prompt=prompt), x_resumable=resumable)).response
     assert (response.status_code, response.json()["error"]["code"]) == (503, "ledger_unavailable")
     assert not (site.core.jobs or site.api_server._metrics.of_all_models().prompt_tokens)
     assert [leg.is_refused for leg in await rig.legs(site, site.core.last.id)] == [True]

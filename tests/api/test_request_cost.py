@@ -32,11 +32,11 @@ CASES = {
 # Each bound is about a quarter above the count. Calls are those of the product's Python functions.
 KINDS = ("writes", "looks", "syncs", "messages", "wake-ups", "calls")
 BOUNDS = {
-    "chat": (18, 7.5, 0.32, 9, 8, 1200),
-    "messages": (18, 7.5, 0.32, 9, 8, 1250),
-    "responses": (18, 7.5, 0.32, 9, 8, 1350),
-    "an engine's text": (19, 7.5, 0.32, 18, 15, 2300),
-    "an engine's deltas": (20, 7.5, 0.36, 26, 15, 2800),
+    "chat": (18, 7.5, 0.95, 9, 8, 1200),
+    "messages": (18, 7.5, 0.95, 9, 8, 1250),
+    "responses": (18, 7.5, 0.95, 9, 8, 1350),
+    "an engine's text": (19, 7.5, 0.85, 18, 15, 2300),
+    "an engine's deltas": (20, 7.5, 1.0, 26, 15, 2800),
 }
 
 

@@ -159,6 +159,19 @@ def test_an_end_outlives_the_disk_of_a_lone_recorder():
         assert end in rig.stored()
 
 
+def test_what_nothing_took_before_a_scheduler_stopped_is_shipped_at_its_next_start(rig):
+    rig.start("guest")
+    rig.cut_off = {"guest"}
+    rig.end("guest", end := an_end(rig), within_s=0.1)
+    rig.finish("guest", rig.records["guest"].drain(2.0))
+    rig.kill("guest")
+    rig.cut_off = set()
+    rig.start("guest")
+    rig.wait(1.0)
+    assert rig.stored() == [end]
+    assert not any(platter.files for platter in rig.platters["guest"].values())
+
+
 def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):
     rig.cut_off = {STORE}
     assert rig.save(FIRST, resume := a_resume(rig))

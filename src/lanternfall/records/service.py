@@ -1,6 +1,7 @@
 """One node's part of the records: its fleet clock, its recorder if it hosts one, its writer and its views."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -16,12 +17,17 @@ from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
-from lanternfall.records.spool import SpoolLimits
+from lanternfall.records.spool import SpoolLimits, leave_for_next_run
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.views import Views
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
 
+logger = logging.getLogger(__name__)
+
+# The folder for facts that nothing had taken when their scheduler stopped. It is shipped as a former trio's is.
+_UNSAVED = "unsaved"
+_LEAVE_S = 2.0
 _MARKS_STALLED_MS = 10_000
 _RETRY_S = 0.25
 
@@ -40,6 +46,7 @@ class Records:
     ) -> None:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
+        self._open_disk = open_disk
         self._trios = planned_trios(node.config.fleet)
         self._shipper = Shipper(log, entry_bytes)
         self.is_store_writable = False  # Only a scheduler keeps this up to date.
@@ -93,6 +100,14 @@ class Records:
     async def drain(self, within_s: float) -> None:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
         await self.writer.flush(within_s / 2)
+        if facts := self.writer.unsaved():
+            try:
+                await asyncio.wait_for(leave_for_next_run(self._open_disk(_UNSAVED), facts), _LEAVE_S)
+                logger.warning(
+                    "some facts stay on this disk until the next start", extra={"facts": len(facts)}
+                )
+            except OSError:
+                logger.exception("some facts could not be saved", extra={"facts": len(facts)})
         if self.recorder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(within_s / 2):

@@ -81,6 +81,20 @@ def unframe(content: bytes) -> tuple[list[PackedFact], int, int]:
     return facts, intact_bytes, end
 
 
+async def leave_for_next_run(disk: Disk, facts: list[PackedFact]) -> None:
+    """Adds a segment to a folder that no recorder is using."""
+    try:
+        stems = [name.removesuffix(_SUFFIX) for name, _ in await disk.lock()]
+        last = max((int(stem) for stem in stems if stem.isdecimal()), default=0)
+        await disk.append(_segment_name(last + 1), frame(facts))
+    finally:
+        disk.unlock()
+
+
+def _segment_name(number: int) -> str:
+    return f"{number:012}{_SUFFIX}"
+
+
 class Spool:
     def __init__(
         self,
@@ -191,7 +205,7 @@ class Spool:
         frames, self._to_write = self._to_write, {}
         if not self._open:
             self._number += 1
-            self._open = Segment(f"{self._number:012}{_SUFFIX}", opened_s=self._now_s())
+            self._open = Segment(_segment_name(self._number), opened_s=self._now_s())
         segment, content = self._open, b"".join(frames.values())
         try:
             await self._disk.append(segment.name, content)

@@ -52,8 +52,8 @@ _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal
 
 
 def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
-    connection, parsed = stream.connection, stream.parsed
-    is_silent = stream.accepted and not (parsed.has_events or connection.chunked or connection.congested)
+    connection = stream.connection
+    is_silent = stream.may_be_padded and not (connection.chunked or connection.congested)
     return is_silent and now_s - stream.arrived_s > MAX_PROXIED_WAIT_S
 
 

@@ -7,7 +7,8 @@
 | `SAVING_END` | An unsent completion, or a resumable reply's failure | The last tokens, and then keep-alives |
 | `ENDED` | The end, or a completion's receipt or withdrawal | The ending, or an error |
 
-A resume skips `SAVING_OPEN`, since its request is on record. Its tokens wait for its own open.
+A resume skips `SAVING_OPEN`, since its request is on record. Its tokens wait for its own open. A reply with no
+events does not wait there, since its `200` is part of its ending.
 """
 
 import asyncio

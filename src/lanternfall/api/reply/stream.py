@@ -106,6 +106,7 @@ class ResponseStream(Staged):
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._early_failure: ApiError | None = None  # It came while the open was being saved.
+        self._open_record: Wait | None = None  # Of a reply with no events.
         self._held_ending: _HeldEnding | None = None
 
     @property
@@ -161,7 +162,11 @@ class ResponseStream(Staged):
         self._enter(Stage.SAVING_OPEN)
         self.move_to = ""
         self.outcome.open(resumes)
-        self._wait = self.outcome.save_open(partial(self._together, Stage.OPEN, self._on_open_saved))
+        if not self.parsed.has_events:  # Its `200` comes with the reply, and so waits for the completion.
+            self._open_record = self.outcome.save_open(lambda: None)
+            self._together(Stage.OPEN, self._accept)
+            return
+        self._wait = self.outcome.save_open(partial(self._together, Stage.OPEN, self._accept))
         self._wake_at(
             min(time.monotonic() + OPEN_WAIT_S, last_moment_s(self._last_due)), self._refuse_unrecorded
         )
@@ -169,7 +174,7 @@ class ResponseStream(Staged):
     def _refuse_unrecorded(self) -> None:
         self.refuse(replace(UNRECORDED, move_to=ANY_OTHER))
 
-    def _on_open_saved(self) -> None:
+    def _accept(self) -> None:
         try:
             self._open()
         except Exception:
@@ -297,6 +302,10 @@ class ResponseStream(Staged):
             self.move_to = move_to
         elif self.parsed.is_resumable and not (self.stage is Stage.ENDED or self.connection.congested):
             self.connection.send(b": move-to %b\n" % move_to.encode())
+
+    @property
+    def may_be_padded(self) -> bool:
+        return self._open_record is not None and self._open_record.is_saved
 
     def pad(self) -> None:
         self.connection.pad(self.parsed.request.id, self._reply_headers())
