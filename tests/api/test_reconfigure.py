@@ -85,6 +85,7 @@ async def test_a_request_that_was_waiting_when_its_key_was_revoked_is_refused(ri
         )
     writer.write({"its body": head + body[:1], "its thread": head + body}.get(waits_for, 2 * (head + body)))
     await eventually(lambda: site.api_server.quotas.buffered_bytes.used)
+    await eventually(lambda: all(request.client.accepted for request in site.core.jobs))
     site.core.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
     revoked.set()
     if waits_for == "its body":

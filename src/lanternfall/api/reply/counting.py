@@ -77,15 +77,13 @@ class ReplyCounter:
             metrics.whole_s.observe(now_s - stream.arrived_s)
             if position > 1:  # To its ending, as `vllm bench` counts.
                 metrics.token_s.observe((now_s - outcome.first_token_s) / (position - 1))
-        count = partial(_count_request, metrics, account, ending, reason)
         if stream.parsed.is_resumable and ending == "cancelled":
-            self._claims.note_left(
-                request.id, min(request.deadline_s - now_s, RESUMABLE_FOR_MS / 1000), count
-            )
+            left_s = min(request.deadline_s - now_s, RESUMABLE_FOR_MS / 1000)
+            self._claims.note_left(request.id, left_s, partial(metrics.count_ending, False, reason))
             return
         if stream.parsed.is_resumable:
             self._claims.note_ending(request.id, 0, has_failed=ending == "failed")
-        count()
+        _count_request(metrics, account, ending, reason)
 
     def _count_resume(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
         account, outcome, metrics = stream.parsed.account, stream.outcome, self._of(stream)
