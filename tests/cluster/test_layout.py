@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.alone import _is_dynamic
-from lanternfall.cluster.local.layout import Layout, lay_out
+from lanternfall.cluster.local.layout import Layout, bind_host_for, lay_out
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 
@@ -86,3 +86,9 @@ def test_store_nodes_that_are_equally_near_share_the_readers():
     plan = lay_out(fleet, ["host"], count(10_000).__next__)
     first = {plan.stores_from("us-east", f"us-east-scheduler-{n}")[0] for n in range(40)}
     assert first == {plan.address(store) for store in plan.stores[:3]}
+
+
+@pytest.mark.parametrize("host", ["::1", "fd00::5"])
+def test_an_ipv6_address_is_refused(host):
+    with pytest.raises(InputError, match="IPv4"):
+        bind_host_for(host)

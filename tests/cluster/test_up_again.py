@@ -129,3 +129,12 @@ def test_a_wrong_clock_neither_drops_a_publication_nor_brings_one_back(tmp_path,
     assert start("first", False, -HOUR_S) < serial
     assert [start(*each) for each in starts][-1] >= serial
     assert start("first", False, 0) >= serial
+
+
+@pytest.mark.live
+def test_the_clusters_own_key_goes_to_another_tenant_only_if_the_file_says_so(start_cluster):
+    (first := start_cluster(FLEET)).stop()
+    with pytest.raises(InputError, match="`tenants` began with first"):
+        start_cluster(replace(FLEET, tenants=(tenant("acme"), *FLEET.tenants)), first.state)
+    second = start_cluster(replace(FLEET, tenants=(tenant("acme", has_cluster_key=True),)), first.state)
+    assert fetch(second, f"{second.nodes('scheduler')[0].url}/v1/models")

@@ -83,6 +83,13 @@ def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_rest
         assert (eventually(lambda: statuses("leaver")), statuses("joiner")) == ([401, 401], [200, 200])
 
 
+def test_a_key_is_revoked_through_one_scheduler_while_no_store_node_runs(bare):
+    eventually(lambda: SECOND in (bare.folder / "disks" / FIRST / "members.json").read_text())
+    bare.stop("store")
+    bare.run("tenants", "revoke", "leaver", "--all", f"--scheduler={bare.urls[FIRST]}")
+    assert [bare.get(name, "/v1/models", "leaver").status_code for name in (FIRST, SECOND)] == [401, 401]
+
+
 def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_without_the_store(bare):
     def known_to(pod):
         return bare.get(pod, "/health").json()["members"]

@@ -475,6 +475,10 @@ def publish(
         print(
             f"`lanternfall tenants` has overruled the file for {in_runs(done.overridden)}; see `tenants list`."
         )
+    for tenant_id in done.new_ids:
+        print(
+            f"The tenant {tenant_id} has only its name in common with an earlier one. Its usage goes by that id."
+        )
     if done.unlimited:
         print(
             f"It drops a model on which `lanternfall tenants` has limited {in_runs(done.unlimited)}. "

@@ -39,6 +39,10 @@ OwnDigests = Annotated[
     list[str] | None,
     Option(metavar="HEX", help="The SHA-256 of a key that you made. By default one is made."),
 ]
+SchedulerUrl = Annotated[
+    str,
+    Option(metavar="URL", help="Any scheduler, through which to find the rest while no store node answers."),
+]
 
 
 @app.command()
@@ -92,6 +96,7 @@ def revoke(
         list[str] | None, Option(metavar="HEX", help="As `tenants list --json` shows it.")
     ] = None,
     every_key: Annotated[bool, Option("--all", help="Every key that it has.")] = False,
+    scheduler: SchedulerUrl = "",
     state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
@@ -104,7 +109,7 @@ def revoke(
     ]
     if every_key == bool(digests):
         raise InputError("say which keys: give --key or --key-sha256, or else --all")
-    _make(find_cluster(state, store, secret_file, tls), [_edit("revoke", name, digests)])
+    _make(find_cluster(state, store, secret_file, tls), [_edit("revoke", name, digests)], scheduler=scheduler)
 
 
 @app.command("set")
@@ -123,13 +128,18 @@ def set_settings(
 @app.command()
 def remove(
     names: Annotated[list[str], Argument(metavar="NAME...", help="The tenants.")],
+    scheduler: SchedulerUrl = "",
     state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
 ) -> None:
     """Remove tenants, and revoke their keys for good. Their usage stays on record."""
-    _make(find_cluster(state, store, secret_file, tls), [_edit("remove", name) for name in names])
+    _make(
+        find_cluster(state, store, secret_file, tls),
+        [_edit("remove", name) for name in names],
+        scheduler=scheduler,
+    )
 
 
 @app.command("list")
@@ -240,7 +250,12 @@ def _give_keys(where: "Where", edits: list["Edit"], *, as_json: bool, with_names
     _make(where, list(map(with_key, edits)), show)
 
 
-def _make(where: "Where", edits: list["Edit"], on_made: Callable[[str], None] = lambda name: None) -> None:
+def _make(
+    where: "Where",
+    edits: list["Edit"],
+    on_made: Callable[[str], None] = lambda name: None,
+    scheduler: str = "",
+) -> None:
     from lanternfall.dashboard.text import in_runs
 
     async def run(client: "TenantClient") -> "TenantClient":
@@ -248,7 +263,7 @@ def _make(where: "Where", edits: list["Edit"], on_made: Callable[[str], None] = 
             on_made(name)
         return client
 
-    client = _with_client(where, run)
+    client = _with_client(where, run, scheduler)
     done, count = client.confirmation, len(client.urls)
     notes = [f"In force on {count - len(done.unconfirmed)} of {count} {client.kind_of_nodes}."]
     if not done.is_stored:
@@ -265,13 +280,13 @@ def _make(where: "Where", edits: list["Edit"], on_made: Callable[[str], None] = 
         )
 
 
-def _with_client(where: "Where", act: Callable[["TenantClient"], Awaitable[T]]) -> T:
+def _with_client(where: "Where", act: Callable[["TenantClient"], Awaitable[T]], scheduler: str = "") -> T:
     import asyncio
 
     from lanternfall.cluster.tenants.client import NotDone, open_tenants
 
     async def run() -> T:
-        async with open_tenants(where) as client:
+        async with open_tenants(where, scheduler.rstrip("/").removesuffix("/v1")) as client:
             return await act(client)
 
     try:

@@ -18,6 +18,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from lanternfall.cluster.handover import port_owner
 from lanternfall.cluster.local.layout import Layout
 from lanternfall.cluster.pod_lists import last_pod_incarnation, with_pods
 from lanternfall.config.catalog import Catalog
@@ -275,7 +276,8 @@ class Discovery:
     """Finds a cluster's nodes through its store, where no `up` is writing a `cluster.json`.
 
     Both the fleet and the members are read from any replica, so an operator can still look while the store has no
-    majority. A node that the fleet file names and the store does not list is given as not running.
+    majority. A node that the fleet file names and the store does not list is given as not running,
+    and so is any scheduler that the store no longer hears.
     """
 
     def __init__(self, access: StoreAccess, connection: StoreConnection) -> None:
@@ -286,12 +288,12 @@ class Discovery:
         self._fleet_revision = self._read_on = 0
         self.records: list[MemberRecord] = []
 
-    async def first_manifest(self) -> ClusterManifest:
+    async def first_manifest(self, advice: str = "") -> ClusterManifest:
         give_up_s = time.monotonic() + _AWAIT_STORE_S * len(self._access.stores)
         while not (await self._refresh() and self._fleet):
             if time.monotonic() > give_up_s:
                 raise self._access.complaint(
-                    "no store there answers to this secret and has a published fleet"
+                    f"no store there answers to this secret and has a published fleet{advice}"
                 )
             await rest(0.05)
         return self._manifest(self._fleet)
@@ -327,7 +329,12 @@ class Discovery:
         }
         for record in self.records:
             member, is_running = record.member, record.state == "joined"
-            if member.region in fleet.region_named and (is_running or member.name in nodes):
+            may_serve = (
+                record.state == "expired"
+                and member.role == "scheduler"
+                and port_owner(member.name) == member.name
+            )
+            if member.region in fleet.region_named and (is_running or may_serve or member.name in nodes):
                 nodes[member.name] = NodeEntry(
                     member.name,
                     member.role,

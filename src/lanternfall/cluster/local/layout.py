@@ -453,6 +453,8 @@ def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:
 
 def bind_host_for(host: str) -> str:
     """Only a machine that is known to others by a real name or address listens beyond loopback."""
+    if ":" in host:
+        raise InputError(f"a node's host must be a name or an IPv4 address, with no port, not {host}")
     try:
         return host if ipaddress.ip_address(host).is_loopback else EVERY_ADDRESS
     except ValueError:

@@ -37,6 +37,7 @@ class Publication:
     out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
     overridden: list[str] = field(default_factory=list)  # Tenants for which a command overrules the file.
     unlimited: list[str] = field(default_factory=list)  # Tenants with a limit on a model that it drops.
+    new_ids: list[str] = field(default_factory=list)  # Of tenants that take an earlier one's name.
     is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
 
     @property

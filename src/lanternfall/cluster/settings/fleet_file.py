@@ -36,6 +36,7 @@ from lanternfall.cluster.settings.order import (
 )
 from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
 from lanternfall.config.catalog import catalog_of, founded, redefined_models
+from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
     FileVersion,
@@ -150,6 +151,7 @@ class FleetFile:
             bool(its_file and self._is_same_file(its_file, last.basis)) and last.serial > self._replaces_up_to
         )
         fleet, former = with_tenant_ids(last.over(self._fleet) if is_kept else self._fleet, last, secret)
+        _require_owner_of_cluster_key(fleet, last)
         fleet = fleet if is_kept else revoking(fleet, revoked, secret)
         catalog = catalog_of(self._founded(last, next(iter(earlier_files.values()), None)))
         if is_kept and last.catalog and self._has_same_models(last):
@@ -164,6 +166,16 @@ class FleetFile:
             revoked_sha256=revoked,
             former_tenants=former,
             history=followed_by(secrets.randbits(32), last.history),
+        )
+
+
+def _require_owner_of_cluster_key(fleet: Fleet, last: Settings) -> None:
+    """Whoever holds the cluster's own API key must not become another tenant merely by the order of a file."""
+    first, owner = fleet.tenants[0], last.over(fleet).tenants[0].name
+    if first.name != owner and first.has_cluster_key is msgspec.UNSET:
+        raise InputError(
+            f"`tenants` began with {owner} here, and the cluster's own API key is the first tenant's; put {owner} "
+            f"first, or give {first.name} `has_cluster_key = true` to hand that key over, or `false` to revoke it"
         )
 
 

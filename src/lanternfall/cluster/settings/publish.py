@@ -242,6 +242,8 @@ class _Publisher:
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
+        new_ids = {tenant.id for tenant in fleet.tenants if tenant.id != tenant.name}
+        publication.new_ids = sorted(new_ids - {tenant.id for tenant in old_fleet.tenants})
         publication.unlimited = await check_against_commands(old_fleet, fleet, table.connection)
         return wanted, publication
 

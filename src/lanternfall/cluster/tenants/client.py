@@ -238,14 +238,27 @@ def _can_undo_later_edits(edit: Edit) -> bool:
 
 
 @asynccontextmanager
-async def open_tenants(where: Path | StoreAccess) -> AsyncIterator[TenantClient]:
-    """Finds the schedulers through a `cluster.json`, or through the store."""
+async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> AsyncIterator[TenantClient]:
+    """Finds the schedulers through a `cluster.json`, through the store, or through one of them."""
+    if scheduler_url and isinstance(where, StoreAccess):
+        async with aclosing(AdminClient(where)) as admin:
+            try:
+                urls = await admin.call(
+                    scheduler_url, "tenants/schedulers", None, dict[str, str], takes_s=_EDIT_S
+                )
+            except Unreachable:
+                raise NotDone(f"no scheduler at {scheduler_url} answers to this secret") from None
+            await (client := TenantClient(admin, urls)).find_quickest()
+            yield client
+        return
     expected: dict[str, str]
     if isinstance(where, Path):
         manifest, expected = read_users_manifest(where), {}
     else:
         async with (connection := where.connection()).kept():
-            manifest = await (discovery := Discovery(where, connection)).first_manifest()
+            manifest = await (discovery := Discovery(where, connection)).first_manifest(
+                "; if the store is down, give `revoke` or `remove` a --scheduler"
+            )
         expected = expected_schedulers(manifest.fleet, discovery.records)
     async with aclosing(AdminClient(manifest)) as admin:
         nodes = [node for node in manifest.nodes if node.running or manifest.is_supervised]
