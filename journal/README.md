@@ -104,6 +104,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-digest-that-cannot-be-forged](a-digest-that-cannot-be-forged.md): why an event id hides a keyed digest of the reply, where it had a CRC.
 - [collecting-when-memory-grows](collecting-when-memory-grows.md): seven leaks with one cause, and a guard that honest load never sets off.
 - [room-for-a-quiet-tenant](room-for-a-quiet-tenant.md): a reserve in the store, so that a flood cannot erase another tenant's outcomes.
+- [an-id-for-each-tenant](an-id-for-each-tenant.md): telling apart the tenants that have had one name.
+- [confirming-a-command](confirming-a-command.md): who must confirm an edit, and keeping a late copy of one from undoing another.
 - [a-record-for-each-tenant](a-record-for-each-tenant.md): adding tenants by command, and records that merge so that no old copy revives a key.
 - [tokens-a-minute](tokens-a-minute.md): a limit for the whole fleet with no central counter.
 - [floods-by-work](floods-by-work.md): telling a flood from an overload, and one aggregator a region.

@@ -56,6 +56,14 @@ async def test_a_prompt_that_could_never_fit_is_told_not_to_try_again(rig):
     assert limit_headers(await site.run(asking(100))) == ["100", "0", "1m0s"]
 
 
+async def test_a_limit_on_a_model_holds_once_its_name_is_an_alias(rig):
+    site, _ = await limited(rig, model_tokens_per_min={"retired": 100})
+    site.core.reconfigure(
+        replace(FLEET, tenants=(site.core.tenants.in_force["ada"],), aliases={"retired": {FLEET.model: 1}})
+    )
+    assert [(await site.run(asking(80))).response.status_code for _ in range(2)] == [200, 429]
+
+
 async def test_a_request_that_no_pod_takes_costs_nothing(rig):
     site, _ = await limited(rig, max_tokens_per_min=100)
     site.core.refusal = Refusal.BUSY

@@ -226,7 +226,9 @@ def node(
         Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
     ] = DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
-    host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
+    host: Annotated[
+        str, Option(help="The name or IPv4 address by which other nodes reach this machine.")
+    ] = "127.0.0.1",
     port: Annotated[
         int, Option(min=0, max=65535, help="The port for other nodes. 0 is its last, or any.")
     ] = 0,

@@ -73,6 +73,17 @@ def test_without_the_store_a_key_is_called_unknown_only_if_every_scheduler_says_
     TenantWorld(tmp_path).run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it must serve on, and can hear of nothing")
+def test_a_scheduler_that_nobody_reaches_refuses_a_revoked_key(tmp_path):
+    async def story(world):
+        world.hidden = world.far_side = {world.schedulers[0]}
+        await world.make(edit("revoke", "bob"))
+        await asyncio.sleep(5)
+        assert await world.takers("bob") == NONE
+
+    TenantWorld(tmp_path).run(story)
+
+
 LISTED = {  # The fleet counts three.
     "one with a name of its own is cut off": ("a b c d:expired", "a b c d"),
     "one has stopped in good order": ("a b c d:left", "a b c"),
