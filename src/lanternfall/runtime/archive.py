@@ -96,7 +96,7 @@ def origin_of(config: Mapping[str, Any]) -> int:
 
 def is_skipped(first: int, last: int) -> bool:
     """Whether a range that is marked as lost is the one that a restore passed over."""
-    return last - first + 2 >= LEAP
+    return last - first > LEAP // 2
 
 
 def is_table(config: Mapping[str, Any]) -> bool:
@@ -120,6 +120,16 @@ def release_subject(stream: str) -> str:
 
 async def released_before(connection: StoreConnection, stream: str) -> int:
     return int((await Table(connection, CONTROL_TABLE).get(f"released/{stream}")).value or 0)
+
+
+async def ask_for_release(connection: StoreConnection, stream: str, through: int) -> None:
+    """Tells a log's reader that an archive is full, and would drop the messages up to that number."""
+    if through > await release_wanted_through(connection, stream):
+        await Table(connection, CONTROL_TABLE).put(f"wanted/{stream}", b"%d" % through)
+
+
+async def release_wanted_through(connection: StoreConnection, stream: str) -> int:
+    return int((await Table(connection, CONTROL_TABLE).get(f"wanted/{stream}")).value or 0)
 
 
 def archiver_subject(call: str, rank: int | str) -> str:

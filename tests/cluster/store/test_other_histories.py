@@ -161,6 +161,11 @@ async def test_nor_if_its_terms_are_far_ahead_of_the_clocks(store, tmp_path):
     store.until_all_hold(range(4, 8))
     with store.stopped(signal.SIGKILL, 0, 1, 2):
         restore(store, 2, tmp_path / "tuesday")
+    # The disks would look the same if the clocks were right, and the other two were of the history that was left.
+    store.until_it_asks_for_a_restore(2, "this disk and most others are of different histories")
+    assert not any(map(disk.leftovers, store.disks))
+    with store.stopped(signal.SIGKILL, 2):
+        (store.disks[2] / "jetstream").rename(store.disks[2] / "damaged-1")
     assert not await store.denied(range(4, 8))
     store.until_kept_aside(2)
     assert kept_aside(store.disks[2]) == {0, 1, 2, 3}
@@ -224,15 +229,15 @@ def test_whose_messages_are_no_sign_of_damage(its, third, expected):
     assert ("group" in groups_gone_on(its, [its, logs_in(2, 2), third])) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its log looks like the last copy of later writes."
-)
-def test_nor_does_it_go_first_if_the_clocks_were_behind_it_and_no_messages_tell():
-    tuesday, *others = (
-        PeerStatus(DiskStatus.OLD, rank, {META_GROUP: LogPosition(True, term, 9)}, has_compared=True)
-        for rank, term in enumerate((3, 2, 2))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The logs of a damaged disk are not compared.")
+def test_two_rolled_back_disks_wait_for_a_damaged_one_that_goes_further():
+    old, other, damaged = (
+        PeerStatus(status, rank, {META_GROUP: LogPosition(True, 1, index)}, has_compared=True)
+        for rank, (status, index) in enumerate(
+            [(DiskStatus.OLD, 5), (DiskStatus.OLD, 5), (DiskStatus.DAMAGED, 99)]
+        )
     )
-    assert not groups_to_join(tuesday, others)
+    assert not groups_to_join(old, [other, damaged])
 
 
 @pytest.mark.parametrize("clocks", [(100, 100, 900), (900, 100, 100), (100, 1, 900), (1, 900, 100, 100, 900)])
@@ -295,6 +300,36 @@ async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp
     assert earlier.comparison.has_lost
     earlier._survey.logs_of_running = AsyncMock(return_value={})
     assert await earlier._can_make_way([current.me])
+
+
+# Monday's backups are of era 10. The eras that Tuesday's disk began since, and the one that the store began when it
+# was rolled back to Monday, if it was.
+FORKS = {
+    "the clocks were behind Tuesday's restart": ([30], 20, True),
+    "they were behind Monday too": ([30], 5, True),
+    "there was no restart before Tuesday": ([], 5, True),
+    "the clocks were right": ([30], 40, False),
+    "the other two are only old": ([30], None, False),
+}
+
+
+@pytest.mark.parametrize(("restarts", "rollback", "waits"), FORKS.values(), ids=FORKS)
+async def test_no_clock_lets_one_disk_overrule_most_though_no_messages_tell(
+    tmp_path, monkeypatch, restarts, rollback, waits
+):
+    def logs(era, index):
+        return {group: each._replace(last_index=index) for group, each in logs_in(era, era).items()}
+
+    tuesday, monday = waiting_with(tmp_path, [], 0), logs(10, 5)
+    tuesday.me.positions = logs(max([10, *restarts]), 50)
+    eras.add(tmp_path, {10: {}} | dict.fromkeys(restarts, monday))
+    report = Report(logs=monday, notes={10: {}})
+    if rollback:
+        report = Report(logs=logs(max(10, rollback), 7), notes={10: {}, rollback: monday})
+    monkeypatch.setattr(comparison, "ask_closed", AsyncMock(return_value=report))
+    peer = PeerStatus(DiskStatus.OLD, positions=report.logs, has_counted_votes=True)
+    assert await tuesday.comparison._compare_histories({"b": peer, "c": peer}) != waits
+    assert ("different histories" in tuesday.me.waits_for) == waits != tuesday.me.has_counted_votes
 
 
 async def test_a_cold_start_notes_the_furthest_of_all_logs(tmp_path, monkeypatch):

@@ -169,6 +169,16 @@ LAST_COPIES = {
         True,
     ),
     "it is behind": (with_a_stream(half_learned(2)), [with_a_stream(teaching(3)), BLANK], False),
+    "it has only seen more elections": (
+        replace(with_a_stream(half_learned(3)), last_writes={"stream": 7}),
+        [replace(with_a_stream(teaching(2)), last_writes={"stream": 7}), BLANK],
+        False,
+    ),
+    "it has seen a later write": (
+        replace(with_a_stream(half_learned(3)), last_writes={"stream": 8}),
+        [replace(with_a_stream(teaching(2)), last_writes={"stream": 7}), BLANK],
+        True,
+    ),
     "it has no teacher": (with_a_stream(half_learned(3)), [BLANK, BLANK], True),
     "it was only founding a store": (half_learned(3), [BLANK, BLANK], False),
     "it has set data aside, and no other disk has any": (OWING, [BLANK, BLANK], True),

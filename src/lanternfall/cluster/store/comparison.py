@@ -75,13 +75,15 @@ class Comparison:
 
         That must be known before it votes, since NATS would keep the messages under the numbers that it has. A
         disk was left if most nodes have other messages under its numbers. Failing that, of two disks whose
-        histories have parted, that of the earlier era was left. Returns False if this must be done again.
+        histories have parted, that of the earlier era was left. But eras come from clocks, so if most nodes
+        are of the earlier, only an operator can tell. Returns False if this must be done again.
         """
         site, me, reports = self._site, self._me, []
         if any(peer.era and peer.disk_status == DiskStatus.OLD and not peer.logs for peer in peers.values()):
             return False  # It has yet to read its disk.
         if any(peer.server_name for peer in peers.values()):
             reports = await reports_with_logs(site, self._last_seqs())
+        are_most_open = 2 * len(reports) > len(site.client_addresses)
         for address, peer in peers.items():
             if peer.logs and peer.disk_status != DiskStatus.BLANK:
                 if (report := await ask_closed(site, address, self._last_seqs())) is None:
@@ -92,6 +94,9 @@ class Comparison:
                     or has_other_dates(self._reader, report.dates)
                 ):
                     self._left_behind.add(address)
+        if 2 * sum(map(self._would_overrule, reports)) > len(site.client_addresses) and not are_most_open:
+            me.wait_for_operator("this disk and most others are of different histories")
+            return False
         if 2 * sum(has_other_dates(self._reader, each.dates) for each in reports) > len(
             site.client_addresses
         ):
@@ -107,6 +112,12 @@ class Comparison:
         if all_wait and (era := cold_era(me, list(peers.values()))):
             eras.begin(site.disk, era, [each.logs for each in (me, *peers.values())])
         return True
+
+    def _would_overrule(self, peer: Report) -> bool:
+        logs = self._me.logs
+        if era_of(peer.logs) < era_of(logs) and has_other_dates(self._reader, peer.dates):
+            return True
+        return eras.would_overrule(logs, eras.read(self._site.disk), peer.logs, peer.notes)
 
     def _see_if_left(self, reports: Sequence[Report]) -> None:
         logs = self._me.logs

@@ -273,6 +273,22 @@ def logged_writes(group: Path, *, past_damage: bool = False) -> Iterator[Record]
                     )
 
 
+def last_writes(disk: Path) -> dict[str, int]:
+    """By Raft group: the date of its stream's last write, applied or not, which identifies it. 0 if it has none."""
+    dates = {}
+    for group, stream in groups_in(disk).items():
+        if stream:
+            writes, blocks = (
+                list(logged_writes(group, past_damage=True)),
+                blocks_in(disk / _DATA / _STREAMS / stream),
+            )
+            while blocks and not writes:
+                content = memoryview(read_if_present(path := blocks.pop()) or b"")
+                writes = [each for _, each in intact_in(path, content, past_damage=True) if each.is_message]
+            dates[group.name] = writes[-1].at_ns if writes else 0
+    return dates
+
+
 def _take(content: memoryview, length_format: str) -> tuple[memoryview, memoryview]:
     """A field that begins with its length, and what follows it."""
     start = struct.calcsize(length_format)

@@ -58,6 +58,23 @@ def left_at(logs: Logs, theirs: Logs, their_notes: Notes) -> Logs | None:
     return None
 
 
+def would_overrule(logs: Logs, notes: Notes, theirs: Logs, their_notes: Notes) -> bool:
+    """Whether the two histories have parted, and only the clocks of the time put that of `logs` ahead."""
+    if left_at(theirs, logs, notes) is not None:
+        return True
+    if not 0 < len(notes) < MAX_ERAS:
+        return False
+    # They began from cold without this disk, and it goes further than any disk did then.
+    return any(
+        (era < era_of(ends) or era_of(theirs) < era_of(logs))
+        and ends not in notes.values()
+        and logs.get(META_GROUP, LogPosition()).is_past(theirs.get(META_GROUP, LogPosition()))
+        and logs[META_GROUP].is_past(ends.get(META_GROUP, LogPosition()))
+        for era, ends in their_notes.items()
+        if era not in notes
+    )
+
+
 def _furthest(everyone: Iterable[Logs]) -> Logs:
     ends: Logs = {}
     for logs in everyone:

@@ -31,13 +31,13 @@ from lanternfall.cluster.store.reports import WITH_LOGS, Report, add_logs, subje
 from lanternfall.cluster.store.roster import read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.store.streams import open_all
-from lanternfall.runtime.process import rest
+from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
-_BEHIND_S = 3.0
+_BEHIND_S = _STALLED_S = 3.0
 _FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
 _ASKING_S, _TWIN_LOOKS = 5.0, 30
 _EVERY_KEEPER = "replicas.all"
@@ -127,6 +127,7 @@ class Keeper:
                 self._make_way_if_behind,
                 self._restart_if_superseded,
                 self._restart_if_replayed,
+                self._step_down_if_stalled,
                 self._keep_every_stream_on_every_node,
                 self._open_streams,
                 self._follow_published_quota,
@@ -253,6 +254,15 @@ class Keeper:
                 with suppress(StoreAway):
                     await step_down_if_mute(self._connection, name, self._site.name)
 
+    async def _step_down_if_stalled(self) -> None:
+        """An idle leader sends heartbeats without touching its disk, so no election comes if that disk stalls."""
+        while True:
+            await rest(_BEHIND_S)
+            syncing = asyncio.create_task(asyncio.to_thread(_sync, self._site.disk))
+            while not (await asyncio.wait([syncing], timeout=_STALLED_S))[0]:
+                steps = (step_down_if_mute(self._connection, name, self._site.name) for name in self._good)
+                await asyncio.gather(*steps, return_exceptions=True)
+
     async def _keep_every_stream_on_every_node(self) -> None:
         """0.2.0 made as many copies as the fleet said, and `rejoin` counts on one at every node."""
         count = len(self._site.client_addresses)
@@ -336,6 +346,11 @@ class Keeper:
             os.kill(
                 self._server_pid, signal.SIGTERM
             )  # A container's first process is immune to that SIGKILL.
+
+
+def _sync(root: Path) -> None:
+    with suppress(OSError):
+        write_atomically(root / "synced", b"\n", durably=True)
 
 
 def _say(line: str) -> None:

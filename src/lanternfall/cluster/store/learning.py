@@ -65,7 +65,7 @@ class Learner:
         """Tells the peers what this blank disk has."""
         root = self._site.disk
         self._me.has_leftovers = leftovers.have_messages(root)
-        self._me.positions = disk.read_positions(root, {})
+        self._me.positions, self._me.last_writes = disk.read_positions(root, {}), disk.last_writes(root)
 
     def set_aside(self, label: str) -> None:
         disk.set_aside(self._site.disk, label)

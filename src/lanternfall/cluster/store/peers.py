@@ -47,6 +47,7 @@ class PeerStatus(Struct):
     roster: Roster = Roster()  # As it was when it started.
     name: str = ""  # Only from one that waits.
     era: int = 0  # The same: by its clock, when it started.
+    last_writes: dict[str, int] = {}  # See `disk.last_writes`.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))
@@ -93,7 +94,7 @@ class PeerStatus(Struct):
 
     def forget_data(self) -> None:
         """Call once its data has been set aside."""
-        self.positions = {}
+        self.positions, self.last_writes = {}, {}
         self.roster = Roster(self.roster.addresses)
 
     def mark_suspect(self, groups: set[str]) -> None:
@@ -229,7 +230,14 @@ def has_last_copy(
         return False
     if node.has_leftovers and all(each.disk_status == DiskStatus.BLANK for each in others):
         return True
-    streams = {group: each for group, each in node.positions.items() if group != META_GROUP}
+    # An election lengthens a log too, but only writes can be lost.
+    level = {
+        group
+        for other in others
+        for group, _ in node.last_writes.items() & other.last_writes.items()
+        if other.disk_status != DiskStatus.BLANK and other.positions.get(group, LogPosition()).looks_whole
+    }
+    streams = {group: each for group, each in node.positions.items() if group not in {META_GROUP, *level}}
     return must_start_again(replace(node, positions=streams), others, open_ends)
 
 

@@ -25,6 +25,7 @@ from lanternfall.runtime.store import (
 )
 
 _RETRY_S = 0.2
+_REPLICA_READS = 32  # So many miss one of four replicas once in 10,000 times.
 _NAMES = "$JS.API.STREAM.NAMES"
 _FOR_CLIENTS = {
     "Nats-Request-Info": '{"acc": "$G"}'
@@ -112,11 +113,12 @@ async def until_level(
 
     async def begins_late(name: str, replica: Replica) -> bool:
         expires = replica.limits.is_table or replica.limits.max_age  # By each node's own clock.
-        if expires or not 0 < spans[name][0] < replica.first_seq:
+        if expires or not spans[name][0] or replica.first_seq <= max(replica.limits.first_seq, 1):
             return False
-        # After this the leader has dropped whatever this node rightly has.
+        # After this the others have dropped whatever this node rightly has.
         await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
-        return 0 < (await span_of(name))[0] < replica.first_seq
+        is_behind_leader = 0 < (await span_of(name))[0] < replica.first_seq
+        return is_behind_leader or await any_replica_begins_before(connection, name, replica.first_seq)
 
     streams = sorted(await commit_to_all(connection, on_waiting))
     spans = dict(zip(streams, await asyncio.gather(*map(span_of, streams)), strict=True))
@@ -128,6 +130,19 @@ async def until_level(
             return [name for name in streams if await begins_late(name, replicas.get(name, Replica()))]
         on_waiting(f"its copy of {', '.join(behind)}")
         await rest(_RETRY_S)
+
+
+async def any_replica_begins_before(connection: StoreConnection, stream: str, seq: int) -> bool:
+    """The leader may be the one that is damaged. NATS picks the replica for each read, so this makes many."""
+    query = msgspec.json.encode({"seq": 1, "next_by_subj": ">"})
+
+    async def first_seq() -> int | None:
+        with suppress(StoreAway, NatsError, OSError):
+            return _seq_in(await connection.client.request(f"$JS.API.DIRECT.GET.{stream}", query, TIMEOUT_S))
+        return None
+
+    firsts = await asyncio.gather(*(first_seq() for _ in range(_REPLICA_READS)))
+    return any(first and first < seq for first in firsts)
 
 
 async def add_copies(connection: StoreConnection, stream: str, count: int) -> None:

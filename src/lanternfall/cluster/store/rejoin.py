@@ -114,8 +114,10 @@ class Admission:
             await verify_checksums(site)
             found = await asyncio.to_thread(self.reader.read_with_logs)
             positions = await asyncio.to_thread(self._read_positions, found)
+            last_writes = await asyncio.to_thread(disk.last_writes, site.disk)
             if positions.get(META_GROUP, LogPosition()).last_index:
                 status, me.positions, replicas = DiskStatus.OLD, positions, found
+                me.last_writes = last_writes
         if status == DiskStatus.BLANK:
             self._learner.note_what_is_left()
         me.disk_status = status

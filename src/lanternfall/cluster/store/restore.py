@@ -216,7 +216,7 @@ class _Merge:
         return result
 
     def _merge_log(self, stream: str, config: Config) -> Restored:
-        result, files = Restored(stream, is_table=False), _FileWriter(Shelf(self._folder / stream), config)
+        result, files = Restored(stream, is_table=False), FileWriter(Shelf(self._folder / stream), config)
         for message in self._messages(stream, [source.runs(stream) for source in self._sources]):
             files.append(message)
             result.note(message)
@@ -250,7 +250,7 @@ class _Merge:
         return checkpoint_in(key.body).through if key else 0
 
 
-class _FileWriter:
+class FileWriter:
     """Writes a log's messages to a shelf, and begins another file at each gap."""
 
     def __init__(self, shelf: Shelf, config: Config) -> None:

@@ -426,6 +426,10 @@ def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer
     free.set_function(probe.free_bytes)
     kept = Gauge(monitor.SET_ASIDE_METRIC, monitor.SET_ASIDE_HELP, registry=registry)
     kept.set_function(lambda: len(leftovers(setup.directory("disks", spec.name))))
+    up = Gauge(
+        "lanternfall_store_up", "Whether the store node is open to clients, and answers.", registry=registry
+    )
+    up.set_function(probe.is_connected)
     return AdminServer(setup, probe.health, registry)
 
 
@@ -443,6 +447,11 @@ class WriteProbe:
     def free_bytes(self) -> int:
         return shutil.disk_usage(self._setup.directory("disks", self._spec.name)).free
 
+    def is_connected(self) -> bool:
+        """The first call begins to connect. A server that stops answering pings is left within seconds."""
+        self._keeping = self._keeping or asyncio.create_task(self._connection.keep())
+        return self._connection.is_up
+
     async def health(self) -> dict[str, str]:
         async with self._probing:
             if monotonic() > self._answered_s + _REUSE_S:
@@ -450,12 +459,7 @@ class WriteProbe:
         return self._answer
 
     async def _probe(self) -> dict[str, str]:
-        self._keeping = self._keeping or asyncio.create_task(self._connection.keep())
-        if (
-            not self._connection.is_up
-            and (status := await ask_status(self._address))
-            and not status.server_name
-        ):
+        if not self.is_connected() and (status := await ask_status(self._address)) and not status.server_name:
             return {"status": "waiting", "reason": status.explanation}
         table = Table(self._connection, CONTROL_TABLE)
         with suppress(TimeoutError):

@@ -30,6 +30,7 @@ from lanternfall.cluster.store.server import (
     behind_our_pacer,
     stores_served_by,
 )
+from lanternfall.cluster.store.short_logs import skip_lost_ends
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
@@ -52,6 +53,8 @@ def become_store(site: StoreSite) -> NoReturn:
     if not site.peers:
         if seed.is_present(site.disk):
             asyncio.run(plant_alone(site))
+        else:
+            skip_lost_ends(site)
     elif era := disk.found_if_new(site.disk):
         eras.begin(site.disk, era, [])
     else:

@@ -9,7 +9,7 @@ import pytest
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Kind
-from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
+from lanternfall.runtime.archive import LiveLog, LogReader, Message, release, release_wanted_through
 from lanternfall.runtime.store import StoreAway, Table, table_config
 
 pytestmark = pytest.mark.live
@@ -174,6 +174,8 @@ async def test_an_archive_drops_only_what_was_released_and_says_so(rig):
 
     await make_room()
     assert await rig.read() == rig.written
+    oldest = [archive.shelf("log").files[0] for archive in rig.archives.values()]
+    assert await release_wanted_through(rig.connection, "log") == max(span.last for span in oldest)
     await release(rig.connection, "log", 1100)
     await make_room()
     batch = await LogReader(rig.connection, "log").read_all()

@@ -40,6 +40,7 @@ from lanternfall.runtime.archive import (
     LiveState,
     Message,
     ask_archiver,
+    ask_for_release,
     consecutive,
     is_skipped,
     is_table,
@@ -93,6 +94,7 @@ class Archiver:
         self._logs: list[str] = []
         self._tables: list[str] = []
         self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
+        self._live_from: dict[str, int] = {}
         self._manifest: Manifest = {}  # As of the last flush.
         self._compared: set[str] = set()  # The tables whose files are known to be of the store's history.
         self._disk = archive.folder.parents[1]
@@ -158,6 +160,7 @@ class Archiver:
             states = await self._list_streams()
             for name in self._logs:
                 released = await released_before(self._connection, name)
+                self._live_from[name] = states[name].first
                 self._droppable[name] = min(released, states[name].first) - 1
                 await self._leave_other_history(name, states[name])
             tables = {name: await self._read_table(name, states[name]) for name in self._tables}
@@ -194,6 +197,15 @@ class Archiver:
             while found := await asyncio.to_thread(self._next_to_drop):
                 async with self._working:
                     await asyncio.to_thread(self._drop_through, *found)
+            await self._ask_for_releases()
+
+    async def _ask_for_releases(self) -> None:
+        """Tells each log's reader if all that keeps a full archive's oldest file is that it is not released."""
+        for name in list(self._droppable) if await asyncio.to_thread(self._is_full) else ():
+            found = await asyncio.to_thread(self._archive.oldest, name)
+            if found and self._droppable[name] < (last := found[1].last) < self._live_from[name]:
+                with suppress(StoreAway):
+                    await ask_for_release(self._connection, name, last)
 
     def _next_to_drop(self) -> tuple[str, int] | None:
         candidates = []

@@ -1,0 +1,104 @@
+"""Keeps a store of one node from using a log's numbers again, after its disk has lost the log's end.
+
+It has no peer to copy from, and NATS would go on from the last message that is left. Readers that had gone further
+would skip the new messages. So the log is archived, and goes on from a later number, as after a restore.
+"""
+
+import asyncio
+import logging
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from lanternfall.cluster.store import disk
+from lanternfall.cluster.store.archive.ranges import without
+from lanternfall.cluster.store.archive.shelf import FOLDER, Kind, Shelf, Span
+from lanternfall.cluster.store.replicas import read_limits
+from lanternfall.cluster.store.restore import FileWriter
+from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
+from lanternfall.cluster.store.sources import DiskSource
+from lanternfall.cluster.store.survey import POLL_S, first_of
+from lanternfall.records.jetstream import USAGE_TABLE, stream_name
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.settling import checkpoint_in, checkpoint_key
+from lanternfall.runtime.archive import LEAP, origin_of
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+
+def skip_lost_ends(site: StoreSite) -> None:
+    """Call before the server starts. If it is interrupted, the next start does it again."""
+    folders = {folder.name: folder for folder in disk.streams_in(site.disk)}
+    settled = _settled(folders[USAGE_TABLE]) if USAGE_TABLE in folders else {}
+    next_seqs = {}
+    for name in folders.keys() & map(stream_name, range(PARTITIONS)):
+        archived = site.disk / FOLDER / disk.store_id(site.disk) / name
+        spans = filter(None, (Span.named(path.name) for path in archived.glob("*")))
+        reached = max(settled.get(name, 0), max((span.last for span in spans), default=0))
+        if (last := _last_in(folders[name])) < reached:
+            facts = {"stream": name, "first": last + 1, "last": reached}
+            log.error("the disk has lost this log's end, so it goes on from a later number", extra=facts)
+            with ProcessPoolExecutor(1) as apart:  # This process will fork, so it must not load pyarrow.
+                apart.submit(_archive_the_rest, folders[name], archived, reached).result()
+            next_seqs[name] = reached + LEAP
+    if next_seqs:
+        asyncio.run(_go_on_from(site, next_seqs))
+
+
+def _last_in(stream: Path) -> int:
+    """A file may have only the marks that a purge leaves, which bear the numbers of older messages."""
+    last = read_limits(stream).first_seq - 1
+    for path in reversed(disk.blocks_in(stream)):
+        records = [record for _, record in disk.intact_in(path, memoryview(path.read_bytes()))]
+        last = max([last, *(record.seq for record in records)])
+        if any(record.is_message for record in records):
+            break
+    return max(last, 0)
+
+
+def _settled(usage: Path) -> dict[str, int]:
+    """Returns how far each log had been read, by the settlers' latest checkpoints."""
+    logs = {f"{USAGE_TABLE}.{checkpoint_key(n)}".encode(): stream_name(n) for n in range(PARTITIONS)}
+    latest: dict[str, memoryview] = {}
+    for path in reversed(disk.blocks_in(usage)):
+        records = disk.intact_in(path, memoryview(path.read_bytes()))
+        latest = {logs[each.subject]: each.body for _, each in records if each.subject in logs} | latest
+        if len(latest) == PARTITIONS:
+            break
+    return {name: checkpoint_in(bytes(body)).through for name, body in latest.items()}
+
+
+def _archive_the_rest(stream: Path, archived: Path, reached: int) -> None:
+    source, shelf = DiskSource("", stream.parents[2]), Shelf(archived)
+    config, had = source.unchecked_config(stream.name) or {}, shelf.accounted_for
+    files = FileWriter(shelf, config)
+    for run in source.runs(stream.name):
+        for message in run:
+            if without([(message.seq, message.seq)], had):
+                files.append(message)
+    files.close()
+    for end in (reached, reached + LEAP - 1):
+        for first, last in without([(origin_of(config), end)], shelf.accounted_for):
+            shelf.add(Span(first, last, Kind.LOST))
+
+
+async def _go_on_from(site: StoreSite, next_seqs: dict[str, int]) -> None:
+    async with private_server(site) as server:
+        await first_of(_purge(server, next_seqs), server.raise_on_exit())
+
+
+async def _purge(server: RestrictedServer, next_seqs: dict[str, int]) -> None:
+    """A purge up to a number beyond a stream's end makes that the next one."""
+    connection = server.connection()
+    async with connection.kept():
+        for name, seq in next_seqs.items():
+            while True:
+                with suppress(StoreAway):
+                    query = msgspec.json.encode({"seq": seq})
+                    await connection.ask(f"$JS.API.STREAM.PURGE.{name}", query)
+                    break
+                await rest(POLL_S)

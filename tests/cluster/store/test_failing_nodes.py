@@ -1,0 +1,109 @@
+"""A node whose disk has stalled or lost a log's end, or that is frozen, misleads nobody."""
+
+import asyncio
+import os
+import signal
+import socket
+import threading
+import zlib
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.cluster.store import disk, keeper
+from lanternfall.cluster.store.archive.service import ask_to_flush
+from lanternfall.cluster.store.replicas import Reader
+from lanternfall.cluster.store.server import StoreSite, behind_our_pacer
+from lanternfall.runtime.archive import LiveLog, LogReader
+from lanternfall.runtime.store import StoreAway, Table
+from tests.cluster.live import eventually, fetch, named, small_fleet
+from tests.cluster.store import test_last_copies
+from tests.cluster.store.test_last_copies import Store
+from tests.cluster.store.test_replicas import ROOMY, span, write
+from tests.cluster.store.test_store import patiently
+
+store = test_last_copies.store
+
+
+@pytest.mark.live
+async def test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again(start_cluster):
+    store = Store(start_cluster(replace(small_fleet(regions=1), stores=1)))
+    async with store.at(0) as connection:
+        await patiently(LiveLog(connection, "records-0").state)
+        for _ in range(20):
+            await patiently(connection.ask, "records-0.f.0", zlib.compress(b"\x90"))
+        before = (await patiently(LogReader(connection, "records-0").read_all)).messages
+        await patiently(ask_to_flush, connection, 0)
+    with store.stopped(signal.SIGKILL, 0):
+        os.truncate(disk.blocks_in(store.disks[0] / "jetstream/$G/streams/records-0")[-1], 500)
+    async with store.at(0) as connection:
+        assert (await patiently(LiveLog(connection, "records-0").state)).last >= before[-1].seq
+        after = (await patiently(LogReader(connection, "records-0").read_all)).messages
+    assert after[: len(before)] == before
+
+
+async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch):
+    async def answer(subject, _):
+        if "PURGE" in subject:
+            raise StoreAway
+        if subject.endswith("STEPDOWN.log"):
+            has_stepped_down.set()
+        return {"cluster": {"leader": "a"}}
+
+    has_stepped_down = threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda _: has_stepped_down.wait(60))
+    for name in ("_BEHIND_S", "_STALLED_S"):
+        monkeypatch.setattr(keeper, name, 0.01)
+    write(tmp_path, span(1, 3), ROOMY)
+    node = keeper.Keeper(StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"), Reader(tmp_path), 0)
+    node._connection = AsyncMock(ask=answer)
+    watching = asyncio.create_task(node._step_down_if_stalled())
+    assert await asyncio.to_thread(has_stepped_down.wait, 60)
+    watching.cancel()
+
+
+@pytest.mark.live
+async def test_the_metrics_of_a_frozen_node_say_that_it_is_down(store):
+    def says(value):
+        metrics = fetch(store.cluster, f"{named(store.cluster, store.names[2]).url}/metrics")
+        return f"lanternfall_store_up {value}" in str(metrics)
+
+    eventually(lambda: says(1), within_s=60)
+    await store.freeze(2)
+    try:
+        eventually(lambda: says(0), within_s=60)
+    finally:
+        store.signal(signal.SIGCONT, 2)
+
+
+@pytest.mark.live
+async def test_writes_that_overlap_or_make_their_table_are_not_taken_for_an_outage(store):
+    async with store.at(0) as connection, asyncio.timeout(120):
+        await patiently(Table(connection, "control").put, "key", b"")
+        for n in range(8):  # On a crowded machine, a call may really time out.
+            table = Table(connection, f"table-{n}")
+            try:
+                revision = await table.put("key", b"")
+                revisions = await asyncio.gather(
+                    *(table.put("key", b"", revision=revision) for _ in range(20))
+                )
+            except StoreAway:
+                await asyncio.sleep(n)
+                continue
+            assert sum(map(bool, revisions)) == 1
+            return
+    pytest.fail("the store always seemed to be away")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a node with peers starts a pacer.")
+def test_a_lone_node_offers_its_far_readers_a_paced_port(tmp_path):
+    ports = FreePorts(host := "127.0.0.1")
+    port, paced = ports.take(), ports.take()
+    addresses = [f"{host}:{port}"], [f"{host}:{paced}"]
+    behind_our_pacer(
+        StoreSite("a", 0, *addresses, host, port, paced, tmp_path, b"s", quotas_bytes_per_s=[1e3]), ports
+    )
+    with socket.socket() as reader:
+        assert reader.connect_ex((host, paced)) == 0
