@@ -13,5 +13,9 @@ We did not compare with the peers' files, since those hold purged messages until
 
 **Test.** `tests/cluster/store/test_short_copies.py` makes such a copy by hand. The old code admits it.
 
-**Cost and limit.** There is one more commit for each log whose start moved during the copy. The check trusts the leader of that moment, and relies on
-the existing rule that a copy is interrupted while a peer that answers is waiting with data.
+**A leader that is the damaged one (A14).** The check trusted the leader of that moment. It now also makes 32 direct reads of the
+log's first message, which NATS spreads over the replicas, and starts again if any is earlier than its own. The peers' noted
+floors would not do, since they too count purged messages. The test is
+`test_a_copy_is_short_if_a_follower_has_more_than_its_leader`, with scripted answers.
+
+**Cost.** One more commit, and those reads, for each log that has been trimmed.

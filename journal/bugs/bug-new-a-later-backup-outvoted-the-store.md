@@ -1,6 +1,6 @@
 # New: After a restore of the store, one disk from a later backup outvoted the other two
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the operator's tools
 
@@ -17,11 +17,17 @@ from the median of its nodes' clocks. What it then confirms outranks the history
 have whole logs of such a later era, what that disk has is no sign that they are damaged. It is known by a confirmed entry where they have a later term, and `vouched` is refused
 for it if an open peer shows that.
 
-**Test.** `tests/cluster/store/test_other_histories.py`, where `test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore` is expected to fail. The tester's script exits with 0.
+**Test.** `tests/cluster/store/test_other_histories.py`. The tester's script exits with 0.
 
 **Cost.** A node that restarts has its peers read their Raft logs once more. Records and keys of the history that was left come back, unless the store has a later value.
 Terms have 19 digits. `vouched` takes 2 s longer for a silent peer, and waits while a peer with a later disk is waiting too.
 
 **Later.** `store restore` founds a store with a new id, which no earlier disk can join, and vouching is gone. See [founding a store once](../founding-a-store-once.md).
 
-**Known issue.** If every store disk is rolled back by hand while most nodes' clocks are behind the last restart, a later backup that is then put on one node can write over what was confirmed since, unless both other nodes still have another message under one of its numbers, so go back with `lanternfall store restore`.
+**Clocks that were behind (K3).** The later backup then had the later era, and overruled the other two. Those disks look just like
+one current disk beside two of a history that was left (A13), so neither the era nor the majority can decide. But the fork can be
+seen: each cold start notes how far all logs went, and a disk that lacks that note, yet goes further, is of another history. If
+its era would overrule most nodes, and they are not all open, it waits for an operator, and so do they. The notes serve as the ids
+of eras, so no format changed. The cost is that one case which used to mend itself, by the majority's dates, now waits. A disk
+that has also lost its notes, and shares no message with the others, still cannot be told. The test is
+`test_no_clock_lets_one_disk_overrule_most_though_no_messages_tell`.

@@ -14,5 +14,5 @@ billed.
 
 **Test.** `test_a_restore_names_a_total_that_a_disk_has_spoiled` in `tests/cluster/store/archive/test_holdings.py`.
 
-**Cost.** A damaged record that a later write had replaced is printed too, since its key cannot be read. The total is not counted
-again from the verdicts.
+**Cost.** A damaged record that a later write had replaced is printed too, since its key cannot be read. The settlers then [count
+the log again](bug-cut-backup-restores-short-bills.md).

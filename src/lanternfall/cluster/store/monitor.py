@@ -25,7 +25,9 @@ SET_ASIDE_HELP = (
 # Empty files that the archiver keeps on the disk. It touches the second whenever its bucket has everything.
 WHOLE_MARK, UPLOADED_MARK = "archive.whole", "archive.uploaded"
 UPLOAD_AGE_METRIC = "lanternfall_store_upload_age_seconds"
-UPLOAD_AGE_HELP = "Time since the place of --archive last had every file of this node's archive."
+UPLOAD_AGE_HELP = (
+    "Time since the place of --archive last had every file of this node's archive, or 0 with none."
+)
 _LACKS_ARCHIVE = (
     b'HTTP/1.0 503 Service Unavailable\r\n\r\n{"status":"unavailable","error":"the archive is not whole"}'
 )
@@ -40,6 +42,12 @@ def hang_up(writer: asyncio.StreamWriter) -> None:
     """In Python 3.11, `abort` raises once a `close` has sent the last of what it had to wait for."""
     if not writer.is_closing() or writer.transport.get_write_buffer_size():
         writer.transport.abort()
+
+
+def upload_age_s(disk: Path) -> int:
+    with suppress(FileNotFoundError):
+        return round(time.time() - (disk / UPLOADED_MARK).stat().st_mtime)
+    return 0
 
 
 class Monitor:
@@ -74,10 +82,10 @@ class Monitor:
 
     def _metrics(self) -> bytes:
         count = sum(len(list(self._disk.glob(f"{label}-*"))) for label in SET_ASIDE_LABELS)
-        gauges = [(SET_ASIDE_METRIC, SET_ASIDE_HELP, count)]
-        with suppress(FileNotFoundError):
-            age_s = round(time.time() - (self._disk / UPLOADED_MARK).stat().st_mtime)
-            gauges.append((UPLOAD_AGE_METRIC, UPLOAD_AGE_HELP, age_s))
+        gauges = [
+            (SET_ASIDE_METRIC, SET_ASIDE_HELP, count),
+            (UPLOAD_AGE_METRIC, UPLOAD_AGE_HELP, upload_age_s(self._disk)),
+        ]
         body = "".join(f"# HELP {name} {what}\n# TYPE {name} gauge\n{name} {n}\n" for name, what, n in gauges)
         return f"HTTP/1.0 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\n\r\n{body}".encode()
 

@@ -119,6 +119,7 @@ class _Merge:
         self._folder = folder
         self._warn = warn
         self._keys: dict[str, Message] = {}  # By subject.
+        self._torn_tables: set[str] = set()  # They lack a key that is older than one which they have.
 
     def write_to(self, target: Path) -> list[Restored]:
         named = [source for source in self._sources if source.store_id]
@@ -139,6 +140,10 @@ class _Merge:
                 Shelf(self._folder / result.stream).add(Span(last + 1, first_seq - 1, Kind.LOST))
                 metadata[ORIGIN] = str(origin_of(config))
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
+        if USAGE_TABLE in self._torn_tables:  # Each total knows which verdicts it has, so none counts twice.
+            self._warn("usage will be counted again from the records that the sources have")
+            for partition in range(PARTITIONS):
+                self._keys.pop(f"{USAGE_TABLE}.{checkpoint_key(partition)}", None)
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 
@@ -207,6 +212,9 @@ class _Merge:
             result.gaps = without([(origin_of(config), result.last)], held)
         if not config.get("allow_msg_ttl") and (count := max(copy.key_count for copy in copies)) > len(keys):
             self._warn(f"`{table}` had at least {count:,} keys, and the sources have only {len(keys):,}")
+            self._torn_tables.add(table)
+        if result.gaps and any(key.seq > result.gaps[0][0] for key in keys.values()):
+            self._torn_tables.add(table)
         # Nodes list themselves again, and one that has left must not come back.
         kept = (
             [] if table == MEMBERS_TABLE else [k for k in keys.values() if _lives_at(k, result.newest_at_ns)]

@@ -430,6 +430,8 @@ def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer
         "lanternfall_store_up", "Whether the store node is open to clients, and answers.", registry=registry
     )
     up.set_function(probe.is_connected)
+    age = Gauge(monitor.UPLOAD_AGE_METRIC, monitor.UPLOAD_AGE_HELP, registry=registry)
+    age.set_function(lambda: monitor.upload_age_s(setup.directory("disks", spec.name)))
     return AdminServer(setup, probe.health, registry)
 
 

@@ -22,6 +22,7 @@ from lanternfall.cluster.store.archive import process as archiver
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import require_capacity, wait_for_room
 from lanternfall.cluster.store.learning import plant_alone
+from lanternfall.cluster.store.lone_disk import require_whole_tables, skip_lost_ends
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import (
     StoreSite,
@@ -30,7 +31,6 @@ from lanternfall.cluster.store.server import (
     behind_our_pacer,
     stores_served_by,
 )
-from lanternfall.cluster.store.short_logs import skip_lost_ends
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
@@ -54,6 +54,8 @@ def become_store(site: StoreSite) -> NoReturn:
         if seed.is_present(site.disk):
             asyncio.run(plant_alone(site))
         else:
+            disk.mend_header_lengths(site.disk)
+            require_whole_tables(site.disk)
             skip_lost_ends(site)
     elif era := disk.found_if_new(site.disk):
         eras.begin(site.disk, era, [])

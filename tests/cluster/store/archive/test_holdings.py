@@ -3,11 +3,13 @@
 import asyncio
 import os
 import shutil
+import zlib
 from functools import partial
 
+import msgspec
 import pytest
 
-from lanternfall.cluster.store import monitor
+from lanternfall.cluster.store import monitor, seed
 from lanternfall.cluster.store.archive import archiver, holdings, parquet, scrub, service
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
@@ -15,9 +17,13 @@ from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.backup import back_up
+from lanternfall.cluster.store.lone_disk import require_whole_tables
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
+from lanternfall.records.facts import pack
+from lanternfall.records.jetstream import UsageTable, stream_configs
+from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import LiveLog, Message, release
 from lanternfall.runtime.store import Table, table_config
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
@@ -217,6 +223,49 @@ async def test_a_restore_names_a_total_that_a_disk_has_spoiled(rig, totals, tmp_
     assert results(tmp_path, rig.disk, rig.disk_of(0)) == WHOLE
 
 
+@pytest.mark.parametrize("fault", ["a bad byte", "its end is gone", "its start is gone"])
+async def test_a_lone_node_does_not_run_on_a_table_that_has_lost_keys(rig, totals, fault):
+    rig.server.kill()
+    rig.server.wait()
+    (rig.disk_of(0) / "archive").rename(rig.disk / "archive")
+    (block,) = rig.disk.glob("jetstream/*/streams/totals/msgs/*.blk")
+    block.write_bytes((content := block.read_bytes()) + content[:40])  # A write that a crash has cut short.
+    require_whole_tables(rig.disk)
+    spoiled = {
+        "a bad byte": content.replace(b"total of b", b"total of B"),
+        "its end is gone": content[:-1],
+        "its start is gone": content[len(content) // 3 :],
+    }
+    block.write_bytes(spoiled[fault])
+    with pytest.raises(InputError, match="has lost keys of `totals`"):
+        require_whole_tables(rig.disk)
+
+
+@pytest.mark.parametrize("is_cut_short", [False, True])
+async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_missing(
+    rig, tmp_path, is_cut_short
+):
+    await rig.create(stream_configs()[-1])
+    await Table(rig.connection, "control").put("settings", b"value")
+    for key in ("totals.0", "checkpoint.0", "totals.0"):
+        await UsageTable(rig.connection).put(key, zlib.compress(pack(Checkpoint())))
+        await rig.flush_all()
+    await back_up(rig.connection, Directory(place := tmp_path / "backup"))
+    if is_cut_short:
+        max(place.glob("*/usage/*")).unlink()
+    assert bool(results(tmp_path, place)["usage"][1]) == is_cut_short
+    keys = msgspec.msgpack.decode((tmp_path / "merged/seed").read_bytes(), type=seed.Seed).keys
+    assert any(key.subject == "usage.checkpoint.0" for key in keys) != is_cut_short
+
+
+async def test_a_bucket_keeps_its_copy_of_a_file_that_the_node_has_set_aside(rig, totals, tmp_path):
+    node = await mirrored(rig, tmp_path / "bucket")
+    flip_a_bit((shelf := rig.archives[0].shelf("totals")).path(shelf.files[0]), at=-1)
+    assert not rig.archives[0].check("totals", shelf.files[0])
+    await node.make_room()
+    assert results(tmp_path, tmp_path / "bucket") == WHOLE
+
+
 async def test_a_restore_follows_links_and_names_one_that_is_broken(rig, totals, tmp_path):
     (rig.disk_of(0) / "archive").rename(tmp_path / "volume")
     (rig.disk_of(0) / "archive").symlink_to(tmp_path / "volume")
@@ -305,7 +354,7 @@ async def test_what_a_refusing_bucket_has_makes_room_and_the_rest_stays(rig, buc
 
 async def test_a_node_tells_how_long_ago_its_bucket_had_everything(rig, totals, tmp_path):
     metrics = monitor.Monitor(0, rig.disk_of(0))._metrics
-    assert monitor.UPLOAD_AGE_METRIC.encode() not in metrics()
+    assert metrics().decode().endswith(f"{monitor.UPLOAD_AGE_METRIC} 0\n")
     await mirrored(rig, tmp_path / "bucket")
     an_hour_ago = (mark := rig.disk_of(0) / monitor.UPLOADED_MARK).stat().st_mtime - 3600
     os.utime(mark, (an_hour_ago, an_hour_ago))

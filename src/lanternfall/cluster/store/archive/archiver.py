@@ -231,11 +231,16 @@ class Archiver:
             log.warning("the archive lacks messages, and the node is not healthy until it has fetched them")
 
     def _write_manifest(self, states: dict[str, LiveState]) -> None:
-        self._manifest = {
-            name: Expected(state.config, shelf.last, [span.range for span in shelf.spans if span.is_skipped])
-            for name, state in states.items()
-            if (shelf := self._archive.shelf(name)).last >= state.origin
-        }
+        manifest = {}
+        for name, state in states.items():
+            if (shelf := self._archive.shelf(name)).last >= state.origin:
+                skipped = [span.range for span in shelf.spans if span.is_skipped]
+                manifest[name] = Expected(state.config, shelf.last, skipped)
+                if name in self._tables and not state.config.get("allow_msg_ttl"):
+                    manifest[name].key_count = sum(
+                        len(file.keys) for file in self._archive.table(name).values()
+                    )
+        self._manifest = manifest
         write_if_room(self._archive.folder / MANIFEST, pack(self._manifest), durably=True)
 
     async def _list_streams(self) -> dict[str, LiveState]:

@@ -31,6 +31,7 @@ class Expected(Struct):
     config: dict[str, Any]
     last: int
     skipped: Ranges = []  # The numbers that restores have passed over.
+    key_count: int = 0  # In a node's own archive, of a table whose keys never expire.
 
 
 Manifest = dict[str, Expected]  # By stream.

@@ -1,7 +1,8 @@
-"""Keeps a store of one node from using a log's numbers again, after its disk has lost the log's end.
+"""Checks the disk of a store of one node, which has no peer to be compared with, before its server starts.
 
-It has no peer to copy from, and NATS would go on from the last message that is left. Readers that had gone further
-would skip the new messages. So the log is archived, and goes on from a later number, as after a restore.
+NATS would deny whatever the disk has lost, and use the lost numbers again. Readers that had gone further in a log
+would skip its new messages, so that log is archived, and goes on from a later number, as after a restore. A table
+that has lost keys would give wrong totals, or take revoked keys, so the node does not run until it is restored.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from lanternfall.cluster.store import disk
+from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manifest, unpack
 from lanternfall.cluster.store.archive.ranges import without
 from lanternfall.cluster.store.archive.shelf import FOLDER, Kind, Shelf, Span
 from lanternfall.cluster.store.replicas import read_limits
@@ -20,18 +22,44 @@ from lanternfall.cluster.store.restore import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.survey import POLL_S, first_of
+from lanternfall.config.errors import InputError
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import LEAP, origin_of
-from lanternfall.runtime.process import rest
+from lanternfall.runtime.node import MEMBERS_TABLE
+from lanternfall.runtime.process import read_if_present, rest
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
 
+def require_whole_tables(root: Path) -> None:
+    content = read_if_present(root / FOLDER / disk.store_id(root) / MANIFEST)
+    manifest = unpack(content or b"", Manifest) or {}
+    for folder in disk.streams_in(root):
+        is_needed = folder.name != MEMBERS_TABLE and read_limits(folder).is_table
+        if is_needed and _has_lost_keys(folder, manifest.get(folder.name, Expected({}, 0))):
+            raise InputError(
+                f"{root} has lost keys of `{folder.name}`, which its files or its archive still have; "
+                "move it away, and give it to `lanternfall store restore`"
+            )
+
+
+def _has_lost_keys(table: Path, archived: Expected) -> bool:
+    keys = set[bytes]()
+    for path in disk.blocks_in(table):
+        end = 0
+        for at, record in disk.intact_in(path, memoryview(path.read_bytes()), past_damage=True):
+            if at > end:  # NATS reads no file past its first bad record.
+                return True
+            end += record.size_bytes
+            keys.update([record.subject] * record.is_message)
+    return _last_in(table) < archived.last or len(keys) < archived.key_count
+
+
 def skip_lost_ends(site: StoreSite) -> None:
-    """Call before the server starts. If it is interrupted, the next start does it again."""
+    """If this is interrupted, the next start does it again."""
     folders = {folder.name: folder for folder in disk.streams_in(site.disk)}
     settled = _settled(folders[USAGE_TABLE]) if USAGE_TABLE in folders else {}
     next_seqs = {}
