@@ -83,7 +83,7 @@ groups:
           summary: "A reply resumed in {{ $labels.region }} differed from what had been delivered."
 
       - alert: LanternfallNodeDown
-        expr: up{job="lanternfall"} == 0
+        expr: up{job="lanternfall"} == 0 or lanternfall_store_up == 0
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -192,6 +192,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full."
+
+      - alert: LanternfallArchiveNotUploaded
+        expr: lanternfall_store_upload_age_seconds > 900
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot upload its archive."
 
       - alert: LanternfallStoreKeepsLastCopy
         expr: lanternfall_store_set_aside_copies > 0

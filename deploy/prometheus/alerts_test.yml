@@ -228,6 +228,27 @@ tests:
           - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
             exp_annotations: { summary: "The disk of a is nearly full." }
 
+  - name: ArchiveNotUploaded stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_upload_age_seconds{job="lanternfall",region="us-east",instance="a"}'
+        values: 60x30
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallArchiveNotUploaded
+
+  - name: ArchiveNotUploaded fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_upload_age_seconds{job="lanternfall",region="us-east",instance="a"}'
+        values: 0+60x30
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallArchiveNotUploaded
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "a cannot upload its archive." }
+
   - name: StoreKeepsLastCopy stays quiet
     interval: 1m
     input_series:
@@ -320,6 +341,18 @@ tests:
     alert_rule_test:
       - eval_time: 20m
         alertname: LanternfallNodeDown
+
+  - name: NodeDown fires for a store node whose supervisor answers
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_up{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x10 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallNodeDown
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "a does not answer." }
 
   - name: NodeDown fires
     interval: 1m

@@ -61,7 +61,7 @@ class Batch(Struct):
     lost: list[tuple[int, int]] = []
     dropped: bool = False  # The oldest of them had been released, and have made room.
     kept_since_ms: int = 0  # With `dropped`: the date of the oldest message that is still kept.
-    dropped_through: int = 0  # With `dropped`: the last number that was.
+    dropped_through: int = 0  # With `dropped`: the last number that was, or 0 if the archive did not say.
 
 
 class ArchiveQuery(Struct, frozen=True):
@@ -235,8 +235,6 @@ class LogReader:
             return Batch(after, is_at_end=True)
         if after + 1 < state.whole_from:
             batch = await self._read_archived(ArchiveQuery(self._stream, after, subject, through))
-            if batch.dropped:
-                batch.dropped_through = batch.messages[0].seq - 1 if batch.messages else batch.through
         elif subject:
             batch = await self._read_live_subject(after, subject)
         else:
@@ -336,6 +334,7 @@ def _least_absence(batches: list[Batch], through: int) -> Batch:
     batch = min(batches, key=lambda batch: (batch.through, batch.kept_since_ms))
     if through < batch.through:
         batch.through, batch.messages = through, [each for each in batch.messages if each.seq <= through]
+        batch.dropped_through = min(batch.dropped_through, through)
         batch.lost = [(first, min(last, through)) for first, last in batch.lost if first <= through]
     return batch
 

@@ -180,6 +180,7 @@ async def test_an_archive_drops_only_what_was_released_and_says_so(rig):
     await make_room()
     batch = await LogReader(rig.connection, "log").read_all()
     assert batch.dropped and not batch.lost and 1000 < batch.messages[0].seq <= 1100
+    assert batch.dropped_through == batch.messages[0].seq - 1
     assert batch.kept_since_ms == batch.messages[0].at_ns // 10**6
     assert [each.seq for each in batch.messages] == [n for n in rig.written if n >= batch.messages[0].seq]
     await make_room()  # What was dropped is not fetched again.

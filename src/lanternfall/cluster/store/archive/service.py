@@ -103,7 +103,12 @@ class Library:
         if first.kind is Kind.DROPPED:
             kept = self._archive.oldest(query.stream, first.last + 1)
             return ArchiveAnswer(
-                Batch(first.last, dropped=True, kept_since_ms=kept[0] // 10**6 if kept else 0)
+                Batch(
+                    first.last,
+                    dropped=True,
+                    dropped_through=first.last,
+                    kept_since_ms=kept[0] // 10**6 if kept else 0,
+                )
             )
         found = self._archive.find(query.stream, query.subject, query.after) if query.subject else {}
         batch, room_bytes = Batch(query.after), BATCH_BYTES
