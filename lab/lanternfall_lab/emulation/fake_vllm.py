@@ -136,6 +136,8 @@ class FakeVllm:
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
         self.dies_as_it_breaks = False
+        self.cuts_calls = False  # If not, the last token of a chat's tool calls counts as an EOS.
+        self.checks_window = False  # As it renders a chat.
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
@@ -189,7 +191,8 @@ class FakeVllm:
         self.block_tokens = BLOCK_TOKENS
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
-        self.times_calls, self.patches_s = False, 0.0  # Its metrics show how long it has spent on `PATCH`.
+        self.times_calls = False  # Its metrics show how long it has spent on each method.
+        self.spent_s = {"GET": 1.0, "PATCH": 0.0, "PUT": 0.0}
         self.prefilled_tokens = 0
         self.scorings = 0  # The calls of examinations.
         self.can_fetch = self.has_adapter = True
@@ -212,7 +215,7 @@ class FakeVllm:
                 web.post("/v1/completions/render", self._show_defaults),
             ]
         )
-        app.add_routes([web.patch("/{page:.*}", self._patch)])
+        app.add_routes([web.route(method, "/{page:.*}", self._no_route) for method in ("PATCH", "PUT")])
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
@@ -230,8 +233,8 @@ class FakeVllm:
     def _next_quirk(self) -> int:
         return self.quirk if self.repeats_itself else next(_QUIRKS)
 
-    async def _patch(self, _: web.Request) -> web.Response:
-        self.patches_s += 0.001 + next(_QUIRKS) / 1e9
+    async def _no_route(self, http: web.Request) -> web.Response:
+        self.spent_s[http.method] += 0.001 + next(_QUIRKS) / 1e9
         return web.Response(status=404)
 
     async def _get(self, http: web.Request) -> web.Response:
@@ -313,6 +316,8 @@ class FakeVllm:
             await asyncio.sleep(0.01)
         if body["messages"][0]["role"] == "tool":
             return web.json_response(_error("The template wants a question first."), status=400)
+        if len(prompt_for(body)) > self.window_tokens and self.checks_window:
+            return web.json_response(_error("This model's maximum context length is less."), status=400)
         limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
         parser: Any = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
         return web.json_response({"token_ids": prompt_for(body), "sampling_params": limit} | parser)
@@ -353,6 +358,10 @@ class FakeVllm:
             forced = [int(token) for token in body["logit_bias"]]
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
             return web.json_response({"choices": [said]})
+        if body.get("prompt") == [0] and "allowed_token_ids" in body:
+            return web.json_response(
+                {"choices": [{"finish_reason": "length" if self.cuts_calls else "stop"}]}
+            )
         if weights := self.weights_now(body):
             body["weights"] = weights
         if self.bad_gateways and body.get("stream"):
@@ -494,7 +503,10 @@ class FakeVllm:
         if made != tokens and self.breaks_with != "abort":
             return web.json_response(_error("Internal server error", code=500), status=500)
         choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
-        return web.json_response({"choices": [choice], "usage": usage, "prompt_token_ids": body["prompt"]})
+        usage |= {"completion_tokens": len(made)}
+        return web.json_response(
+            {"choices": [_as_shown(choice, body)], "usage": usage, "prompt_token_ids": body["prompt"]}
+        )
 
     def _cache_reply(self, rank: int, prompt: list[int], tokens: list[int], start: int, end: int) -> None:
         """A block is cached once the token after it has been made."""
@@ -528,7 +540,11 @@ class FakeVllm:
                 self._cache_reply(int(http.headers.get(_RANK, 0)), body["prompt"], tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
-                await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
+                choice = _as_shown(choice_for(body, tokens, start, count, self.spelling), body)
+                is_counted = "continuous_usage_stats" in body.get("stream_options", ())
+                await send(
+                    {"choices": [choice]} | ({"usage": {"completion_tokens": count}} if is_counted else {})
+                )
                 if count == self.breaks_after and http.transport:
                     self.breaks_after, self.is_dead = None, self.is_dead or self.dies_as_it_breaks
                     if not self.breaks_with:
@@ -540,6 +556,12 @@ class FakeVllm:
                     break
             await send({"choices": [], "usage": usage})
         return response
+
+
+def _as_shown(choice: dict[str, Any], body: dict[str, Any]) -> dict[str, Any]:
+    if body.get("include_reasoning") is False:
+        (choice.get("delta") or choice["message"])["reasoning"] = choice["token_ids"] = None
+    return choice
 
 
 def _race_of_two_tokens(body: dict[str, Any]) -> dict[str, Any]:

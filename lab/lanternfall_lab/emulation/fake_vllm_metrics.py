@@ -27,6 +27,6 @@ def metrics_of(engine: "FakeVllm") -> str:
         counter.append(f"http_requests_total{{{labels}}} {engine.unloads}.0")
     counter += [f'vllm:kv_cache_usage_perc{{engine="{rank}"}} {engine.used}' for rank in range(engine.ranks)]
     counter += ['vllm:spec_decode_num_drafts_total{engine="0"} 0.0'] * engine.drafts
-    for method, spent_s in (("GET", 1.0), ("PATCH", engine.patches_s)) if engine.times_calls else ():
+    for method, spent_s in engine.spent_s.items() if engine.times_calls else ():
         counter.append(f'http_request_duration_seconds_sum{{method="{method}"}} {spent_s}')
     return "\n".join([*lines, *counter])

@@ -18,7 +18,13 @@ from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import Fields, read_fields
 from lanternfall.api.options.conversation import with_system_messages_joined
-from lanternfall.api.options.engines import body_to_render, passthrough_for, sampling_for
+from lanternfall.api.options.engines import (
+    body_to_render,
+    hides_reasoning,
+    passthrough_for,
+    sampling_for,
+    seed_from,
+)
 from lanternfall.api.options.fields import RequestOptions, read_options
 from lanternfall.api.prompt.building import (
     messages_of,
@@ -32,6 +38,7 @@ from lanternfall.api.prompt.building import (
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
     RenderedPrompt,
@@ -107,11 +114,10 @@ class _ReplyTerms:
     is_sampled: bool
     passthrough: Passthrough | None
     fingerprint: bytes
+    hides_reasoning: bool
 
-    def sampling_of(self, options: RequestOptions, request_id: str) -> Sampling | None:
-        if not self.is_sampled:
-            return None
-        return sampling_for(options, self.max_tokens, request_id, self.passthrough)
+    def sampling_of(self, options: RequestOptions, default_seed: int) -> Sampling:
+        return sampling_for(options, self.max_tokens, default_seed, self.passthrough)
 
 
 class Preprocessor:
@@ -235,7 +241,9 @@ class Preprocessor:
         terms = self._terms_of(http, dialect, options, model, tokens, rendered)
         prompt_tokens = len(tokens) // TOKEN_BYTES
         room_tokens = self._models.window_tokens(model) - prompt_tokens
-        allowed_ms = asked_ms or default_deadline_ms(min(terms.max_tokens, room_tokens))
+        allowed_ms = asked_ms or default_deadline_ms(
+            min(min(terms.max_tokens, room_tokens) * options.n, MAX_CONTEXT_TOKENS)
+        )
         has_default_deadline = not asked_ms and _was_allowed(resumed, allowed_ms)
         call_key = _call_key(account.name, http, options)
         is_resumable = _is_resumable(http, options)
@@ -253,7 +261,9 @@ class Preprocessor:
                 raise
             resume = self._resume_from(resume_token, http, options, model, arrived_ms)
             signed_id, allowed_ms = resume_token.signed_id, resume_token.allowed_ms(arrived_ms)
+            call_seed = resume_token.stem.call_seed
         else:
+            call_seed = seed_from(call_key) if call_key and terms.is_sampled else 0
             page = self._pages.next(call_key, time.monotonic())
             signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms)
         request = Request(
@@ -262,7 +272,7 @@ class Preprocessor:
             tokens=tokens,
             root=root,
             hashes=self._hasher.chain(root, tokens),
-            max_tokens=min(terms.max_tokens * options.n, model.spec.window_tokens - prompt_tokens),
+            max_tokens=min(terms.max_tokens * options.n, MAX_CONTEXT_TOKENS - prompt_tokens),
             arrived_s=http.arrived_s,
             deadline_s=http.arrived_s + allowed_ms / 1000,
             ignore_eos=terms.ignore_eos,
@@ -274,17 +284,23 @@ class Preprocessor:
             # good in a partition, against 6,989. Why off: it helps only a client that goes elsewhere. Turn on: on
             # such a client's first try, as the shipped one does. See journal/leaving-a-bad-scheduler.md.
             follows_hints=b"x-follows-hints" in http.headers,
-            sampling=terms.sampling_of(options, signed_id.id),
+            sampling=terms.sampling_of(options, call_seed or seed_from(signed_id.id.encode()))
+            if terms.is_sampled
+            else None,
+            call_seed=call_seed,
             adapter=model.adapter,
             model=model.spec.name,
             recovery=model.spec.recovery,
             identity=resume_token.stem.identity if resume_token else 0,
+            window_tokens=resume_token.stem.window_tokens if resume_token else 0,
+            has_stops=bool(options.stops) and not terms.passthrough,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
             has_default_deadline=has_default_deadline,
             may_defer=http.headers.get(b"x-may-defer") == b"1",
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
+        options.return_token_ids &= not terms.hides_reasoning
         return ParsedRequest(
             request=request,
             model=model,
@@ -324,14 +340,15 @@ class Preprocessor:
         if rendered and rendered.max_tokens:
             max_tokens = min(max_tokens, rendered.max_tokens)
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
-        sampling = passthrough = None
+        sampling, passthrough, is_hidden = None, None, False
         if self._has_real_engines:
             parses_reasoning = model.spec.engines_parse_reasoning or bool(
                 rendered and rendered.parses_reasoning
             )
             options.needs_relay |= model.tokenizer.leaves_text_to_engine(tokens)
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
-            sampling = sampling_for(options, max_tokens, "", passthrough)
+            sampling = sampling_for(options, max_tokens, seed_from(b""), passthrough)
+            is_hidden = hides_reasoning(options, parses_reasoning=chat and parses_reasoning)
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
         facts = (
             dialect.path,
@@ -342,7 +359,9 @@ class Preprocessor:
             sampling,
         )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        return _ReplyTerms(max_tokens, ignore_eos, self._has_real_engines, passthrough, fingerprint)
+        return _ReplyTerms(
+            max_tokens, ignore_eos, self._has_real_engines, passthrough, fingerprint, is_hidden
+        )
 
     def _resume_from(
         self, token: ResumeToken, http: HttpRequest, options: RequestOptions, model: ApiModel, arrived_ms: int

@@ -61,10 +61,8 @@ class VllmPod(Pod):
         )
         self._share: MemoryShare | None = None
         if shared_name := shared_name_in(url):
-            self._share = MemoryShare(
-                io,
+            self._share = self.engine.share_memory(
                 shared_name,
-                self.engine.memory,
                 takes_work=lambda: not self.why_unavailable(),
                 is_member=lambda name: name in self.members,
             )

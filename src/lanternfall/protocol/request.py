@@ -120,6 +120,10 @@ class Request:
     recovery: Recovery = Recovery.CONTINUE  # That model's.
     # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.
     identity: int = 0
+    window_tokens: int = 0  # The real engines' window that it was accepted under. A resume brings it too.
+    call_seed: int = 0  # The default seed that it shares with the other tries of its call, if it has a key.
+    has_stops: bool = False  # Its scheduler may end it at a stop string.
+    estimated_tokens: int = 0  # What its engine has made so far of a reply that it gives only at the end.
     has_default_deadline: bool = False  # It then also ends after `DEFAULT_DEADLINE_S` without a token.
     worked_s: float = (
         -inf

@@ -114,6 +114,9 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     mobility: Mobility = Mobility.NOWHERE
     # For a move `AT_BLOCKS`: this many tokens of `so_far` end the context, and the rest check the new attempt.
     moved_tokens: TokenCount = 0
+    window_tokens: TokenCount = 0  # As in `Request`, like the next two.
+    names_a_sample: bool = True
+    has_stops: bool = False
 
     @property
     def names(self) -> list[AttemptName]:
@@ -334,6 +337,8 @@ class Render(Message, tag="Render"):
     body: bytes
     is_for_chat_route: bool  # If not, it is a completion or a call to `/tokenize`.
     model: str = DEFAULT_MODEL  # A pod that runs another does not answer.
+    only_counts: bool = False  # No reply will follow, so the prompt need not fit the window.
+    is_shared: bool = False  # The fleet has several tenants.
 
 
 class Rendered(Message, tag="Rendered"):
@@ -347,6 +352,7 @@ class Working(Message, tag="Working"):
 
     attempt: Id
     has_started: bool = True  # If not, it has made no token yet, since its grammar is being compiled.
+    estimated_tokens: Amount = 0  # Of a reply that is not streamed, from the engine's steps.
 
 
 class CacheHit(Message, tag="CacheHit"):

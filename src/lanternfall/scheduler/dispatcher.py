@@ -251,8 +251,15 @@ class Dispatcher:
             self.fail_over(stream, None)
         return True
 
-    def note_engine_died(self, stream: Stream) -> None:
-        """Fails a request under which an engine has died twice running, since it is the likely cause."""
+    def note_engine_died(self, stream: Stream, pod: str) -> None:
+        """Fails a request under which two servers have died in a row, since it is the likely cause."""
+        pods = stream.pool.cluster_state.pods
+        servers = {name: each.load.model.server for name, each in pods.items() if each.load.model}
+        if server := servers.get(pod, 0):  # Its ranks die together.
+            stream.avoid.update([name for name, other in servers.items() if other == server])
+            if server == stream.dead_server:
+                return
+        stream.dead_server = server
         position = self._sequencer.position(stream)
         if stream.engine_died_at_position == position:
             self._lifecycle.fail(stream, ENGINE_DIED)

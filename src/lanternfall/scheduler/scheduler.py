@@ -323,7 +323,7 @@ class Scheduler(Node):
     def _on_declined(self, sender: str, declined: Declined) -> None:
         stream = self.sequencer.find(declined.attempt)
         if stream and declined.failure == ENGINE_DIED and stream.has_attempt(declined.attempt):
-            self.dispatcher.note_engine_died(stream)
+            self.dispatcher.note_engine_died(stream, declined.pod)
         if (stream := self.sequencer.find(declined.attempt)) and stream.hedge:
             self.hedging.on_declined(stream, stream.hedge, declined)
         self.dispatcher.on_declined(sender, declined)

@@ -109,7 +109,7 @@ def test_an_engine_with_several_api_servers_is_examined_only_when_it_is_replaced
         scorings = engine.scorings
         assert all([(await ask(world, [number, 2], 5)).is_exact for number in range(1, 9)])
         assert engine.scorings == scorings
-        engine.weights, engine.patches_s = 1, 0.0  # No call fails, as behind a proxy.
+        engine.weights, engine.spent_s["PATCH"] = 1, 0.0  # No call fails, as behind a proxy.
         heard = await asyncio.gather(*[ask(world, [number, 3], 50) for number in range(1, 9)])
         return heard, faults_in(world)
 

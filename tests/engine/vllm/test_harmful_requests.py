@@ -8,7 +8,7 @@ import pytest
 from lanternfall.engine.remote import health
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
-from tests.api.rig import completion, eventually
+from tests.api.rig import TENANTS, completion, eventually
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
@@ -122,3 +122,60 @@ def test_its_engine_is_back_in_service_within_the_usual_wait_for_news(tmp_path, 
     answer = run_in_virtual_time(0, story)
     assert "error" not in answer
     assert answer["choices"][0]["token_ids"] == reply_to(body)
+
+
+@pytest.mark.parametrize(("seed", "ending"), [(None, "length"), (7, "unsupported_parameter")])
+async def test_a_long_prompt_kills_no_cpu_engine_that_lacks_a_prefix_cache(rig, seed, ending):
+    rig.set_all(caches_prefixes=False, block_tokens=4096)
+    site = await rig.start()
+    answer = (await site.open(completion(5, prompt=[5] * 3000, seed=seed, stream=False))).response.json()
+    assert (answer["error"]["code"] if seed else answer["choices"][0]["finish_reason"]) == ending
+    assert not any(
+        engine.is_dead or pod.engine.model().repeats_itself
+        for engine, pod in zip(rig.engines, rig.pods, strict=True)
+    )
+
+
+@pytest.mark.parametrize(("second", "survives"), [(0, True), (1, False)])
+async def test_the_ranks_of_one_server_count_as_one_death(rig, second, survives):
+    site = await rig.start()
+    rig.set_all(token_s=0.2)
+    await site.open(completion(1000))
+    (stream,), pods = (
+        site.core.sequencer.by_request.values(),
+        list(site.core.pool.cluster_state.pods.values()),
+    )
+    await eventually(lambda: all(pod.load.model for pod in pods))
+    pods[1].load = pods[second].load
+    for pod in pods:
+        site.core.dispatcher.note_engine_died(stream, pod.name)
+    assert site.core.sequencer.holds(stream) == survives
+
+
+async def test_a_tenant_has_one_grammar_compiled_at_a_time_though_it_hangs_up(rig):
+    def asking_for(name, key):
+        return asyncio.create_task(site.run(completion(3, response_format={"type": name}), key))
+
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(tenants=TENANTS[:2]), rig.engines, rig.pods
+    engine.compiled = asyncio.Event()
+    first = asking_for("first", "ada")
+    await eventually(lambda: engine.compiling)
+    first.cancel()
+    await eventually(lambda: not pod.jobs_now)
+    others = [asking_for("second", "ada"), asking_for("third", "bob")]
+    await eventually(
+        lambda: sum(each.is_compiling for each in pod.engine._sequences) == 2 <= engine.compiling
+    )
+    assert engine.compiling == 2
+    engine.compiled.set()
+    assert [each.ending for each in await asyncio.gather(*others)] == ["length"] * 2
+
+
+@pytest.mark.parametrize("status", [400, 500])
+async def test_what_an_engine_says_of_a_request_is_not_logged(rig, caplog, status):
+    site = await rig.start()
+    rig.set_all(fails_with=status)
+    answer = (await site.open(completion(stream=False))).response
+    assert ("a secret" in answer.text, f"answered {status}" in caplog.text) == (status == 400, True)
+    assert "a secret" not in caplog.text

@@ -158,7 +158,8 @@ async def test_the_same_files_at_another_path_are_the_same_model(rig, tmp_path):
     for number, engine in enumerate(rig.engines):
         vars(engine).update(model_source=write_model(tmp_path / f"copy-{number}"), started_s=time.time())
     await rig.start()
-    assert rig.pods[0].engine.model() == rig.pods[1].engine.model() is not None
+    one, other = [replace(pod.engine.model(), server=0) for pod in rig.pods]
+    assert one == other
 
 
 async def test_a_model_changes_with_its_revision_and_not_with_a_restart_of_every_node(rig, later):

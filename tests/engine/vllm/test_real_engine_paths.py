@@ -92,7 +92,9 @@ class Rig:
         **settings: Any,
     ) -> Site:
         urls = [await engine.start() + self.url_query for engine in self.engines]
-        fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
+        fleet = replace(
+            wrapping(urls, profile, prefill_pods, hands_off), **{"tenants": TENANTS[:1]} | settings
+        )
         config = ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         await self._start_recorder(config, members)

@@ -7,7 +7,7 @@ import pytest
 
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.engine.vllm.agents import HISTORY, QUESTION, added_up
+from tests.engine.vllm.agents import HISTORY, QUESTION, TOOLS, added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 CHAT = {"messages": QUESTION, "temperature": 0, "stream": True, "return_token_ids": True}
@@ -156,3 +156,20 @@ async def test_an_engines_cap_on_max_tokens_counts_from_the_start_of_a_reply_tha
     heard = await site.run(completion(100, temperature=0))
     assert (heard.tokens, heard.ending) == (reply_to(completion(20, temperature=0)), "length")
     assert len(rig.calls) > 1
+
+
+async def test_a_conversation_that_is_over_the_window_can_be_counted(rig):
+    rig.set_all(checks_window=True)
+    site, body = await rig.start(), {"messages": [{"role": "user", "content": "word " * 5000}]}
+    counted = await site.open(body, path="/v1/messages/count_tokens")
+    assert counted.response.json() == {"input_tokens": 5000}
+    assert (await site.open(body)).response.json()["error"]["code"] == "context_length_exceeded"
+
+
+async def test_the_first_chats_tools_do_not_hide_the_models_limit_on_a_reply(rig):
+    del rig.engines[1]
+    # A greeting has one token, and its tools another, so only with those does the window end the reply.
+    rig.set_all(has_render_route=False, window_tokens=12, default_max_tokens=10)
+    site = await rig.start()
+    await site.run({"messages": [{"role": "user", "content": "Hi"}], "tools": TOOLS, "stream": True})
+    assert rig.pods[0].engine._backend._renderer._known.default_max_tokens == 10

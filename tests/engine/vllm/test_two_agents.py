@@ -109,6 +109,23 @@ def test_without_the_store_each_agent_keeps_its_share():
     site.run(story)
 
 
+def test_an_agent_that_is_cut_off_from_the_store_keeps_its_claim_until_it_is_gone():
+    site = Site(2)
+    site.world.engines[0].times_calls = True
+
+    async def story(world: World) -> None:
+        far, near = [world.nodes[name] for name in world.pods]
+        far.io.store.read = lambda _, then: then(None)
+        near._share._is_member = lambda name: name != far.io.me.name
+        await asyncio.sleep(60)
+        assert site.shares() == [50, 50]
+        world.kill(far.io.me.name)
+        await asyncio.sleep(20)
+        assert site.shares() == [100]
+
+    site.run(story)
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_agents_that_come_and_go_under_a_flood_never_promise_more_than_the_engine_has(seed):
     site = Site(3, seed=seed)

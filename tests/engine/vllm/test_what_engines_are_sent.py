@@ -2,13 +2,14 @@
 
 import asyncio
 import json
+import time
 from math import inf
 
 import pytest
 
 from lanternfall.api.prompt.workers import _Job
 from lanternfall.protocol.serving import Render
-from tests.api.rig import completion, eventually
+from tests.api.rig import TENANTS, completion, eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_rendering import CHAT, warm_up
 
@@ -69,23 +70,12 @@ async def test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a
         await eventually(lambda: pod.engine._health._mark == engine.started_s)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="an engine has one tokenizer, which is quicker on words it has seen",
-)
-async def test_no_real_engine_tokenises_the_texts_of_two_cache_domains(rig):
-    site, pods = await rig.start(), {}
-    asked = overhear(rig)
-    for key in "ada", "bob":
-        for _ in range(20):
-            headers = {"Authorization": f"Bearer {key}"}
-            (
-                await site.http.post(f"{site.url}/tokenize", json=saying("Hi"), headers=headers)
-            ).raise_for_status()
-        pods[key] = {pod for pod, _ in asked}
-        asked.clear()
-    assert pods["ada"].isdisjoint(pods["bob"])
+async def test_among_tenants_a_text_takes_as_long_as_if_no_word_of_it_had_been_seen(rig):
+    site, body = await rig.start(tenants=TENANTS[:2]), saying("a" * 150_000)
+    await warm_up(rig)
+    began_s = time.monotonic()
+    (await site.open(body, path="/tokenize")).response.raise_for_status()
+    assert time.monotonic() - began_s > 0.35
 
 
 def tool(parameters):
@@ -177,7 +167,18 @@ async def test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it
     assert len({pod for pod, _ in asked}) < len(rig.pods)
 
 
-@pytest.mark.xfail(strict=True, reason="An engine renders on one thread, and a text cannot be cut up.")
+@pytest.mark.parametrize(("tenants", "status"), [(1, 200), (2, 400)])
+async def test_a_lone_engine_that_tenants_share_is_sent_no_text_that_is_far_over_its_window(
+    rig, tenants, status
+):
+    del rig.engines[1]
+    site = await rig.start(tenants=TENANTS[:tenants])
+    assert (await site.open({"prompt": "words " * 40_000}, path="/tokenize")).response.status_code == status
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An engine renders on one thread, and a text cannot be cut up."
+)
 async def test_a_fleet_of_one_engine_renders_a_short_text_while_it_has_a_long_one(rig):
     del rig.engines[1]
     site = await rig.start()

@@ -2,6 +2,7 @@
 
 Sampling is fixed at admission. A request with no seed gets one that is derived from its id. The id is random and
 comes back with every resume, so any scheduler can have the same reply made again, and nothing has to be stored.
+The tries of a call are billed as one, so they share a seed that is derived from its key. Event ids carry that.
 
 Most replies need only their tokens, and schedulers write their text. One that asks for more, such as tool calls
 or logprobs, is a *passthrough*: the engine gets the client's fields as they came, and its deltas are passed back.
@@ -47,6 +48,17 @@ def _checked_part(value: Any, checked: Any) -> Any:
     return list(map(_checked_part, value, checked)) if isinstance(checked, list) else value
 
 
+def hides_reasoning(options: RequestOptions, *, parses_reasoning: bool) -> bool:
+    """If so, its client must not get the reply's token ids either."""
+    if not isinstance(is_included := options.passed_on.get("include_reasoning", True), bool):
+        raise invalid("include_reasoning", "must be true or false")
+    return parses_reasoning and not is_included
+
+
+def seed_from(name: bytes) -> int:
+    return int.from_bytes(blake2s(name, digest_size=7).digest())
+
+
 def passthrough_for(
     options: RequestOptions, max_tokens: int, *, chat: bool, parses_reasoning: bool
 ) -> Passthrough | None:
@@ -55,7 +67,13 @@ def passthrough_for(
         return None
     if options.n > 1 and options.temperature == 0:
         raise invalid("n", "must be 1 when `temperature` is 0")
-    fields = options.passed_on
+    fields = {
+        name: value
+        for name, value in options.passed_on.items()
+        if name != "include_reasoning" or value is True
+    }
+    if hides_reasoning(options, parses_reasoning=chat and parses_reasoning):
+        fields["include_reasoning"] = False
     if chat:
         # The prompt goes as tokens. Some parsers number a tool call by the earlier ones, so those are stubbed in.
         calls = [call for message in options.messages or () for call in message.tool_calls or ()]
@@ -70,7 +88,7 @@ def passthrough_for(
 
 
 def sampling_for(
-    options: RequestOptions, max_tokens: int, request_id: str, passthrough: Passthrough | None
+    options: RequestOptions, max_tokens: int, default_seed: int, passthrough: Passthrough | None
 ) -> Sampling:
     if options.sim_output_tokens:
         raise invalid("sim_output_tokens", "needs simulated engines", "unsupported_parameter")
@@ -78,7 +96,7 @@ def sampling_for(
         raise invalid("min_tokens", f"must not be above the token limit, which is {max_tokens}")
     seed = options.seed
     if seed is None or seed == NO_SEED:
-        seed = int.from_bytes(blake2s(request_id.encode(), digest_size=7).digest())
+        seed = default_seed
     # Each further choice is asked for with the next seed, which must be one that vLLM's API takes.
     if seed < NO_SEED < seed + options.n or seed + options.n > 2**63:
         raise invalid(

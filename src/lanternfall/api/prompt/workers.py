@@ -190,6 +190,8 @@ _AWAIT_PODS_S, _POLL_S = 1.0, 0.05
 _MAX_FAILURES = 4
 _RENDER_S_PER_BYTE = 5e-6  # Twice what the costliest text took. A pod is given that much longer to answer.
 _LONG_BODY_BYTES, _LONG_POLL_S = 16 * 1024, 0.01
+_ALWAYS_RENDERED_BYTES = 200_000  # They take an engine about 0.2 s.
+_MOST_BYTES_PER_TOKEN = 8  # About twice what prose has.
 MAX_UNAUTHENTICATED_RENDER_BYTES = 64 * 1024
 _NEEDS_KEY = ApiError(
     413, "body_too_large", f"A body of over {MAX_UNAUTHENTICATED_RENDER_BYTES} bytes needs a key here."
@@ -277,6 +279,7 @@ class EngineRendering:
                 body,
                 _MAX_WAIT_S,
                 is_for_chat_route=dialect is not None,
+                only_counts=True,
             )
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
@@ -310,9 +313,15 @@ class EngineRendering:
         wait_s: float,
         *,
         is_for_chat_route: bool = False,
+        only_counts: bool = False,
         resumed_id: str = "",
     ) -> RenderedPrompt:
-        ask = Render(self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route, model)
+        is_shared = connection.quota.cpu.share < 1
+        if is_shared and not resumed_id:
+            self._check_size(model, len(body))
+        ask = Render(
+            self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route, model, only_counts, is_shared
+        )
         self._answers[ask.id] = asyncio.Queue()
         try:
             async with asyncio.timeout(wait_s):
@@ -326,6 +335,16 @@ class EngineRendering:
             raise replace(error, ends_stream_of=resumed_id) from None
         finally:
             del self._answers[ask.id]
+
+    def _check_size(self, model: str, size_bytes: int) -> None:
+        """Every tenant waits while a lone engine renders, so it is sent no more than its window could hold."""
+        most_bytes = max(
+            _MOST_BYTES_PER_TOKEN * self._scheduler.engine_window_tokens(model), _ALWAYS_RENDERED_BYTES
+        )
+        state = self._scheduler.fleet_state.of_model.get(model)
+        if size_bytes > most_bytes and state and len(state.pods) == 1:
+            problem = f"Tenants share one engine, so a text may have {most_bytes} bytes. Send token ids."
+            raise ApiError(400, "context_length_exceeded", problem)
 
     def _release_when_done(self, ask_id: int, renders: asyncio.Semaphore) -> None:
         """Otherwise a caller with a deadline of a millisecond could queue any amount at the engines."""

@@ -67,7 +67,9 @@ class StreamLimits:
 
         def position() -> int:
             unsent = b"" if stream.parsed.streamed else self._scheduler.reply_so_far(request)
-            return max(stream.sse_encoder.position, len(unsent) // TOKEN_BYTES)
+            # An engine never says how much it made of an unstreamed passthrough that was abandoned.
+            lost_tokens = request.estimated_tokens if stream.is_over and not stream.source.end else 0
+            return max(stream.sse_encoder.position, len(unsent) // TOKEN_BYTES) or lost_tokens
 
         self.tokens.open(
             stream, limits, 0 if request.resume else len(request.tokens) // TOKEN_BYTES, position

@@ -62,6 +62,7 @@ class Outcome:
         self._hit = Hit.FIXED if token else Hit.MEASURED
         self._inherited = self._outline_plans() if token else ()
         self._dating = Dating.WAITING
+        self._request = request
         self._model_tag = parsed.model.tag
         self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
         self._token_ms = 0
@@ -105,6 +106,8 @@ class Outcome:
             self.outline,
             self._model_tag,
             self._cut_to_tokens,
+            self._request.window_tokens,
+            self._request.call_seed,
         )
 
     # What happens to the leg.

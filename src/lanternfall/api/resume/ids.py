@@ -37,7 +37,8 @@ _EVENT_ID = re.compile(
     r"\.(?P<cached>[0-9]{0,9})\.(?P<identity>[0-9a-f]{1,16})-(?P<model>[0-9a-f]{1,12})"
     r"\.(?P<attempt>(?:[0-9a-f]{1,8}-){2}[0-9a-f]{1,8})?\.(?P<dating>[wsc])(?P<token_ms>[0-9a-f]{1,12})"
     r"\.(?P<source>[A-Za-z0-9_-]*)~(?P<dialect>[A-Za-z0-9_-]*)"
-    r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*?)(?:~(?P<cut>[0-9]{1,9}))?\.)"
+    r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*?)"
+    r"(?:~w(?P<window>[0-9]{1,9})s(?P<seed>[0-9a-f]{1,14}))?(?:~(?P<cut>[0-9]{1,9}))?\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
     re.ASCII,
 )
@@ -82,6 +83,8 @@ class Stem(NamedTuple):
     model_tag: int  # `ApiModel.tag`.
     # The length of a prompt that was cut to fit the engines' window, since another scheduler may know another.
     cut_to_tokens: int = 0
+    window_tokens: int = 0  # As in `Request`, like the next.
+    call_seed: int = 0
 
     def around_marks(self, request_id: str) -> tuple[str, str]:
         """Spells what comes before its marks, and what comes after them."""
@@ -89,6 +92,8 @@ class Stem(NamedTuple):
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
         # Clients treat an id as one word.
         plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
+        if self.window_tokens or self.call_seed:
+            plan += f"~w{self.window_tokens}s{self.call_seed:x}"
         if self.cut_to_tokens:
             plan += f"~{self.cut_to_tokens}"
         before = (
@@ -146,6 +151,8 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         ),
         model_tag=int(parts["model"], 16),
         cut_to_tokens=int(parts["cut"] or 0),
+        window_tokens=int(parts["window"] or 0),
+        call_seed=int(parts["seed"] or "0", 16),
     )
 
 

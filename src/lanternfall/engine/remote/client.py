@@ -58,6 +58,9 @@ class Generation(NamedTuple):
     handoff: Handoff | None = None  # From another engine's `prefill` of the same prompt.
     adapter: str = ""
     offloads: bool = True  # Whether the engine may copy its KV cache to host memory.
+    may_be_cut: bool = False  # A scheduler may end it at a stop string, so its cache hit is wanted first.
+    needs_seed: bool = True  # Its client chose the seed.
+    sends_seed: bool = True
 
 
 class Output(NamedTuple):
@@ -65,7 +68,7 @@ class Output(NamedTuple):
 
     tokens: list[int]
     end: int = GOES_ON
-    cached_tokens: int | None = None  # With the ending, if the engine has `--enable-prompt-tokens-details`.
+    cached_tokens: int | None = None  # By the ending, if the engine has `--enable-prompt-tokens-details`.
     delta: Delta | None = None  # Only a passthrough reply has one.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
@@ -173,6 +176,14 @@ class EngineClient(ABC):
         """Has the engine compile and cache a request's grammar."""
         raise NotImplementedError
 
+    async def wave(self) -> None:
+        """Makes a call that changes `waves`, and nothing else."""
+        return
+
+    async def waves(self) -> float:
+        """Returns a figure that changes whenever any client has waved."""
+        return 0.0
+
     def kept_clear(self) -> AbstractAsyncContextManager[None]:
         """Within this, an examination may send prompts of any length."""
         return nullcontext()
@@ -181,6 +192,11 @@ class EngineClient(ABC):
     def survives_preemption(self) -> bool:
         """Whether the engine can be left to preempt replies when its memory runs out."""
         return False
+
+    @property
+    def keeps_seeds(self) -> bool:
+        """Whether every request can be sent with its seed."""
+        return True
 
     # HTTP.
 

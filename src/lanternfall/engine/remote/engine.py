@@ -34,6 +34,7 @@ from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.rendering import RenderRequests
 from lanternfall.engine.remote.requests import AHEAD_TOKENS, EngineRequests
 from lanternfall.engine.remote.sequence import (
+    SMALLER_WINDOW,
     Export,
     News,
     RemoteSequence,
@@ -41,6 +42,7 @@ from lanternfall.engine.remote.sequence import (
     sampling_of,
     window_failure,
 )
+from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.engine.remote.silence import SilenceWatch
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
@@ -171,6 +173,11 @@ class RemoteEngine(Engine[RemoteSequence]):
                 sequence.abort()
             await self._client.aclose()
 
+    def share_memory(
+        self, name: str, takes_work: Callable[[], bool], is_member: Callable[[str], bool]
+    ) -> MemoryShare:
+        return MemoryShare(self._io, name, self.memory, self._client, takes_work, is_member)
+
     def is_starting(self) -> bool:
         return self._health.is_starting
 
@@ -222,7 +229,10 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._sequences[sequence] = None
         self.catch_up(sequence)
         served = self._identity.served
-        error = window_failure(offer.context_tokens, self.window_tokens)
+        window_tokens = (offer.reply and offer.reply.window_tokens) or self.window_tokens
+        error = window_failure(offer.context_tokens, window_tokens)
+        if offer.context_tokens >= self.window_tokens and (offer.urgency <= Urgency.MIGRATE or not error):
+            error = SMALLER_WINDOW
         if error := error or self._identity.adapter_failure(offer.adapter):
             sequence.give_up(DeclineReason.BROKEN, error)
         elif not served or offer.identity != served.id_with(offer.adapter):
@@ -419,11 +429,11 @@ class RemoteEngine(Engine[RemoteSequence]):
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[RemoteSequence, int]] = []
         news: list[tuple[RemoteSequence, News]] = []
-        is_working = self._health.finishes_replies
+        is_working, steps = self._health.finishes_replies, self.steps()
         for sequence in only or self._decoding:
             if sequence.end != GOES_ON or sequence.has_given_up:
                 ended.append((sequence, sequence.end))
-            news += [(sequence, message) for message in sequence.take_news(is_engine_well=is_working)]
+            news += [(sequence, message) for message in sequence.take_news(steps, is_engine_well=is_working)]
             # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
             # its ending.
             if (packed := sequence.take_rows(sequence.end)) and not (

@@ -2,7 +2,8 @@
 
 What matters about a failure is whose fault it is, since that decides whether to try again. Only an error in the
 request itself is permanent, and only its text is shown to the client. A refused key or an unknown model is the
-pod's fault, and another pod may do better. The details of those are for the operator.
+pod's fault, and another pod may do better. The details of those are for the operator. An engine may quote a request
+that it rejects or fails on, so its words about those are never logged.
 """
 
 import msgspec
@@ -14,6 +15,7 @@ from lanternfall.protocol.reply import DIVERGED, EngineFailure
 _REQUEST_AT_FAULT = (400, 413, 422)
 _FROM_A_PROXY = (502, 503, 504)  # Unless the body is in OpenAI's form.
 _FULL = (429, 503)
+_NOT_ABOUT_THE_REQUEST = (401, 404, *_FULL)
 _MAX_MESSAGE_CHARACTERS = 500
 _FAILED = EngineFailure(502, "engine_error", "The engines failed this request. The pods' logs say why.")
 OTHER_ADAPTER = EngineFailure(
@@ -76,7 +78,7 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
             return EngineAway(f"{path} answered {status}: {body[:_MAX_MESSAGE_CHARACTERS]!r}", status=status)
         complaint = _Complaint(body.decode(errors="replace"))
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
-    detail = f"{path} answered {code}: {message}"
+    detail = f"{path} answered {code}" + (f": {message}" if code in _NOT_ABOUT_THE_REQUEST else "")
     if code in _FULL:
         return EngineFull(detail, status=status)
     if code not in _REQUEST_AT_FAULT:

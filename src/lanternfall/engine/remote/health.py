@@ -260,8 +260,11 @@ class EngineHealth:
             self._set_fault(_DRAINING)
             return
         self._listener.on_restart()  # It has probably restarted by the time that it answers again.
+        words = (
+            f": {error.failure.message}" * error.failure.is_permanent
+        )  # A check holds nothing of a tenant's.
         self._set_fault(
-            f"its engine is {'refused' if isinstance(error, Refused) else 'not serving'}: {error}"
+            f"its engine is {'refused' if isinstance(error, Refused) else 'not serving'}: {error}{words}"
         )
 
     def _judge_hand_offs(self) -> None:

@@ -13,6 +13,7 @@ import logging
 import random
 from collections.abc import Callable
 from hashlib import sha256
+from zlib import crc32
 
 import msgspec
 from msgspec.structs import replace
@@ -212,10 +213,11 @@ class IdentityCheck:
         evidence = record.evidence
         defaults = SamplingDefaults() if evidence.samples_plainly else evidence.defaults
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
-        repeats_itself = evidence.repeats_itself and not may_draft
+        repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
+        server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
         is_proven = bool(self._flags) and self._files.are_proven(BASE)
         self.served = ServedModel(
-            self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven
+            self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven, server
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 
 from lanternfall.engine.remote.backend import Backend
@@ -12,6 +13,9 @@ from lanternfall.protocol.serving import Render, Rendered
 log = logging.getLogger(__name__)
 
 _TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
+# A tokenizer may be quicker on words that another tenant has sent. So among tenants, an answer takes as long as
+# the costliest text of its size would.
+_LEAST_S, _S_PER_BYTE = 0.01, 2.5e-6
 
 
 class RenderRequests:
@@ -32,6 +36,7 @@ class RenderRequests:
         task.add_done_callback(self._tasks.discard)
 
     async def _answer(self, sender: str, ask: Render) -> None:
+        due_s = time.monotonic() + _LEAST_S + len(ask.body) * _S_PER_BYTE
         try:
             async with asyncio.timeout(_TIMEOUT_S):
                 answer = Rendered(ask.id, await self._backend.render(ask), None)
@@ -42,4 +47,6 @@ class RenderRequests:
             if not error.failure.is_permanent:
                 log.warning("the engine did not render a prompt: %s", error)
             answer = Rendered(ask.id, None, error.failure)
+        if ask.is_shared:
+            await asyncio.sleep(due_s - time.monotonic())
         self._io.send(sender, answer)

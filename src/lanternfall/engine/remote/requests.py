@@ -17,6 +17,7 @@ from lanternfall.engine.remote.errors import (
     EngineFull,
     EngineUnreached,
 )
+from lanternfall.engine.remote.grammars import GrammarQueue
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.sequence import (
@@ -65,6 +66,7 @@ class EngineRequests:
         self._remember = remember
         self._window_tokens = window_tokens
         self._proofs = proofs
+        self._grammars = GrammarQueue(client)
         self._has_met_stranger = False
 
     async def run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
@@ -156,7 +158,7 @@ class EngineRequests:
         sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
         prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
         if passthrough and self._client.may_have_grammar(passthrough):
-            await self._compile(sequence, passthrough)
+            await self._compile(sequence, reply.tenant, passthrough)
         if not (export and export.end_tokens == offer.context_tokens):
             await self._fetch(sequence)
             export = None
@@ -175,6 +177,8 @@ class EngineRequests:
             handoff=sequence.handoff_of(export) if export else None,
             adapter=offer.adapter,
             offloads=sequence.offloads,
+            may_be_cut=reply.has_stops and not reply.so_far,
+            needs_seed=reply.names_a_sample,
         )
         length = prompt_tokens
         self._grow(sequence, length)
@@ -182,8 +186,8 @@ class EngineRequests:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
-                    # An engine gives its hit only as a reply ends, which one that moves or is cut short never does.
-                    if not sequence.knows_hit and (output.end != GOES_ON or (export and output.tokens)):
+                    has_hit = output.end != GOES_ON or output.cached_tokens is not None
+                    if not sequence.knows_hit and (has_hit or (export and output.tokens)):
                         sequence.knows_hit = True
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
@@ -198,9 +202,9 @@ class EngineRequests:
         finally:
             self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
 
-    async def _compile(self, sequence: RemoteSequence, passthrough: Passthrough) -> None:
+    async def _compile(self, sequence: RemoteSequence, tenant: str, passthrough: Passthrough) -> None:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
-        compiling = asyncio.create_task(self._client.compile_grammar(passthrough))
+        compiling = asyncio.create_task(self._grammars.compile(tenant, passthrough))
         try:
             if (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
                 with suppress(EngineError):  # The request itself will be told what is wrong.
@@ -221,6 +225,7 @@ class EngineRequests:
         if sequence.outputs == 1:
             self._steps.add_streams(not sequence.is_whole, self._io.now_s())
             self._remember(sequence, sequence.prompt)
+            sequence.began_at_steps = self._steps.steps(self._io.now_s())
         elif not sequence.is_whole:
             self._steps.note_tokens(len(output.tokens))
         sequence.wake()

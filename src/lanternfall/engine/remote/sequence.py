@@ -92,6 +92,7 @@ class RemoteSequence(Sequence):
     is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
     went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
     knows_hit: bool = False  # `computed_tokens` has counted the request for its reply.
+    began_at_steps: float = 0.0  # The engine's count of steps at its first output.
     outputs: int = 0  # How many times the engine has given it tokens.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -165,7 +166,7 @@ class RemoteSequence(Sequence):
             for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
         )
 
-    def take_news(self, *, is_engine_well: bool) -> list[News]:
+    def take_news(self, steps: float, *, is_engine_well: bool) -> list[News]:
         """Returns what its scheduler must hear ahead of its tokens. Call before `take_rows`."""
         news: list[News] = []
         has_ended = self.end != GOES_ON
@@ -177,15 +178,16 @@ class RemoteSequence(Sequence):
             hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
             news += [] if hit_tokens is None else [CacheHit(self.attempt, hit_tokens)]
         if not (has_ended or self.has_given_up):
-            news += self._signs_of_work(is_engine_well=is_engine_well)
+            news += self._signs_of_work(steps, is_engine_well=is_engine_well)
         self.polled_outputs = self.outputs
         return [*news, *self._take_passthrough()]
 
-    def _signs_of_work(self, *, is_engine_well: bool) -> list[Working]:
+    def _signs_of_work(self, steps: float, *, is_engine_well: bool) -> list[Working]:
         if self.is_compiling:
             return [Working(self.attempt, has_started=False)] if is_engine_well else []
         if self.is_whole:  # All that can be known is that the engine has its request, and is well.
-            return [Working(self.attempt)] if is_engine_well and self.outputs else []
+            working = Working(self.attempt, estimated_tokens=max(int(steps - self.began_at_steps), 0))
+            return [working] if is_engine_well and self.outputs else []
         return [Working(self.attempt)] if self.outputs > self.polled_outputs and not self.unsent else []
 
     def _take_passthrough(self) -> list[PassthroughDeltas]:
@@ -226,6 +228,9 @@ _GREEDY = Sampling(seed=0, temperature=0.0)
 _TOO_LONG = EngineFailure(
     400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
 )
+SMALLER_WINDOW = EngineFailure(
+    502, "engine_error", "The engines that are left have too small a context window for this reply."
+)
 
 
 def sampling_of(reply: Reply) -> Sampling:
@@ -256,7 +261,15 @@ class Continuation:
     def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
         given, sampling = reply.given, sampling_of(reply)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
-        max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
+        context_tokens, passthrough = len(context) // TOKEN_BYTES, sampling.passthrough
+        due_tokens = min(
+            reply.max_tokens - given_tokens,
+            passthrough.max_tokens if passthrough else reply.max_tokens,
+            (reply.window_tokens or window_tokens) - context_tokens,
+        )
+        max_tokens = min(due_tokens, window_tokens - context_tokens)
+        # A choice of this length has met this engine's window, which is smaller than the reply's own.
+        self._cut_tokens, self._choice_tokens = max_tokens if max_tokens < due_tokens else None, 0
         self._left_tokens, self._resumed, self._so_far, self._held = (
             max_tokens,
             reply.resumed,
@@ -264,10 +277,9 @@ class Continuation:
             b"",
         )
         self._overrun = EngineError("it made more tokens than it was asked for")
-        if (passthrough := sampling.passthrough) and passthrough.choices > 1:
+        if sampling.choices > 1:
             self._left_tokens = reply.max_tokens
             self._overrun = EngineError("its choices are too long", _TOO_LONG)
-            max_tokens = min(max_tokens, passthrough.max_tokens)
         sampling = replace(sampling, min_tokens=max(sampling.min_tokens - given_tokens, 0))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
 
@@ -280,6 +292,10 @@ class Continuation:
         self._left_tokens -= len(output.tokens)
         if self._left_tokens < 0:
             raise self._overrun
+        self._choice_tokens += len(output.tokens)
+        if self._cut_tokens and self._choice_tokens >= self._cut_tokens:
+            raise EngineError("its context window is too small for a reply", SMALLER_WINDOW)
+        self._choice_tokens *= not output.ends_choice
         tokens = array("I", output.tokens).tobytes()
         repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
         has_matched = self._unverified.startswith(repeated)

@@ -3,17 +3,25 @@
 An engine that was discovered has two agents while it passes from one replica to another. Each claims a share in one
 record of the store, by compare-and-set. It takes only what no other claims, and stops using a share before it gives
 that up. So the new agent serves before the old one stops, and while the store is away each keeps what it has.
+
+An agent that is cut off from the store looks dead there, though a scheduler may still give it work. It can use its
+share only if it reaches the engine, so the engine is the witness: such an agent waves to it, and no claim lapses
+while the engine counts waves.
 """
 
+import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from hashlib import sha256
 from math import ceil
 
 import msgspec
 from msgspec import Struct
 
+from lanternfall.engine.remote.client import EngineClient
+from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.protocol.node import NodeIO, StoreEntry
 
@@ -36,12 +44,16 @@ class MemoryShare:
         io: NodeIO,
         engine_name: str,
         memory: MemoryAccount,
+        client: EngineClient,
         takes_work: Callable[[], bool],
         is_member: Callable[[str], bool],
     ) -> None:
         self._io = io
         self._key = f"shares.{sha256(engine_name.encode()).hexdigest()[:32]}"
         self._memory = memory
+        self._client = client
+        self._calling: asyncio.Task[None] | None = None  # To wave, or to count waves.
+        self._waves: float | None = None
         self._takes_work = takes_work
         self._is_member = is_member
         self._others: dict[str, Claim] = {}  # By agent. They outlast a store that loses the record.
@@ -66,6 +78,7 @@ class MemoryShare:
 
     def _on_read(self, entry: StoreEntry | None) -> None:
         if entry is None:
+            self._call_engine(self._client.wave)
             self._poll_later()
             return
         memory, stored = self._memory, self._claims_in(entry)
@@ -94,11 +107,23 @@ class MemoryShare:
             return {}
 
     def _note_others(self, stored: dict[str, Claim]) -> None:
-        """An agent's claim lapses once it has left the cluster, since no scheduler then gives it work."""
+        """An agent's claim lapses once it has left the cluster, and the engine has not heard from it either."""
         known = {name: claim for name, claim in (self._others | stored).items() if name != self._io.me.name}
         unlisted = [name for name in known if not self._is_member(name)]
-        self._unlisted_polls = Counter({name: self._unlisted_polls[name] + 1 for name in unlisted})
+        self._unlisted_polls = Counter({name: self._unlisted_polls[name] for name in unlisted})
+        if unlisted:
+            self._call_engine(self._count_waves)
         self._others = {n: claim for n, claim in known.items() if self._unlisted_polls[n] < _UNLISTED_POLLS}
+
+    def _call_engine(self, call: Callable[[], Coroutine[None, None, None]]) -> None:
+        if not self._calling or self._calling.done():
+            self._calling = asyncio.create_task(call())
+
+    async def _count_waves(self) -> None:
+        with suppress(EngineError):
+            before, self._waves = self._waves, await self._client.waves()
+            for name, polls in self._unlisted_polls.items():
+                self._unlisted_polls[name] = polls + 1 if self._waves == before else 0
 
     def _due_percent(self) -> int:
         """Those that take work get equal shares. If none does, none gives way, since the store may then go."""

@@ -33,8 +33,9 @@ from lanternfall.engine.remote.client import (
 )
 from lanternfall.engine.remote.errors import EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
-from lanternfall.engine.vllm.cpu import PrefillGuard, check_spare_slot, looks_like_cpu
-from lanternfall.engine.vllm.metrics import MARK_METHOD, SLOT_METRICS, Metrics
+from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
+from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter
+from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHOD, Metrics
 from lanternfall.engine.vllm.wire import (
     CHAT_COMPLETIONS,
     COMPLETIONS,
@@ -42,6 +43,7 @@ from lanternfall.engine.vllm.wire import (
     STREAMED,
     Answer,
     answers_in,
+    check_counted,
     check_prompt,
     checked_answer,
     deltas_of,
@@ -158,9 +160,19 @@ class VllmClient(EngineClient):
         return Metrics(b"")
 
     async def leave_mark(self) -> None:
-        """Makes the call whose duration becomes `Metrics.mark`. It has no route, so it gets `404`."""
+        """Makes the call whose duration becomes `Metrics.mark`."""
+        await self._call_no_route(MARK_METHOD)
+
+    async def wave(self) -> None:
+        await self._call_no_route(WAVE_METHOD)
+
+    async def waves(self) -> float:
+        return (await self.some_metrics(HTTP_SECONDS)).seconds_on(WAVE_METHOD)
+
+    async def _call_no_route(self, method: str) -> None:
+        """It gets `404`, and the server's metrics show how long that took."""
         with suppress(EngineError):
-            async with self._call(MARK_METHOD, "/lanternfall", timeout=aiohttp.ClientTimeout(total=_MARK_S)):
+            async with self._call(method, "/lanternfall", timeout=aiohttp.ClientTimeout(total=_MARK_S)):
                 pass
 
     def learn_device(self, metrics: Metrics) -> None:
@@ -191,6 +203,11 @@ class VllmClient(EngineClient):
     def survives_preemption(self) -> bool:
         """A CPU engine may die if it preempts: see `PrefillGuard`."""
         return not self.is_cpu
+
+    @property
+    def keeps_seeds(self) -> bool:
+        """`PrefillGuard` needs the prefix cache for a long prompt."""
+        return self.caches_prefixes or not self.is_cpu
 
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
@@ -268,6 +285,11 @@ class VllmClient(EngineClient):
                 pass
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
+        prompt_tokens = len(generation.prompt) // TOKEN_BYTES
+        if not self.keeps_seeds and self._would_split(prompt_tokens, generation.sampling):
+            if generation.needs_seed:
+                raise EngineError("a long prompt with a seed would kill it", NO_LONG_SEEDED_PROMPTS)
+            generation = generation._replace(sends_seed=False)
         return (self._generate_whole if generation.sampling.is_whole else self._generate_streamed)(generation)
 
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
@@ -287,7 +309,12 @@ class VllmClient(EngineClient):
                     yield Output([], ends_prefill=True)
                 answer, data = await self._answer_whole(choice, model, end_turn)
             answers.append(answer)
-            if len(lines := lines + whole_choice_of(data, index)) > MAX_REPLY_BYTES:
+            if await self._was_cut(choice, answer):
+                answer.choices[0].finish_reason = "length"
+            if (
+                len(lines := lines + whole_choice_of(data, index, answer.choices[0].finish_reason))
+                > MAX_REPLY_BYTES
+            ):
                 raise EngineError("a relayed reply is too large", TOO_LARGE)
         tokens = [token for answer in answers for token in answer.choices[0].token_ids or ()]
         counts = [answer.reasoning_tokens for answer in answers if answer.reasoning_tokens is not None]
@@ -297,15 +324,31 @@ class VllmClient(EngineClient):
         end = ENDS[answers[-1].choices[0].finish_reason]
         yield Output(tokens, end, (warmed or answers[0]).cached_tokens, last)
 
+    async def _was_cut(self, generation: Generation, answer: Answer) -> bool:
+        """Unstreamed, vLLM says `tool_calls` even at the limit. Only it knows whether the last token is an EOS."""
+        choice = answer.choices[0]
+        if choice.finish_reason != "tool_calls" or choice.stop_reason is not None or not choice.token_ids:
+            return False
+        if len(choice.token_ids) < min(generation.max_tokens, await self.max_reply_tokens()):
+            return False
+        body = {
+            "prompt": [0],
+            "allowed_token_ids": choice.token_ids[-1:],
+            "ignore_eos": generation.ignore_eos,
+        }
+        forced = await self.post(COMPLETIONS, body | _ONE_GREEDY_TOKEN, _Forced)
+        return [each.finish_reason for each in forced.choices] != ["stop"]
+
     async def _answer_whole(
         self, generation: Generation, model: dict[str, Any], end_turn: Callable[[], None]
     ) -> tuple[Answer, bytes]:
         prompt, passthrough = generation.prompt, generation.sampling.passthrough
 
         async def ask() -> bytes:
-            options = options_for(generation) | model
+            reasoning = ReasoningFilter(passthrough)
+            options = options_for(generation) | model | reasoning.options
             async with self._complete(prompt, generation.salt, options, passthrough) as (body, check_cache):
-                data = bytes(await body.read())
+                data = reasoning.apply(bytes(await body.read()))
                 check_cache()
                 return data
 
@@ -329,6 +372,7 @@ class VllmClient(EngineClient):
             probing.cancel()
         if len(answer.choices) != 1 or not answer.choices[0].finish_reason:
             raise EngineError("a reply has no finish_reason")
+        check_counted(answer, len(answer.choices[0].token_ids or ()))
         if passthrough and passthrough.chat:
             check_prompt(answer.prompt_token_ids, prompt)
         self.last_token_s = time.monotonic()
@@ -362,18 +406,22 @@ class VllmClient(EngineClient):
         cold_tokens = 1 if generation.handoff else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
             warmed = None
-            if self._would_split(cold_tokens, generation.sampling):
+            if self.caches_prefixes and (
+                self._would_split(cold_tokens, generation.sampling)
+                or (generation.may_be_cut and cold_tokens > self.block_tokens)
+            ):
                 warmed = await self._one_token(prompt, salt, model)
             ending, last = None, Answer()
             # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
             held, is_fetching = list[Output](), generation.handoff is not None
-            options = options_for(generation) | model
+            reasoning, made_tokens = ReasoningFilter(passthrough), 0
+            options = options_for(generation) | model | reasoning.options
             async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
                 events,
                 check_cache,
             ):
-                yield Output([])
-                async for last, data, came_s in answers_in(events):
+                yield Output([], cached_tokens=warmed.cached_tokens if warmed else None)
+                async for last, data, came_s in answers_in(events, reasoning.apply):
                     if not is_prompt_checked:
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
@@ -383,6 +431,7 @@ class VllmClient(EngineClient):
                             end_turn()
                         self.last_token_s = time.monotonic()
                         tokens, delta = choice.token_ids or [], None
+                        made_tokens += len(tokens)
                         if passthrough:
                             *pieces, (tokens, delta) = deltas_of(data, index)
                             held += [Output(ids, delta=piece, came_s=came_s) for ids, piece in pieces]
@@ -398,6 +447,7 @@ class VllmClient(EngineClient):
                             ending = output  # It waits for the usage, which comes straight after it.
         if ending is None:
             raise EngineError("a stream ended with no finish_reason")
+        check_counted(last, made_tokens)
         # A hit on what the one-token request had just computed saved nothing, so report that request's hit.
         cached_tokens = warmed.cached_tokens if warmed else last.cached_tokens
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)

@@ -8,6 +8,12 @@ from lanternfall.engine.vllm.metrics import Metrics
 from lanternfall.protocol.reply import EngineFailure
 
 _STREAMS_TOKENS = 256  # Each running stream takes one token of a step's budget.
+NO_LONG_SEEDED_PROMPTS = EngineFailure(
+    400,
+    "unsupported_parameter",
+    "CPU engines with no prefix cache cannot take a seed with so long a prompt.",
+    "seed",
+)
 
 
 def looks_like_cpu(cache_config: dict[str, str]) -> bool:
@@ -30,7 +36,7 @@ class PrefillGuard:
     vLLM splits a prefill only when a step's budget of tokens runs out. So prompts take turns to enter the
     engine, in order, and those that have entered and have no token yet must fit one step together. A prompt that
     is too long for that enters alone. If it is sampled, it is first prefilled greedily, which leaves only its
-    last block to compute.
+    last block to compute. With no prefix cache, it must go without its seed.
     """
 
     def __init__(self, step_tokens: int) -> None:

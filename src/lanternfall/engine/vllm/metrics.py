@@ -18,8 +18,8 @@ _RUNNING = "vllm:num_requests_running"
 _WAITING = "vllm:num_requests_waiting"
 _ADAPTERS = "vllm:lora_requests_info"
 _HTTP_REQUESTS = "http_requests_total"
-_HTTP_SECONDS = "http_request_duration_seconds_sum"
-MARK_METHOD = "PATCH"  # No route of vLLM's takes it, so no other client has a reason to send it.
+HTTP_SECONDS = "http_request_duration_seconds_sum"
+MARK_METHOD, WAVE_METHOD = "PATCH", "PUT"  # No route of vLLM's takes these, so no other client sends them.
 _DRAFTS = "vllm:spec_decode_num_drafts_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
@@ -30,7 +30,7 @@ _WANTED = (
     EXPIRED_EXPORTS,
     _CACHE_CONFIG,
     _CACHE_USED,
-    _HTTP_SECONDS,
+    HTTP_SECONDS,
     _DRAFTS,
     *SLOT_METRICS,
     *PROGRESS_METRICS,
@@ -63,15 +63,17 @@ class Metrics:
 
     @property
     def times_calls(self) -> bool:
-        return bool(self._samples[_HTTP_SECONDS])
+        return bool(self._samples[HTTP_SECONDS])
 
     @property
     def mark(self) -> float | None:
         """How long the server took over `leave_mark`. That is timed to the nanosecond, so no two servers agree."""
-        marks = [
-            each.value for each in self._samples[_HTTP_SECONDS] if each.labels.get("method") == MARK_METHOD
-        ]
-        return sum(marks) or None
+        return self.seconds_on(MARK_METHOD) or None
+
+    def seconds_on(self, method: str) -> float:
+        return sum(
+            [each.value for each in self._samples[HTTP_SECONDS] if each.labels.get("method") == method]
+        )
 
     @property
     def cache_config(self) -> dict[str, str]:

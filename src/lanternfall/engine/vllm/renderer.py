@@ -13,6 +13,7 @@ import asyncio
 import logging
 import random
 from array import array
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from string import ascii_lowercase
@@ -38,6 +39,7 @@ _UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "do
 _GREETING = [{"role": "user", "content": "Hello."}]
 # vLLM has two copies of its tokenizer, which mostly take turns. Each has a cache of its own.
 _NONSENSE_TEXTS, _NONSENSE_WORDS, _NONSENSE_LETTERS = 24, 2000, 5
+_OVER_THE_WINDOW = "maximum context length"
 _TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
 _NEEDS_RENDER = EngineFailure(
     400,
@@ -93,7 +95,7 @@ class Renderer:
             try:
                 prompt = await self._render(ask, known := self._known)
             except EngineError as error:
-                if "maximum context length" in error.failure.message:
+                if _OVER_THE_WINDOW in error.failure.message:
                     error.failure = msgspec.structs.replace(error.failure, code=_TOO_LONG.code)
                 raise
             await self._client.on_answer("")
@@ -111,9 +113,15 @@ class Renderer:
             try:
                 return await self._by_render_route(body)
             except EngineError as error:
+                if ask.only_counts and _OVER_THE_WINDOW in error.failure.message:
+                    with suppress(EngineError):  # Only this route checks the window.
+                        return await self._by_tokenize_route(body, known)
                 if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
                     raise
                 known.has_render_route = False
+        return await self._by_tokenize_route(body, known)
+
+    async def _by_tokenize_route(self, body: Body, known: _Known) -> RenderedPrompt:
         await self._check_that_tokenize_agrees(body, known)
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
         max_tokens = None if has_limit else known.default_max_tokens
@@ -167,8 +175,11 @@ class Renderer:
                 raise EngineError("its /tokenize and its chat route give different prompts", _NEEDS_RENDER)
             if not known.agreeing_kinds:
                 known.parses_reasoning = answer.usage.get("completion_tokens_details") is not None
-                limit = await self._client.token_limit(CHAT_COMPLETIONS, probe)
-                known.default_max_tokens = self._unless_window(limit, len(tokens))
+                bare = {"messages": _GREETING}  # Long tools would leave less room than the limit.
+                limit = await self._client.token_limit(CHAT_COMPLETIONS, bare)
+                known.default_max_tokens = limit and self._unless_window(
+                    limit, len(await self._tokenize(bare))
+                )
             known.agreeing_kinds.add(kind)
 
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:

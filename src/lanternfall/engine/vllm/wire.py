@@ -2,7 +2,7 @@
 
 import time
 from array import array
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from math import inf
 from typing import Any
 
@@ -12,7 +12,7 @@ from msgspec import Raw, Struct
 
 from lanternfall.engine.remote.client import Generation
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, error_from
-from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.reply import Delta, StopReason
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED
 
@@ -30,6 +30,7 @@ _GRAMMAR_FIELDS = {"response_format", "structured_outputs", "tools"}
 class _Choice(Struct):
     token_ids: list[int] | None = None
     finish_reason: str | None = None
+    stop_reason: StopReason = None
 
 
 class _PromptDetails(Struct):
@@ -41,6 +42,7 @@ class _CompletionDetails(Struct):
 
 
 class _Usage(Struct):
+    completion_tokens: int | None = None
     completion_tokens_details: _CompletionDetails | None = None
     prompt_tokens_details: _PromptDetails | None = None
 
@@ -71,13 +73,15 @@ def options_for(generation: Generation) -> dict[str, Any]:
     options = {
         name: value
         for name, value in msgspec.structs.asdict(generation.sampling).items()
-        if value is not None and name != "passthrough"
+        if value is not None and name != "passthrough" and (name != "seed" or generation.sends_seed)
     }
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
     return options | (_WHOLE if generation.sampling.is_whole else STREAMED)
 
 
-async def answers_in(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[Answer, bytes, float]]:
+async def answers_in(
+    events: aiohttp.ClientResponse, rewrite: Callable[[bytes], bytes] = bytes
+) -> AsyncIterator[tuple[Answer, bytes, float]]:
     """Gives each event with a time by which it had come. That is the same for all that had waited together."""
     content, unfinished = events.content, b""
     read_bytes = come_bytes = 0
@@ -89,7 +93,7 @@ async def answers_in(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[Answ
         *lines, unfinished = (unfinished + more, b"") if unfinished else more.split(b"\n")
         for line in lines:
             if line.startswith(b"data: {"):
-                data = line.removeprefix(b"data:")
+                data = rewrite(line.removeprefix(b"data:"))
                 yield checked_answer(data), data, came_s
 
 
@@ -103,6 +107,12 @@ def checked_answer(data: bytes) -> Answer:
             kind = EngineAborted if choice.finish_reason == "abort" else EngineError
             raise kind(f"a reply ended with the finish_reason {choice.finish_reason!r}")
     return answer
+
+
+def check_counted(last: Answer, token_ids: int) -> None:
+    """A reply is billed by its token ids, so one that came with none must not pass for empty."""
+    if not token_ids and last.usage and last.usage.completion_tokens:
+        raise EngineError("a reply came without its token ids")
 
 
 # Passthrough replies.
@@ -127,9 +137,10 @@ def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
         raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
 
 
-def whole_choice_of(answer: bytes, index: int) -> bytes:
+def whole_choice_of(answer: bytes, index: int, finish_reason: str | None) -> bytes:
     """The one choice of an unstreamed reply, as a line of JSON."""
     (choice,) = msgspec.json.decode(answer)["choices"]
+    choice["finish_reason"] = finish_reason
     return (
         msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
         + b"\n"

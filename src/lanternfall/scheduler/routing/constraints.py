@@ -35,7 +35,7 @@ def routing_for(
 ) -> RoutingRequest:
     request = stream.request
     reusable = context.hashes[: reusable_blocks(context.tokens) * HASH_BYTES]
-    avoid = _pods_to_avoid(stream)
+    avoid = _pods_to_avoid(stream, context)
     routing = RoutingRequest(
         request, context.tokens, reusable, due_s - now_s, urgency, avoid, output_tokens, now_s
     )
@@ -51,7 +51,7 @@ def routing_for(
     return routing
 
 
-def _pods_to_avoid(stream: Stream) -> set[str]:
+def _pods_to_avoid(stream: Stream, context: Context) -> set[str]:
     cluster_state = stream.pool.cluster_state
     avoid = stream.avoid
     if cluster_state.waking and not stream.accepted:
@@ -60,7 +60,20 @@ def _pods_to_avoid(stream: Stream) -> set[str]:
         avoid = avoid.union(cluster_state.starved)
     if stream.request.adapter:
         avoid = avoid | cluster_state.lacking(stream.request.adapter)
+    if stream.accepted and stream.request.window_tokens:
+        avoid = avoid | _too_small_for(stream, context)
     return avoid
+
+
+def _too_small_for(stream: Stream, context: Context) -> set[str]:
+    """The pods that have joined since a reply began, with a window that it is sure to outgrow."""
+    request, cluster_state = stream.request, stream.pool.cluster_state
+    if cluster_state.window_tokens() >= request.window_tokens:
+        return set()
+    choices = request.sampling.choices if request.sampling else 1
+    reply_tokens = max(len(context.so_far) // TOKEN_BYTES + 1, request.known_tokens) // choices
+    least_tokens = min(len(request.tokens) // TOKEN_BYTES + reply_tokens, request.window_tokens)
+    return {name for name, pod in cluster_state.pods.items() if pod.load.window_tokens < least_tokens}
 
 
 def _room_tokens(

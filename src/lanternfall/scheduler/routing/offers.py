@@ -39,6 +39,11 @@ class Offers:
     ) -> bool:
         """Returns False if there is no plan. `plans` stands in for the pool's planner."""
         context = self._context(stream)
+        cluster_state = stream.pool.cluster_state
+        if cluster_state.models.named:
+            cluster_state.models.bind(
+                stream.request, cluster_state.window_tokens(), has_begun=stream.accepted
+            )
         if (hedge := stream.hedge) and stream.rules.attempts_may_differ:
             # The same engine would be no quicker with a second attempt, unless the first waits for another pod.
             is_on_its_engine = stream.has_first_token or stream.request.resume or len(hedge.pods) == 1
@@ -121,7 +126,7 @@ class Offers:
             alternates=plan.alternates,
             adapter=request.adapter,
             needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),
-            identity=cluster_state.models.bind(request, has_begun=stream.accepted),
+            identity=request.identity,
             model=stream.pool.model.name,
         )
 
@@ -145,6 +150,9 @@ class Offers:
             tenant=request.tenant if self._admission.tenants.has_several else "",
             recovery=request.recovery,
             attempt_number=stream.pending.attempt_number if stream.pending else None,
+            window_tokens=request.window_tokens,
+            names_a_sample=request.names_a_sample,
+            has_stops=request.has_stops,
         )
 
     def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:

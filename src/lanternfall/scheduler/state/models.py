@@ -41,10 +41,11 @@ class ServedModels:
         }
         return load if len(own) == len(model.adapters) else replace(load, model=replace(model, adapters=own))
 
-    def bind(self, request: Request, *, has_begun: bool) -> int:
-        """Returns the identity that a request is to be offered under. A reply keeps the one that it began with."""
-        if (model := self.named.get(request.model)) and not (
-            request.identity and (has_begun or request.resume)
-        ):
-            request.identity = model.id_with(request.adapter)
-        return request.identity
+    def bind(self, request: Request, window_tokens: int, *, has_begun: bool) -> None:
+        """Sets the identity and the window that a request is offered under. A reply keeps those it began with."""
+        if model := self.named.get(request.model):
+            is_bound = has_begun or request.resume
+            if not (is_bound and request.identity):
+                request.identity = model.id_with(request.adapter)
+            if not (is_bound and request.window_tokens):
+                request.window_tokens = window_tokens

@@ -174,6 +174,7 @@ class Replies:
         if stream and stream.hedge and stream.hedge.attempt == news.attempt:
             self._hedging.on_false_alarm(stream, stream.hedge)
         elif stream and stream.live == news.attempt:
+            stream.request.estimated_tokens = min(news.estimated_tokens, stream.request.max_tokens)
             self._sequencer.renew(stream, self._io.now_s(), has_started=news.has_started)
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)

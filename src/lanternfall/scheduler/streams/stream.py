@@ -179,6 +179,7 @@ class Stream:
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
     engine_died_at_position: int | None = None  # Where the reply stood when an engine last died under it.
+    dead_server: int = 0  # That engine's `ServedModel.server`.
 
     @property
     def accepted(self) -> bool:
