@@ -101,7 +101,7 @@ def run_flood(kind, seed=0, others_per_s=18):
                 rig.ask(prompt_tokens, 2 * reply_tokens, ignore_eos=False, sim_output_tokens=reply_tokens)
             )
         rig.run_for(1 / 500)
-    demand = _demand_for(rig.schedulers()[0].pool)
+    demand = _demand_for(rig.schedulers()[0].pool, 0)
     rig.run_for(3)
     assert rig.clients.breaches == []
     limit_s = rig.cluster.config.fleet.ttft_s

@@ -134,3 +134,17 @@ def test_a_very_long_context_fails_over_across_a_narrow_link():
     rig.cluster.kill(pod_of(client))
     rig.run_for(70)
     assert client.outcome == "length"
+
+
+def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch):
+    monkeypatch.setattr(unserved, "MAX_WAITING", 20)
+    rig = Rig(models=MODELS)
+    rig.schedulers()[0].pools["c"].unserved.promised_until_s = float("inf")
+    many = [ask(rig, "c") for _ in range(20)]
+    rig.run_for(1)
+    few = [ask(rig, "c", tenant="small") for _ in range(5)]
+    rig.run_for(5)
+    rig.pod_models["new"] = "c"
+    rig.world.boot("new", "decode", "r0")
+    rig.finish()
+    assert [client.outcome for client in many + few] == ["length"] * 15 + ["no_pods"] * 5 + ["length"] * 5

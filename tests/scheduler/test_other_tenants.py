@@ -3,9 +3,11 @@
 from random import Random
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.objectives import Objectives
+from lanternfall.config.tenants import Tenant
 from tests.scheduler.rig import Rig, memory_of
 
 SERVER = {"engine": "server", "lanes": 1}
@@ -75,3 +77,19 @@ def test_on_two_servers_a_flood_of_long_prompts_gets_no_short_one_of_another_ten
         rig.run_for(rng.random() / 6)
     rig.finish()
     assert [client.outcome for client in honest[90:] if not client.accepted] == []
+
+
+@pytest.mark.parametrize(("large_prompts", "after_s"), [(3, 5), (8, 32)])
+def test_prompts_that_wait_for_memory_hold_up_no_other_tenants_requests(large_prompts, after_s):
+    rig = Rig(decode=1, memory_bytes=memory_of(780), engine="server", lanes=1)
+    (scheduler,) = rig.schedulers()
+    fleet = replace(scheduler.config.fleet, objectives=Objectives(admission_wait_ms=60_000))
+    scheduler.reconfigure(replace(fleet, tenants=(*fleet.tenants, Tenant(name="other"))))
+    rig.ask(45_000, 5000, tenant="other", deadline_s=600)
+    rig.run_for(12)
+    large = [rig.ask(60_000, 5, deadline_s=600) for _ in range(large_prompts)]
+    rig.run_for(after_s)
+    small = [rig.ask(1000, 5, tenant="small", deadline_s=600) for _ in range(16)]
+    rig.run_for(10)
+    assert not any(client.outcome for client in large)
+    assert {client.outcome for client in small} == {"length"}

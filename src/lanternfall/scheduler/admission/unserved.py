@@ -4,16 +4,23 @@ The queue's length is part of the demand that the controller hears. The controll
 servers are being dealt out. Without that promise nothing waits here, and a request gets its `503`.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from math import inf
+from typing import NamedTuple
 
 from lanternfall.protocol.node import NodeIO
 from lanternfall.scheduler.state.availability import Availability
 
-MAX_WAITING = 1000  # For each model, at each scheduler. Any more are refused.
+MAX_WAITING = 1000  # For each model, at each scheduler. Beyond that, the tenant with the most is refused.
 _POLL_S = 0.2
 _RELEASED_AT_ONCE = 20
+
+
+class _Waiter(NamedTuple):
+    tenant: str
+    release: Callable[[], None]
+    is_wanted: Callable[[], bool]
 
 
 class UnservedQueue:
@@ -21,18 +28,29 @@ class UnservedQueue:
         self.promised_until_s = -inf
         self._io = io
         self._availability = availability
-        self._waiters: deque[tuple[Callable[[], None], Callable[[], bool]]] = deque()
+        self._waiters: deque[_Waiter] = deque()
 
     def __len__(self) -> int:
         return len(self._waiters)
 
-    def join(self, release: Callable[[], None], is_wanted: Callable[[], bool]) -> bool:
+    def join(self, tenant: str, release: Callable[[], None], is_wanted: Callable[[], bool]) -> bool:
         """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
-        if len(self._waiters) >= MAX_WAITING or not self._is_server_coming():
+        if not (self._is_server_coming() and (len(self._waiters) < MAX_WAITING or self._makes_room(tenant))):
             return False
         if not self._waiters:
             self._io.call_at(self._io.now_s() + _POLL_S, self._poll)
-        self._waiters.append((release, is_wanted))
+        self._waiters.append(_Waiter(tenant, release, is_wanted))
+        return True
+
+    def _makes_room(self, tenant: str) -> bool:
+        """Releases the newest request of the tenant with the most, which will find no place when it asks again."""
+        counts = Counter([each.tenant for each in self._waiters])
+        ((heaviest, most),) = counts.most_common(1)
+        if most <= counts[tenant] + 1:
+            return False
+        newest = next(each for each in reversed(self._waiters) if each.tenant == heaviest)
+        self._waiters.remove(newest)
+        self._io.call_at(self._io.now_s(), newest.release)
         return True
 
     def _is_server_coming(self) -> bool:
@@ -43,7 +61,7 @@ class UnservedQueue:
         now_s = self._io.now_s()
         places = 0 if self._is_server_coming() else _RELEASED_AT_ONCE
         for _ in range(len(self._waiters)):
-            release, is_wanted = waiter = self._waiters.popleft()
+            _, release, is_wanted = waiter = self._waiters.popleft()
             if places or not is_wanted():
                 places -= is_wanted()
                 self._io.call_at(now_s, release)

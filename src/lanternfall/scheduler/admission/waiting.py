@@ -4,6 +4,7 @@ Every wait is bounded. A request first tries to meet its TTFT SLO. When it no lo
 and may then queue for as long as its tenant's objectives allow.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from math import inf
 from typing import TYPE_CHECKING
@@ -159,7 +160,9 @@ class WaitingRoom:
                 stream.avoid.clear()
                 self._place(stream)
 
-        if has_joined := self._pool.unserved.join(release, lambda: self._sequencer.holds(stream)):
+        if has_joined := self._pool.unserved.join(
+            stream.request.tenant, release, lambda: self._sequencer.holds(stream)
+        ):
             self._late_queue.pop(stream, None)
         return has_joined
 
@@ -287,7 +290,7 @@ class WaitingRoom:
         return sum([profile.work_s(len(each.request.tokens) // TOKEN_BYTES, 0) for each in self._late_queue])
 
     def _serve_late_queue(self) -> None:
-        """Lets the oldest ask again, and those whose time is up ask for the last time."""
+        """Lets each tenant's oldest ask again, and those whose time is up ask for the last time."""
         now_s = self._io.now_s()
         # One that an engine has failed has a timer of its own.
         queue = [
@@ -296,7 +299,18 @@ class WaitingRoom:
         self._late_queue = dict.fromkeys(queue)
         if queue:
             self._io.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
-        for number, stream in enumerate(() if self._pool.availability.awaits_news() else queue):
+        for number, stream in enumerate(() if self._pool.availability.awaits_news() else _in_turn(queue)):
             if number < _LATE_TRIES or now_s >= stream.waiting.until_s:
                 stream.avoid.clear()
                 self._place(stream)
+
+
+def _in_turn(queue: list[Stream]) -> list[Stream]:
+    """Tenants take turns. An offer makes its pod look full, so in each round the most declined request is last."""
+    places = Counter[str]()
+
+    def turn(stream: Stream) -> tuple[int, int]:
+        places[stream.request.tenant] += 1
+        return places[stream.request.tenant], stream.offers
+
+    return sorted(queue, key=turn)
