@@ -72,7 +72,7 @@ async def test_a_prompt_is_truncated_from_either_side(site):
         ({"truncate_prompt_tokens": 2}, [3, 4]),
         ({"truncate_prompt_tokens": 9}, [1, 2, 3, 4]),
         ({"truncate_prompt_tokens": 2, "truncation_side": "right"}, [1, 2]),
-        ({"truncate_prompt_tokens": -1, "max_tokens": 127_997}, [2, 3, 4]),
+        ({"truncate_prompt_tokens": -1, "max_tokens": 127_997}, [1, 2, 3, 4]),
     ):
         await site.open({"prompt": [1, 2, 3, 4], "sim_output_tokens": 1} | fields)
         assert memoryview(bytes(site.core.last.tokens)).cast("I").tolist() == kept

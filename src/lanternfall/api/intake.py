@@ -565,10 +565,10 @@ def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str, 
     _check_prompt_length(prompt_tokens, prompt_field, window_tokens)
     room = window_tokens - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
-    if limit > room:
+    if limit > room and options.truncate_prompt_tokens != -1:
         problem = f"is too large for this prompt: {_window_rule(prompt_tokens, window_tokens)}"
         raise invalid(_limit_field(options), problem, "context_length_exceeded")
-    return limit
+    return min(limit, room)
 
 
 def _check_prompt_length(prompt_tokens: int, field: str, window_tokens: int) -> None:

@@ -66,6 +66,9 @@ class Reader:
         elif index is not None:
             _require(self._is_open and index == len(self.blocks) - 1, "an event is not about the open block")
             self._read_of_block(kind, event)
+        elif kind == "response.failed":
+            failed = event["response"]
+            _require(failed["id"] == self.id and failed["error"], "a failure lacks its id or its error")
         elif kind == "message_delta":
             self.usage = {"completion_tokens": event["usage"]["output_tokens"]}
         elif reply := event.get("message") or event.get("response"):

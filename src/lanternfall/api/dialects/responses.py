@@ -98,6 +98,10 @@ class _Message(Struct, tag="message"):
     role: str
     content: str | list[_Part]
     status: str | None = None
+    # These are a chat's. Here a call and its result are items of their own.
+    tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
+    tool_call_id: None = None
+    function_call: None = None
 
 
 class _Reasoning(Struct, tag="reasoning"):
@@ -206,7 +210,7 @@ class _Body(_Tools, kw_only=True):
     reasoning: dict[str, Any] = {}
     include: list[str] = []
     # With either, an input that fits is served whole, and one that does not is refused. vLLM would cut off its
-    # instructions, and with a large `max_output_tokens` nearly all of any input.
+    # instructions.
     truncation: Literal["auto", "disabled"] = "disabled"
 
 

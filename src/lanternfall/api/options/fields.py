@@ -124,7 +124,7 @@ class RequestOptions(Struct):
     request_id: Annotated[str, Meta(max_length=512)] = ""  # vLLM's name for `X-Client-Request-Id`.
     echo: bool = False
     truncate_prompt_tokens: Annotated[int, Meta(ge=-1)] | None = (
-        None  # -1 is as many as leave room for the reply.
+        None  # -1 is as many as leave room for one token.
     )
     truncation_side: Literal["left", "right"] = "left"
     ignore_eos: bool = False

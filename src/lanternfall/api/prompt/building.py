@@ -80,8 +80,7 @@ def truncated(tokens: bytes, options: RequestOptions, window_tokens: int, cut_to
     if (most := options.truncate_prompt_tokens) is None:
         return tokens
     if most < 0:
-        reply_tokens = options.max_completion_tokens or options.max_tokens or 1
-        most = cut_to_tokens or max(window_tokens - reply_tokens, 1)
+        most = cut_to_tokens or window_tokens - 1
     spare_bytes = max(len(tokens) - most * TOKEN_BYTES, 0)
     return tokens[spare_bytes:] if options.truncation_side == "left" else tokens[: len(tokens) - spare_bytes]
 

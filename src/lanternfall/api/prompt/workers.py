@@ -247,7 +247,7 @@ class EngineRendering:
                 return await work(parsed)
         else:
             await self._await_server(
-                connection, model.spec.name, self._preprocessor.time_left_s(http, account)
+                connection, account.name, model.spec.name, self._preprocessor.time_left_s(http, account)
             )
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
@@ -287,11 +287,15 @@ class EngineRendering:
             )
         return await work(partial(self._preprocessor.preview, http, account, dialect, rendered, model))
 
-    async def _await_server(self, connection: HttpConnection, model: str, within_s: float) -> None:
+    async def _await_server(
+        self, connection: HttpConnection, tenant: str, model: str, within_s: float
+    ) -> None:
         """Waits in the model's queue for a server, if it has none and one is promised."""
         is_over = asyncio.Event()
         pool = self._scheduler.pools.get(model)
-        if pool and pool.unserved.join(is_over.set, lambda: not (connection.closing or is_over.is_set())):
+        if pool and pool.unserved.join(
+            tenant, is_over.set, lambda: not (connection.closing or is_over.is_set())
+        ):
             try:
                 await asyncio.wait_for(is_over.wait(), within_s)
             except TimeoutError:
