@@ -29,7 +29,7 @@ them. Five more bugs came from that.
 A timer may cause a retry or an explicit error. An open that is unsaved after 5 s gets `503`, and an end that says so, in
 case the open lands. A completion that is unsaved at its deadline becomes `deadline_exceeded`.
 
-The far copy is the exception. The writer stops waiting for it once every far recorder and the store have had 0.5 s more, or
+The far copy is the exception. The writer stops waiting for it once a trio of every region and the store have had 0.5 s more, or
 when the deadline has come and two disks of the region have the completion. To fail such a reply would trade a sure error for
 a small chance of losing both disks.
 

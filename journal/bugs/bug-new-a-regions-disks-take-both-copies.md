@@ -42,7 +42,7 @@ after a lost disk. One more message.
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_record_safety.py`.
 
 **A second attempt.** The writer took its region for cut off as soon as one far recorder missed one batch. It now tries every
-recorder and the store first, and uses the store for the far copy while only that answers. The first endings of a real cut
+region and the store first, and uses the store for the far copy while only that answers. The first endings of a real cut
 wait 0.75 s. The test is
 `tests/records/test_recorder.py::test_every_end_leaves_its_region_while_anything_outside_is_in_reach`.
 

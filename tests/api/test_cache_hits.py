@@ -153,3 +153,11 @@ async def test_a_plan_that_has_made_a_token_does(rig, streamed):
         await first.until(lambda heard: len(heard.marks) == 2)
     await hang_up_on(site, first)
     assert await final_hit(site, body, first.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the records know which attempt was first")
+async def test_a_resume_from_before_the_first_token_reports_the_hit_that_is_billed(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await (await site.open(body)).until(lambda heard: heard.marks)
+    await hang_up_on(site, first)
+    assert await final_hit(site, body, first.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2

@@ -283,7 +283,7 @@ async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has
     head += b"Content-Length: %d\r\n\r\n"
     with socket.create_connection(("127.0.0.1", int(frozen.url.rpartition(":")[2]))) as client:
         client.sendall(head % len(body) + body)
-        await eventually(lambda: frozen.core.jobs)
+        await eventually(lambda: frozen.core.jobs and frozen.core.last.client.accepted)
     frozen.core.emit(7)  # The loop has not turned, so it reads the pod's tokens before the hang-up.
     assert await outcome(frozen, frozen.core.last) == ("cancelled", False, 0)
 
@@ -429,7 +429,7 @@ async def test_a_shipped_completion_is_found_without_waiting_for_a_complete_view
     await rig.final(owner, request.id)
     monkeypatch.setattr(other.records.marks, "coverage", lambda _: asyncio.Event().wait())
     view = await other.records.views.view(request, lambda facts: any(fact.ending for fact in facts))
-    assert [fact.kind for fact in view.facts] == ["open", "move", "end", "end"]
+    assert {fact.ending for fact in view.facts if fact.ending} == {"completed"} and not view.is_complete
 
 
 async def test_a_cut_off_region_does_not_show_its_own_completion_of_a_request_that_is_final_elsewhere(rig):

@@ -314,13 +314,12 @@ async def test_resumes_beyond_the_stream_limit_wait_their_turn_with_keep_alives(
     assert site.api_server.quotas.prompt_bytes.used == 0
 
 
-async def test_deferred_flex_work_gives_up_its_place_to_a_resume(rig, monkeypatch):
+@pytest.mark.parametrize("tier", ["flex", "default"])
+async def test_work_that_waits_for_admission_gives_up_its_place_to_a_resume(rig, monkeypatch, tier):
     site = await rig.start(stepping=True)
     event_id, submit = await hung_up(site), site.core.submit
-    monkeypatch.setattr(site.core, "submit", lambda request: request.flex or submit(request))
-    deferred = asyncio.create_task(
-        site.open(completion(service_tier="flex"), "narrow", x_deadline_ms="900000")
-    )
+    monkeypatch.setattr(site.core, "submit", lambda request: request.resume and submit(request))
+    deferred = asyncio.create_task(site.open(completion(service_tier=tier), "narrow", x_deadline_ms="900000"))
     await eventually(lambda: site.api_server.streams.open)
     resumed = await begun(site, "narrow", last_event_id=event_id)
     assert [request.id for request in site.core.jobs] == [resumed.id]

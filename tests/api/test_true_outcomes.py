@@ -191,12 +191,14 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
 )
 async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resumable, is_old):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
+    if not is_old:
+        rig.is_store_away = True
+        rig.clock.ahead_s += 10  # So that no mark is as late as its facts.
     heard = await first.open(completion(5), x_resumable=resumable)
     first.api_server.streams.placed(first.core.last, replace(PLACEMENT, reason="another"))
     first.core.emit(7)
     await heard.until()
     if not is_old:
-        rig.is_store_away = True
         early = await second.look_up(heard.id)
         rig.is_store_away = False
     answer = await rig.final(first, heard.id)

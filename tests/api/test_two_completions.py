@@ -340,6 +340,13 @@ async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_lates
     assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 12)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a false X-Is-Latest looks like a true one")
+async def test_a_client_that_reads_on_after_its_latest_event_is_sent_one_reply(rig, east, west):
+    first, resumed = await diverged(rig, east, west)
+    await finish(east, first, 40)
+    assert first.tokens[5:12] == resumed.tokens
+
+
 async def test_the_usage_of_a_resume_survives_the_loss_of_its_scheduler(rig, east, west):
     first, resumed = await diverged(rig, east, west)
     await finish(west, resumed, 60)

@@ -37,9 +37,12 @@ class Reach:
         """A region counts as cut off only once the store and all far recorders are silent."""
         return bool(self._far or (self._far_rtt_s and not self.is_store_silent))
 
-    @property
-    def everyone(self) -> tuple[str, ...]:
-        return tuple(name for trio in self._trios for name in reversed(trio.recorders))
+    def trio_of_each_region(self) -> tuple[str, ...]:
+        """Returns their recorders. To send every late batch to every trio would add to an overload."""
+        by_region: dict[str, Trio] = {}
+        for trio in sorted(self._trios, key=lambda trio: not self._answers(trio)):
+            by_region.setdefault(trio.region, trio)
+        return tuple(name for trio in by_region.values() for name in reversed(trio.recorders))
 
     def needs_store_for_far_copy(self) -> bool:
         """The store stands in while no far recorder answers. If it is silent too, it is tried now and then."""

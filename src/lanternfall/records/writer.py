@@ -7,7 +7,7 @@ Facts that tokens wait for carry a stamp, which recorders refuse once their mark
 above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region.
 None is ever dropped: a scheduler takes no new work while too many are unsaved.
 
-No timer stands in for a save. One decides only that the region is cut off, after every far recorder and the store
+No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
 have missed a batch. Endings then stop waiting for the far copy.
 """
 
@@ -31,7 +31,7 @@ from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
-HOLD_S = 0.25  # How long a batch's first holders have to answer, before all others and the store are tried.
+HOLD_S = 0.25  # How long a batch's first holders have to answer, before all regions and the store are tried.
 CUT_OFF_AFTER_S = 0.5  # How long those then have.
 MAX_UNSAVED_FACTS = 100_000
 _GATHER_S = (
@@ -77,7 +77,7 @@ class _Sent:
     is_saved: bool = False
     went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
-    has_tried_all: bool = False  # Every recorder and the store have had their time to answer.
+    has_tried_all: bool = False  # Every region and the store have had their time to answer.
 
     def has_quorum(self, trio: str) -> bool:
         """For a stamped batch, a recorder does not count if another that answered knows of a later run of it."""
@@ -228,12 +228,12 @@ class Writer:
             self._io.broadcast(added, sent.message)
 
     def _on_late(self, sent: _Sent) -> None:
-        """Tries every other recorder, and the store."""
+        """Tries a trio of every region, and the store."""
         self._note_silent(sent)
         if self._is_safe(sent):
             self._finish(sent)
             return
-        self._widen(sent, self._reach.everyone)
+        self._widen(sent, self._reach.trio_of_each_region())
         self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + self._reach.hold_s(CUT_OFF_AFTER_S), self._on_all_tried, sent)
 

@@ -9,6 +9,7 @@ from math import inf
 from lanternfall.api import errors
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
+from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -21,8 +22,8 @@ class StreamLimits:
 
     A new request beyond either is refused. A resume is owed an ending, so beyond `max_streams` it gets its `200`
     and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
-    until then, so hanging up and resuming buys no more work than the limit allows. A deferred flex request
-    could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
+    until then, so hanging up and resuming buys no more work than the limit allows. A request that waits for
+    admission could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
     """
 
     def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits) -> None:
@@ -31,8 +32,8 @@ class StreamLimits:
         self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
             dict
         )  # Resumes, oldest first.
-        # New requests that may be deferred, oldest first.
-        self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
+        # The requests that may still be waiting for admission, oldest first.
+        self._new: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
 
     def open(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
@@ -79,10 +80,10 @@ class StreamLimits:
     def submit(self, stream: ResponseStream) -> None:
         account, request = stream.parsed.account, stream.parsed.request
         limit = account.tenant.max_streams
-        if request.is_deferrable and not request.resume:
-            self._deferrable[account][stream] = None
+        if not request.resume:
+            self._new[account][stream] = None
         is_within_limit = not limit or account.open_streams - len(self._waiting[account]) <= limit
-        if is_within_limit or self._refuse_newest_deferred(account):
+        if is_within_limit or self._refuse_newest_unadmitted(account):
             self._scheduler.submit(request)
         else:
             self._waiting[account][stream] = None
@@ -94,9 +95,9 @@ class StreamLimits:
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
-        self._deferrable[account].pop(stream, None)
+        self._new[account].pop(stream, None)
         if not account.open_streams:
-            del self._deferrable[account]
+            del self._new[account]
             self._waiting.pop(account, None)
         elif waiting := self._waiting.get(account):
             waiting.pop(stream, None)
@@ -114,12 +115,16 @@ class StreamLimits:
         for account in list(self._waiting):
             self._start_next(account)
 
-    def _refuse_newest_deferred(self, account: Account) -> bool:
-        newest = next((each for each in reversed(self._deferrable[account]) if not each.accepted), None)
-        if newest:
-            problem = "This key is at its limit of open requests here, and one that was under way came first."
-            newest.refuse(errors.ApiError(429, "rate_limit_exceeded", problem))
-        return newest is not None
+    def _refuse_newest_unadmitted(self, account: Account) -> bool:
+        while self._new[account]:
+            newest, _ = self._new[account].popitem()
+            if newest.stage is Stage.WAITING:
+                problem = (
+                    "This key is at its limit of open requests here, and one that was under way came first."
+                )
+                newest.refuse(errors.ApiError(429, "rate_limit_exceeded", problem))
+                return True
+        return False
 
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting.get(account)
