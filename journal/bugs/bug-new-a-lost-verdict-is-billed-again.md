@@ -1,25 +1,23 @@
 # New: A request whose verdict a restore lacked was billed again
 
-**Status:** open
+**Status:** partly fixed
 
-**Found by:** reading, and then a test of the settler on a log in memory. It was not seen on a live cluster.
+**Found by:** reading, and then a test of the settler on a log in memory.
 
-**How it showed.** The usage table had counted a verdict, and the restored log lacked it. The request's page had another request
-pending, so the settler read the page again, found the first request unsettled, and billed it a second time. Had the page had
-nothing pending, nobody would have read it again, and the request would never have become final.
+**How it showed.** The usage table had counted a verdict, and the restored log lacked it. If the request's page had another
+request pending, it was billed a second time. Otherwise it never became final.
 
-**Cause.** Only its verdict says that a request has been counted. Backups and archives are written so that no table is ahead of
-its log, but one node's disk has no such order, and a damaged file can take verdicts from the middle of any source.
+**Cause.** Only its verdict says that a request has been counted. One node's disk can have a table that is ahead of its log,
+and a damaged file can take verdicts from the middle of any source.
 
-**What was done.** `store restore` already listed gaps in the middle of a log. It now reads the settlers' checkpoints too, and
-lists a missing end that they prove. Totals are written just before their checkpoint, so a source that ends between the two can still hide one.
+**Fix.** Missing evidence is not agreement. A settler that finds a gap after its checkpoint reads how far the totals have
+counted. If they or the checkpoint had passed the gap's start, each request with a fact before it and no verdict gets one
+that is in doubt and waived. A look-up of such a request appends a fact again, so that a page which had closed is read.
 
-A checkpoint now also lists the lost stretches that its settler skipped. Any other lost stretch behind it had been read, so a
-request that has a fact before one, and no verdict, is settled as in doubt. It may still be billed twice, but its look-up and
-`requests_in_doubt` say so. One whose facts were lost too, and are shipped again, is not marked.
+**Test.** `tests/records/test_lost_verdicts.py`.
 
-**Options that were not built.**
+**Cost.** Requests that were truly pending at such a gap go free. One whose facts were all lost too, and are shipped again,
+can still be billed twice.
 
-- Name the pending requests in each checkpoint. At the target load that is hundreds of thousands of ids every 5 s.
-- Bill nothing that has a fact before such a gap, as for records that have been dropped. The requests that were truly pending
-  would then get no verdict and no bill.
+**What was rejected.** Naming the pending requests in each checkpoint would take hundreds of thousands of ids every 5 s at
+the target load.

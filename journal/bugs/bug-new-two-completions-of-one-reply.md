@@ -1,6 +1,6 @@
 # New: a final record had the usage of a reply that no client received
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of real engines
 
@@ -31,8 +31,8 @@ reply, waits 0.75 s for a silent scheduler. With the store away too, a completio
 remembers up to 65,536 completions. `AskOutcome` and a record's outline each have one more field.
 That first look-up also waits for each scheduler's disk to sync, for at most 31 ms at its peers and 31 ms at its own. The files take up to 24 MiB, and reading them when full adds about a second to a start. Every scheduler has three more threads.
 
-**Known issue.** On real engines, a final record can have another length than its client received if the region that took the resume stays cut off for over six hours. The record then has `usage_in_doubt`.
-second is left where the disk was lost, rolled back, or had not taken the completion before the restart, and at the bound. A scheduler that has lost its disk cannot know that it was shown anything, so it
-would have to refuse every resume while it is cut off. One whose disk or table is full could decline to answer, but then one bad disk, or one busy tenant, would keep every bill in the fleet open until its deadline. Neither was built.
-The expected failures are `test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage`, `test_so_does_one_that_lost_its_disk` and, in `tests/api/test_shown.py`,
-`test_others_do_not_push_out_one_that_can_still_be_resumed[True]`.
+**The last case.** A region that stayed cut off for over six hours was given up, and its completion was then ignored. A timer never
+stands in for a proof, so a settler now waits until the silent trio marks or is retired. Waiting requests are
+[carried forward](bug-one-hang-up-stops-the-archive-dropping.md), so that the archive can still drop the rest. The cost is that an
+operator must retire a region that was lost, and `RecordersSilent` pages. The test is
+`test_a_region_that_is_back_after_a_day_still_decides_the_usage`.

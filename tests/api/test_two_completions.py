@@ -202,30 +202,15 @@ async def test_a_scheduler_that_restarted_holds_up_no_completion(rig, east, west
     assert await settled(rig, east, heard, 40) == ("completed", 40, False)
 
 
-async def outwaited(rig, east, west):
-    """A resume completes with 60 tokens in a region that stays cut off for a day."""
+@pytest.mark.usefixtures("steady_clock")
+async def test_a_region_that_is_back_after_a_day_still_decides_the_usage(rig, east, west):
     first, resumed = await diverged(rig, east, west)
     await finish(west, resumed, 60)
     await finish(east, first, 40)
     await rig.pass_time(24 * 3600)
-    answer = await rig.final(east, first.id)
-    rig.cut_off = set()
-    await asyncio.sleep(1)
-    return answer, (await west.look_up(first.id)).json()
-
-
-@pytest.mark.usefixtures("steady_clock")
-async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, east, west):
-    answer, later = await outwaited(rig, east, west)
-    assert (answer["status"], answer["usage_in_doubt"]) == ("completed", True)
-    assert later == answer
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-@pytest.mark.usefixtures("steady_clock")
-async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, east, west):
-    _, later = await outwaited(rig, east, west)
-    assert later["usage"]["completion_tokens"] == 60
+    await asyncio.sleep(3)  # Long enough for a settler that would give it up.
+    assert not (await east.look_up(first.id)).json()["final"]
+    assert await settled(rig, east, first) == ("completed", 60, False)
 
 
 @pytest.mark.parametrize(

@@ -88,6 +88,15 @@ class Rig:
             while not await runner.run_round():
                 pass
 
+    def drop_released(self):
+        """Makes room as a full archive does, in a store whose clock is an hour ahead."""
+        store, last = self.store, self.store.released[0] - 1
+        if last <= store.dropped_through[0]:
+            return
+        for entries in (each for key, each in store.pages.items() if not key[1] % PARTITIONS):
+            entries[:] = [each for each in entries if each.sequence > last]
+        store.dropped_through[0], store.whole_since_ms = last, NOON_MS + 3600_000
+
     def verdicts(self):
         """Returns the first of each request, by id."""
         entries = [each for part in self.store.partitions for each in part if each.kind is Kind.VERDICTS]
@@ -106,6 +115,6 @@ class Rig:
         async def ask_running(legs):
             return [each for each in running if each.leg in {leg.leg for leg in legs}]
 
-        return await Lookups(PageCache(log or self.log), view, self, 0, await_verdict_s).describe(
+        return await Lookups(PageCache(log or self.log, self.table), view, self, 0, await_verdict_s).describe(
             ref, ask_running
         )

@@ -64,10 +64,10 @@ async def test_a_partition_and_its_pages_are_read_in_order(connection):
     await log.append(Kind.FACTS, 1, b"another partition's")
     assert (await log.read(0, 0)).entries == written
     assert (await log.read(0, written[-1].sequence)).entries == []
-    assert await log.read_page(Kind.FACTS, 2**63) == ([written[0], written[3]], 0, ())
+    assert await log.read_page(Kind.FACTS, 2**63) == ([written[0], written[3]], 0, (), 0)
     assert (await log.read_page(Kind.FACTS, 2**63, through=written[2].sequence)).entries == [written[0]]
     assert (await log.read_page(Kind.FACTS, 2**63, after=written[0].sequence)).entries == [written[3]]
-    assert await log.read_page(Kind.FACTS, 4) == ([], 0, ())
+    assert await log.read_page(Kind.FACTS, 4) == ([], 0, (), 0)
     assert await log.peek_page(Kind.FACTS, 2**63, written[0].sequence) == [written[3]]
 
 
@@ -107,7 +107,7 @@ async def test_reading_pages_leaves_nothing_for_the_collector_which_seldom_runs(
         return sum(type(each) is Subscription for each in gc.get_objects())
 
     log = StoreLog(connection)
-    pages = PageCache(log)
+    pages = PageCache(log, None)
     await log.append(Kind.FACTS, 99, b"first")
     gc.collect()
     gc.disable()

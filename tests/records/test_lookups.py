@@ -271,7 +271,7 @@ async def test_a_read_outlives_a_caller_that_gives_up_but_never_answers_a_later_
         await is_open.wait()
 
     is_open = asyncio.Event()
-    pages = PageCache(MemoryLog(rig.store, trip))
+    pages = PageCache(MemoryLog(rig.store, trip), rig.table)
     await rig.ship(opened(REF))
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(pages.read(Kind.FACTS, 0), 0.01)

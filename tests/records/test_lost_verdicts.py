@@ -11,39 +11,59 @@ from lanternfall.cluster.store.sources import find_sources
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import stream_configs
 from lanternfall.records.log import Kind
+from lanternfall.records.lookups import Lookups
+from lanternfall.records.reading import PageCache
 from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.store import table_config
-from tests.records.rig import Rig, ended, opened, request
+from tests.records.rig import Rig, View, ended, opened, request
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only its verdict says that a request was counted."
-)
-async def test_a_request_whose_verdict_was_lost_is_not_billed_again():
-    rig = Rig()
-    await rig.ship(ended(request(0)), opened(request(1)))
-    await rig.settle()
-    (lost,) = rig.store.pages.pop((Kind.VERDICTS, 0))
-    log = rig.store.partitions[0]
-    log[log.index(lost)] = lost._replace(kind=Kind.GAP, body=b"")
-    await rig.settle()
-    assert [row.requests for row in await rig.usage()] == [1]
-
-
-@pytest.mark.parametrize(("was_counted", "requests", "in_doubt"), [(True, 2, 1), (False, 1, 0)])
-async def test_a_request_that_may_be_billed_again_is_in_doubt(was_counted, requests, in_doubt):
-    rig = Rig()
-    await rig.ship(ended(request(0)), opened(request(1)))
-    await (rig.settle() if was_counted else rig.runner().run_round())
+def lose_verdicts(rig):
     (lost,) = rig.store.pages.pop((Kind.VERDICTS, 0))
     rig.store.partitions[0][-1] = lost._replace(kind=Kind.GAP, body=b"")
     rig.store.lost_from = (lost.sequence,)
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+async def test_a_request_whose_counted_verdict_was_lost_is_not_billed_again(has_checkpoint):
+    rig = Rig()
+    await rig.ship(ended(request(0)), opened(request(1)))
     await rig.settle()
-    assert [(row.requests, row.requests_in_doubt) for row in await rig.usage()] == [(requests, in_doubt)]
-    await rig.ship(ended(request(1)), ended(request(2)))
+    lose_verdicts(rig)
+    if not has_checkpoint:
+        del rig.store.table["checkpoint.0"]
+    await rig.ship(ended(request(2)))
     await rig.settle()
-    assert [rig.verdicts()[request(n).id].is_in_doubt for n in (1, 2)] == [was_counted, False]
+    assert [(row.requests, row.waived_requests) for row in await rig.usage()] == [(2, 1)]
+    assert [rig.verdicts()[request(n).id].is_in_doubt for n in (0, 2)] == [True, False]
+
+
+async def test_a_request_whose_lost_verdict_was_never_counted_is_billed():
+    rig = Rig()
+    await rig.ship(ended(request(0)), opened(request(1)))
+    await rig.runner().run_round()
+    lose_verdicts(rig)
+    await rig.ship(ended(request(1)))
+    await rig.settle()
+    assert [(row.requests, row.requests_in_doubt) for row in await rig.usage()] == [(2, 0)]
+
+
+async def test_a_look_up_gets_a_request_another_verdict_though_its_page_had_closed():
+    rig, end = Rig(), ended(request(0))
+    await rig.ship(end)
+    await rig.settle()
+    lose_verdicts(rig)
+    pages = PageCache(rig.log, rig.table)
+
+    async def view(_):
+        await pages.read(Kind.FACTS, 0)
+        return View([end])
+
+    for is_final in (False, True):
+        assert (await Lookups(pages, view, rig, 0, 0).describe(end.request, None))["final"] == is_final
+        await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [1]
 
 
 def test_a_restore_lists_the_end_of_a_log_that_only_the_usage_table_has_seen(tmp_path):

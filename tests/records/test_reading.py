@@ -27,7 +27,7 @@ async def log_of(entries):
 
 async def test_resumes_of_one_page_fetch_each_entry_once_even_if_they_give_up():
     log = await log_of(10)
-    pages = PageCache(log)
+    pages = PageCache(log, None)
     for _ in range(50):
         answered_elsewhere = asyncio.ensure_future(pages.peek(Kind.FACTS, PAGE))
         await asyncio.sleep(0)
@@ -39,7 +39,7 @@ async def test_resumes_of_one_page_fetch_each_entry_once_even_if_they_give_up():
 
 
 async def test_a_gap_in_what_was_peeked_at_never_reaches_a_read():
-    pages = PageCache(await log_of(3))
+    pages = PageCache(await log_of(3), None)
     await pages.peek(Kind.FACTS, PAGE)
     assert pages.known(Kind.FACTS, PAGE) == []
     assert [each.sequence for each in (await pages.read(Kind.FACTS, PAGE)).entries] == [1, 2, 3]

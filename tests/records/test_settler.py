@@ -14,7 +14,9 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
+from lanternfall.records.roster import retirement
 from lanternfall.records.settling import Pace, Progress, partitions_of, settle_own_share
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
 from lanternfall.records.waivers import (
@@ -115,10 +117,13 @@ async def test_a_cut_off_trio_holds_back_a_hang_up_that_it_saw_completed(rig):
     assert rig.verdicts()[REF.id].status == "completed"
 
 
-async def test_a_trio_that_never_returns_makes_a_hang_up_unknown(rig):
+async def test_a_trio_that_never_returns_makes_a_hang_up_unknown_once_it_is_retired(rig):
     await rig.mark(NOON_MS, OTHER_TRIO, OTHER_TRIO)
     await rig.ship(ended(REF, ending="cancelled", position=3))
-    await pass_time(rig, None, NOON_MS, DEADLINE_MS + MAX_DOUBT_MS)
+    await pass_time(rig, None, NOON_MS, DEADLINE_MS + 2 * DAY_MS)
+    assert not rig.verdicts()
+    await Shipper(rig.log).mark(retirement("+".join(OTHER_TRIO), DEADLINE_MS + 2 * DAY_MS))
+    await pass_time(rig, None, DEADLINE_MS + 2 * DAY_MS, DEADLINE_MS + 2 * DAY_MS + 20_000)
     verdict = rig.verdicts()[REF.id]
     assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == ("unknown", 3, True)
 
@@ -242,7 +247,7 @@ async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(r
     await rig.ship(*(ended(request(page=4 * n)) for n in range(40)))
     read_page, reading = rig.log.read_page, []
 
-    async def read_slowly(kind, page, through):
+    async def read_slowly(kind, page, after=0, through=None):
         reading.append(page)
         try:
             await asyncio.sleep(0)
@@ -252,7 +257,7 @@ async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(r
             reading.remove(page)
         if is_crowded:
             raise StoreAway
-        return await read_page(kind, page, through=through)
+        return await read_page(kind, page, after, through)
 
     rig.log.read_page, runner = read_slowly, rig.runner()
     for _ in range(10):

@@ -145,7 +145,9 @@ class StoreLog:
         batch = await reader.read_all(_subject(kind, page), after, NO_LIMIT if through is None else through)
         entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
         whole_since_ms = batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0
-        return History(entries, whole_since_ms, tuple(first for first, _ in batch.lost))
+        return History(
+            entries, whole_since_ms, tuple(first for first, _ in batch.lost), batch.dropped_through
+        )
 
     async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
         live = LiveLog(self._connection, stream_name(partition_of(page)))
@@ -153,6 +155,9 @@ class StoreLog:
 
     async def release(self, partition: int, before: int) -> None:
         await archive.release(self._connection, stream_name(partition), before)
+
+    async def wanted_through(self, partition: int) -> int:
+        return await archive.release_wanted_through(self._connection, stream_name(partition))
 
     async def _prepare_once(self, partition: int) -> None:
         """A store of one node founds no streams, and a recorder reads the log before it writes to it."""

@@ -42,9 +42,10 @@ class Stretch(NamedTuple):
 
 class History(NamedTuple):
     entries: list[Entry]
-    # Entries that were appended before this time may have been dropped to make room. 0 if none has been.
+    # By the store's dates, earlier entries may have been dropped. 0 if none has been. `horizons` knows better.
     whole_since_ms: int = 0
     lost_from: tuple[int, ...] = ()  # The first number of each stretch of the partition that has been lost.
+    dropped_through: int = 0  # The last number that has been dropped to make room, if the store says.
 
 
 class Log(Protocol):
@@ -64,6 +65,9 @@ class Log(Protocol):
 
     async def release(self, partition: int, before: int) -> None:
         """Lets the store drop the entries before that one, if it needs their room."""
+
+    async def wanted_through(self, partition: int) -> int:
+        """Returns the last entry that the store would have dropped for room, had it been released."""
 
 
 class Table(Protocol):

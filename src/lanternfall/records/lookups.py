@@ -13,6 +13,7 @@ from contextlib import suppress
 
 from lanternfall.records.answers import Answer, answer_of, blank_answer
 from lanternfall.records.facts import Fact, RequestRef, Resumes
+from lanternfall.records.horizons import is_whole
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
@@ -77,12 +78,14 @@ class Lookups:
                 return answer_of(request, verdict, is_final=True)
             if whole_since_ms is None:
                 raise StoreAway
-        if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
+        if not (is_whole(request, view.facts, whole_since_ms) or _has_first_open(view.facts)):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts:
             found = _outcome_of(view, running)
             if verdict := await self._await_verdict(request, found):
                 return answer_of(request, verdict, is_final=True)
+            with suppress(StoreAway):
+                await self._pages.reopen_if_damaged(view.facts[-1])
             if answer := _before_verdict(request, found, view, is_running=bool(running)):
                 return answer
             return _unknown(request, found) | {"unaccounted_for": _missing(view, found, running)}

@@ -25,6 +25,8 @@ class MemoryStore:
         self.pages: defaultdict[tuple[Kind, int], list[Entry]] = defaultdict(list)
         self.table: dict[str, StoreEntry] = {}
         self.released = [0] * PARTITIONS
+        self.wanted_through = [0] * PARTITIONS
+        self.dropped_through = [0] * PARTITIONS
         self.whole_since_ms = 0
         self.lost_from: tuple[int, ...] = ()
 
@@ -59,7 +61,12 @@ class MemoryLog:
         last = self._store.end(partition_of(page)) if through is None else through
         entries = [each for each in self._store.pages.get((kind, page), ()) if after < each.sequence <= last]
         await self._trip()
-        return History(entries, self._store.whole_since_ms, self._store.lost_from)
+        return History(
+            entries,
+            self._store.whole_since_ms,
+            self._store.lost_from,
+            self._store.dropped_through[partition_of(page)],
+        )
 
     async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
         return (await self.read_page(kind, page, after)).entries
@@ -67,6 +74,10 @@ class MemoryLog:
     async def release(self, partition: int, before: int) -> None:
         await self._trip()
         self._store.released[partition] = before
+
+    async def wanted_through(self, partition: int) -> int:
+        await self._trip()
+        return self._store.wanted_through[partition]
 
 
 class MemoryTable:

@@ -7,10 +7,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
+from lanternfall.records.facts import Fact, body_of, pack
+from lanternfall.records.horizons import Horizon, whole_since_ms
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table, partition_of
 from lanternfall.records.marks import Coverage, decode_mark
 from lanternfall.records.settling import read_checkpoint
 from lanternfall.records.tasks import map_concurrently
+from lanternfall.records.usage import read_settled
 from lanternfall.runtime.store import StoreAway
 
 _MAX_PAGES = 1024
@@ -52,6 +55,7 @@ class _Refresher:
 class _Page:
     entries: list[Entry] = field(default_factory=list)
     whole_since_ms: int = 0
+    lost_from: tuple[int, ...] = ()
     size_bytes: int = 0
     used_s: float = 0.0
     refresher: _Refresher = field(default_factory=_Refresher)
@@ -64,8 +68,10 @@ class _Key(NamedTuple):
 
 
 class PageCache:
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: Log, table: Table) -> None:
         self._log = log
+        self._table = table
+        self._horizons: list[list[Horizon]] = [[] for _ in range(PARTITIONS)]
         self._pages: OrderedDict[_Key, _Page] = OrderedDict()  # The least recently used is first.
         self._size_bytes = 0
 
@@ -98,12 +104,29 @@ class PageCache:
 
         async def read_on() -> None:
             after = _last_of(page.entries)
-            entries, whole_since_ms, _ = await self._log.read_page(kind, number, after)
-            page.whole_since_ms = whole_since_ms if not after else page.whole_since_ms
-            self._extend(key, page, entries)
+            history = await self._log.read_page(kind, number, after)
+            if not after:
+                page.whole_since_ms = await self._whole_since_ms(partition_of(number), history)
+            page.lost_from = tuple({*page.lost_from, *history.lost_from})
+            self._extend(key, page, history.entries)
 
         await page.refresher.refresh(read_on)
-        return History(page.entries, page.whole_since_ms)
+        return History(page.entries, page.whole_since_ms, page.lost_from)
+
+    async def _whole_since_ms(self, partition: int, history: History) -> int:
+        known = self._horizons[partition]
+        if history.dropped_through > (known[-1].through if known else 0):
+            known = self._horizons[partition] = (await read_settled(self._table, partition)).horizons
+        return whole_since_ms(history, known)
+
+    async def reopen_if_damaged(self, fact: Fact) -> None:
+        """Has a settler read that fact's page again, if a verdict may have been lost since it last did."""
+        page = self._pages.get(_Key(Kind.FACTS, fact.request.page))
+        name = fact.request.id.encode()
+        if page and max(page.lost_from, default=0) > _last_of(
+            [each for each in page.entries if name in each.body]
+        ):
+            await self._log.append(Kind.FACTS, fact.request.page, body_of([pack(fact)]))
 
     def _use(self, key: _Key) -> _Page:
         page = self._pages.setdefault(key, _Page())

@@ -53,7 +53,7 @@ class Records:
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
-        self.pages = PageCache(log)
+        self.pages = PageCache(log, table)
         self.marks = MarkReader(log, table)
         self.writer = Writer(node, self.clock, Reach(node, self._trios), self._shipper, self.marks)
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)

@@ -8,6 +8,9 @@ Whether a request is pending or settled can be read from its page. So memory hol
 each other page with a pending request, the time at which to read it again. A fact that is shipped again days later
 finds its verdict in the same way. A request that arrived after all those outside memory can have no entry there, so
 a new page is begun without reading it.
+
+The log keeps all from the oldest such page on. When the store needs that room, the page's pending facts are
+*carried*: they are appended again, and the rest is released.
 """
 
 from collections import OrderedDict
@@ -18,10 +21,11 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact, RequestRef, pack
-from lanternfall.records.log import Entry, Kind
+from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
+from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
+from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, CoverageState, decode_mark
-from lanternfall.records.outcome import Outcome, is_receipt, outcome
+from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Claim, Waivers
 
@@ -32,6 +36,10 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 2000
+_CLOCK_ERROR_MS = 1000  # A resume may seem to have opened this long before its request was accepted.
+_CARRY_EVERY_MS = (
+    60_000  # At most, for one page. Otherwise a store with no room would be sent copies without end.
+)
 # After the marks have stood still for an hour, recorders get ten minutes to ship before any request is given up.
 _LONG_OUTAGE_MS = 3600_000
 _CATCH_UP_MS = 600_000
@@ -63,6 +71,10 @@ class OpenPage(Struct, array_like=True, gc=False):
     latest_ms: int = 0  # or when the newest mark passes this one.
     written_through: int = 0  # The last entry that a settler is known to have appended for it.
     begun_ms: int = 0  # If it was begun unread. A request that arrived earlier may precede `first_sequence`.
+    carried_ms: int = 0  # When its pending facts were last carried. That too sets `begun_ms`.
+    reopened_ms: int = (
+        0  # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
+    )
 
 
 class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
@@ -78,6 +90,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     calls: bytes = b""  # Those after the last chunk.
     last_arrival_ms: int = FOREVER_MS  # Of all requests up to `through`. Earlier releases did not note it.
     skipped: list[tuple[int, int]] = []  # The first and last numbers of what was lost before it was read.
+    horizons: list[Horizon] = []
 
 
 @dataclass(slots=True)
@@ -86,7 +99,7 @@ class _Pending:
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
-    is_lone_open: bool = False  # Its only fact is of the first leg, which has not ended.
+    is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
 
@@ -112,6 +125,7 @@ class _Page:
     whole_since_ms: int
     used_ms: int
     begun_ms: int = 0
+    carried_ms: int = 0
     listed_from_ms: int = 0  # A request that arrived earlier may be settled, though `settled` lacks it.
     last_arrival_ms: int = 0
     undecidable_before: int = 0  # Until that entry, any of its requests may have a verdict further on.
@@ -133,7 +147,11 @@ class _Page:
 
 
 class Settler:
-    def __init__(self, start: Checkpoint, calls: Calls, max_held: int = MAX_HELD) -> None:
+    def __init__(
+        self, start: Checkpoint, calls: Calls, max_held: int = MAX_HELD, counted_through: int = 0
+    ) -> None:
+        """`counted_through` says how far the totals are ahead of `start`, if entries there may be lost."""
+        self._counted_through = counted_through
         self.through = start.through
         self.calls = calls
         self.coverage = Coverage.from_state(start.coverage)
@@ -146,6 +164,15 @@ class Settler:
         self.expired_facts = 0
         self._patient_until_ms = start.patient_until_ms
         self._skipped = start.skipped.copy()
+        first = Horizon(start.through, self.now_ms + _MARKS_LAG_MS if start.through else 0)
+        self._horizons = start.horizons or [first]
+        self._begun_ms = self._horizons[
+            -1
+        ].begun_ms  # Of the last request to begin, of those that it has read.
+        self._carrying: dict[
+            int, tuple[int, Horizon]
+        ] = {}  # By page: where its copies end, and what they replace.
+        self._reached_ms = 0  # No trio has been silent since before this time.
         self._waivers = Waivers(calls, start.credits, start.repeats)
         self._pages: OrderedDict[int, _Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
@@ -176,6 +203,8 @@ class Settler:
         return [trio for trio in coverage.open_trios() if coverage.whole_through_ms(trio) < expected_ms]
 
     def checkpoint(self) -> Checkpoint:
+        self._note_horizon()
+        self._release_carried()
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)
         return Checkpoint(
             through=self.through,
@@ -187,6 +216,7 @@ class Settler:
             call_chunks=(self.calls.first_chunk, self.calls.end_chunk),
             calls=bytes(self.calls.tail),
             skipped=self._skipped.copy(),
+            horizons=self._horizons,
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
             ),
@@ -214,16 +244,28 @@ class Settler:
                 needed[number] = None
         return list(needed)
 
-    def load(
-        self, number: int, entries: Iterable[Entry], whole_since_ms: int, lost_from: Iterable[int]
-    ) -> None:
+    def load(self, number: int, history: History) -> None:
         """Takes a page's facts and verdicts up to `through`, in order."""
         if number in self._pages:
             self._drop(number)
-        page = self._pages[number] = _Page(self.through + 1, whole_since_ms, self.now_ms)
+        entries, lost_from, since_ms = (
+            history.entries,
+            history.lost_from,
+            whole_since_ms(history, self._horizons),
+        )
+        page = self._pages[number] = _Page(self.through + 1, since_ms, self.now_ms)
         if known := self.open_pages.get(number):
-            page.whole_since_ms = max(known.whole_since_ms, min(whole_since_ms, known.begun_ms))
+            is_cut = history.dropped_through >= known.first_sequence
+            kept_from_ms = max(known.begun_ms, known.reopened_ms if is_cut else 0)
+            page.whole_since_ms = max(known.whole_since_ms, min(since_ms, kept_from_ms))
             page.undecidable_before = known.written_through
+        if known and page.whole_since_ms:
+            for fact in (
+                fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
+            ):
+                if fact.carried_through >= max(history.dropped_through, 1):
+                    page.pending[fact.request.id] = _Pending()
+        expired_facts = self.expired_facts
         unskipped = (n for n in lost_from if not any(first <= n <= last for first, last in self._skipped))
         doubted_before = max((n for n in unskipped if n <= self.through), default=0)
         for entry in entries:
@@ -235,12 +277,25 @@ class Settler:
             if entry.sequence < doubted_before:
                 for pending in page.pending.values():
                     pending.may_be_counted = True
+        self.expired_facts = expired_facts  # They were counted, or billed, when they were first read.
+        if known and known.carried_ms:
+            page.first_sequence, page.begun_ms, page.carried_ms = (
+                known.first_sequence,
+                known.begun_ms,
+                known.carried_ms,
+            )
         self._note_change(number, page)
 
     def apply(self, entry: Entry) -> None:
         if entry.kind is Kind.GAP:
             self.coverage.void()
-            self._skipped.append((self.through + 1, entry.sequence))
+            if self._counted_through <= self.through:
+                self._skipped.append((self.through + 1, entry.sequence))
+            else:
+                for pending in (each for page in self._pages.values() for each in page.pending.values()):
+                    pending.may_be_counted = True
+            self.through = entry.sequence
+            self._note_horizon()
             self._unheld_until_ms = FOREVER_MS
         elif entry.kind is Kind.MARKS:
             mark = decode_mark(entry.body)
@@ -265,6 +320,7 @@ class Settler:
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
         self._covered_from.clear()
+        self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, self.now_ms - _MARKS_LAG_MS):
             if (reached_ms := self.coverage.covered_through_ms(from_ms)) >= from_ms:
                 self.covered_ms = max(self.covered_ms, reached_ms)
@@ -273,7 +329,8 @@ class Settler:
         return [
             number
             for number, opened in self.open_pages.items()
-            if self._is_due(opened) and self._undecidable_before(number) <= self.through
+            if self._is_due(opened)
+            and max(self._undecidable_before(number), self._counted_through) <= self.through
         ]
 
     def decide(self, number: int) -> list[Verdict]:
@@ -299,6 +356,38 @@ class Settler:
         if opened := self.open_pages.get(number):
             opened.written_through = max(opened.written_through, sequence)
 
+    def pages_to_carry(self, wanted_through: int) -> list[int]:
+        """Returns the pages that keep the store from dropping that entry, or soon would. The oldest is first."""
+        if wanted_through < self.needed_from:
+            return []
+        last = (wanted_through + self.through) // 2
+        firsts = [
+            (page.first_sequence, number)
+            for number, page in self.open_pages.items()
+            if page.carried_ms + _CARRY_EVERY_MS <= self.now_ms and number not in self._carrying
+        ]
+        return [number for first, number in sorted(firsts) if first <= last]
+
+    def facts_to_carry(self, number: int) -> list[Fact]:
+        """Returns none while a verdict is on its way, since a successor may need the facts to write it again."""
+        page = self._pages[number]
+        requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
+        legs = (leg for each in requests for leg in legs_of(map(_decode_fact, each.facts)))
+        return [replace(leg, carried_through=self.through) for leg in legs]
+
+    def note_carried(self, number: int, sequence: int) -> None:
+        """Takes the last entry of the copies. None may have been applied since `facts_to_carry`."""
+        self._carrying[number] = sequence, Horizon(self.through, self._begun_ms)
+
+    def _release_carried(self) -> None:
+        """Copies count once they have been read back, since a page is loaded only as far as `through`."""
+        for number in [number for number, (last, _) in self._carrying.items() if last <= self.through]:
+            _, horizon = self._carrying.pop(number)
+            for page in self._pages.get(number), self.open_pages.get(number):
+                if page:
+                    page.first_sequence, page.begun_ms = horizon.through + 1, horizon.begun_ms + 1
+                    page.carried_ms = self.now_ms
+
     def trim(self) -> None:
         """Drops pages from memory, until it is within its bound."""
         for number, page in list(self._pages.items()):
@@ -315,6 +404,12 @@ class Settler:
                     dict(page.decided.items()),
                 )  # Frees slots.
                 page.listed_from_ms = max(page.listed_from_ms, page.last_arrival_ms + 1)
+
+    def _note_horizon(self) -> None:
+        if self.through > self._horizons[-1].through:
+            # The marks bound it, so that one scheduler's wrong clock cannot make later requests seem expired.
+            latest = Horizon(self.through, min(self._begun_ms, self.now_ms + _MARKS_LAG_MS))
+            self._horizons = thinned([*self._horizons, latest])
 
     def _drop(self, number: int) -> None:
         page = self._pages.pop(number)
@@ -334,9 +429,14 @@ class Settler:
 
     def _note_change(self, number: int, page: _Page) -> None:
         if page.pending or page.decided:
-            written_through = self.open_pages[number].written_through if number in self.open_pages else 0
+            known = self.open_pages.get(number)
             self.open_pages[number] = OpenPage(
-                page.first_sequence, page.whole_since_ms, 0, 0, written_through, page.begun_ms
+                page.first_sequence,
+                page.whole_since_ms,
+                written_through=known.written_through if known else 0,
+                begun_ms=page.begun_ms,
+                carried_ms=page.carried_ms,
+                reopened_ms=known.reopened_ms if known else self._horizons[-1].begun_ms + 1,
             )
         else:
             self.open_pages.pop(number, None)
@@ -349,21 +449,25 @@ class Settler:
             request = fact.request
             if request.arrived_ms > page.last_arrival_ms:
                 page.last_arrival_ms = request.arrived_ms
+            self._begun_ms = max(
+                self._begun_ms, fact.opened_ms + _CLOCK_ERROR_MS if fact.leg else fact.begun_ms
+            )
             if request.id in page.settled:
                 continue
             if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
                 if claim := page.decided[request.id].note(fact):
                     claims.append(claim)
                 continue
-            if request.arrived_ms < page.whole_since_ms:
+            if request.id not in page.pending and fact.begun_ms < page.whole_since_ms:
                 self.expired_facts += 1
                 continue
             if pending := page.pending.get(request.id):
                 if pending.is_lone_open and fact.ending and not fact.leg:  # A leg's end stands alone.
-                    pending.facts.pop()
-                    filed -= 1
-                pending.is_lone_open = False
-                pending.covered_ms = 0
+                    filed -= len(pending.facts)
+                    pending.facts.clear()
+                if fact.ending or fact.leg or not pending.is_lone_open:
+                    pending.is_lone_open = False
+                    pending.covered_ms = 0
             else:
                 pending = page.pending[request.id] = _Pending()
                 if not fact.ending:  # Nothing can come of a lone open before its deadline.
@@ -409,11 +513,14 @@ class Settler:
         found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
         is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
+        if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
+            pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
             if not is_sure:
                 found = outcome(found.legs, self.coverage.starts_ms, has_every_leg=False)
-            verdict = verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))
-            return replace(verdict, is_in_doubt=True) if pending.may_be_counted else verdict
+            if pending.may_be_counted:
+                return verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING))
+            return verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
         if covered_ms > self.covered_ms:

@@ -19,11 +19,13 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.protocol.node import Member, Node, store_regions
+from lanternfall.protocol.records import PackedFact
 from lanternfall.records.facts import pack
-from lanternfall.records.log import PARTITIONS, Entry, Kind, Log, Table
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
 from lanternfall.records.settler import MAX_HELD, Checkpoint, Settler
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.tasks import finish_all, map_concurrently
-from lanternfall.records.usage import add_usage
+from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
 from lanternfall.records.verdicts import Verdict, append_verdicts
 from lanternfall.records.waivers import MAX_CHUNKS, Calls
 from lanternfall.runtime.process import rest
@@ -44,6 +46,9 @@ _MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be cou
 _LOADS_AT_ONCE = 32
 _MAX_LOADS = 4 * _LOADS_AT_ONCE  # Before the entries or the verdicts that they were for are dealt with.
 _APPENDS_AT_ONCE = 64
+_TOTALS_LEAD = (
+    100_000  # In entries. Totals are saved just before their checkpoint, and so are never further ahead.
+)
 _TURN_BYTES = 128 * 1024  # Applied in one turn of the event loop, which takes about a millisecond.
 
 _decode_checkpoint = msgspec.msgpack.Decoder(Checkpoint).decode
@@ -229,6 +234,7 @@ class PartitionRunner:
         self._counted_through = 0
         self._loads_at_once = _LOADS_AT_ONCE
         self._gaps: set[int] = set()
+        self._carry_at_s = 0.0
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -267,6 +273,7 @@ class PartitionRunner:
     async def _advance(self, settler: Settler) -> bool:
         if len(settler.uncounted) > _MAX_VERDICTS:
             await self._save(settler)
+        await self._carry_if_wanted(settler)
         if not self._unapplied:
             await self._read(settler.through)
         entries = self._unapplied.copy()
@@ -278,6 +285,20 @@ class PartitionRunner:
         every_s = self._pace.usage_s if settler.uncounted else self._pace.idle_s
         await finish_all(self._save_if_due(settler, every_s), self._decide_and_append(settler))
         return not self._has_undecided
+
+    async def _carry_if_wanted(self, settler: Settler) -> None:
+        async def carry(page: int) -> None:
+            if settler.lacks(page):
+                await self._load(settler, page)
+            if facts := settler.facts_to_carry(page):
+                packed = (PackedFact(each.request.id, page, pack(each)) for each in facts)
+                settler.note_carried(page, await Shipper(self._log).ship(packed))
+
+        now_s = asyncio.get_running_loop().time()
+        if settler.needed_from <= self._saved_through and now_s >= self._carry_at_s:
+            self._carry_at_s = now_s + 2 * self._pace.usage_s
+            wanted_through = await self._log.wanted_through(self._partition)
+            await self._for_pages(carry, settler.pages_to_carry(wanted_through)[:_MAX_LOADS])
 
     async def _catch_up(self, settler: Settler, entries: list[Entry]) -> None:
         async def apply_and_decide() -> None:
@@ -300,7 +321,7 @@ class PartitionRunner:
 
     async def _save(self, settler: Settler) -> None:
         """Saves the settler as it is now. The checkpoint goes last, since a successor reads only from there."""
-        checkpoint, needed_from = settler.checkpoint(), settler.needed_from
+        checkpoint, needed_from, marks_ms = settler.checkpoint(), settler.needed_from, settler.now_ms
         verdicts = settler.uncounted.copy()
         chunks = list(enumerate(settler.calls.chunks, settler.calls.first_chunk))
 
@@ -321,7 +342,11 @@ class PartitionRunner:
             value = zlib.compress(pack(checkpoint), 1)
             if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = checkpoint.through
-                await self._log.release(self._partition, needed_from)
+                settled = Settled(marks_ms, checkpoint.horizons)
+                await finish_all(
+                    save_settled(self._table, self._partition, settled),
+                    self._log.release(self._partition, needed_from),
+                )
         if checkpoint.through > self._counted_through or not self._unapplied:  # Otherwise it may be stuck.
             self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
         self._counted_through = checkpoint.through
@@ -339,11 +364,17 @@ class PartitionRunner:
                 calls = Calls(number + 1)
             await rest(0)
         calls.add_all(start.calls)
+        ahead = await self._log.read_page(
+            Kind.MARKS, self._partition, start.through, start.through + _TOTALS_LEAD
+        )
+        counted_through = await last_counted(self._table, self._partition) if ahead.lost_from else 0
         self._unapplied.clear()
         self._unwritten.clear()
         self._saved_through = self._counted_through = start.through
         self._saved_chunks = numbers.stop
-        self._settler = self._progress.settlers[self._partition] = Settler(start, calls, self._pace.max_held)
+        self._settler = self._progress.settlers[self._partition] = Settler(
+            start, calls, self._pace.max_held, counted_through
+        )
         return self._settler
 
     async def _read(self, after: int, during: asyncio.Task[None] | None = None) -> None:
@@ -393,8 +424,13 @@ class PartitionRunner:
     async def _load(self, settler: Settler, page: int) -> None:
         read = partial(self._log.read_page, page=page, through=settler.through)
         facts, verdicts = await map_concurrently(read, (Kind.FACTS, Kind.VERDICTS))
-        entries = sorted(facts.entries + verdicts.entries)
-        settler.load(page, entries, max(facts.whole_since_ms, verdicts.whole_since_ms), verdicts.lost_from)
+        history = History(
+            sorted(facts.entries + verdicts.entries),
+            max(facts.whole_since_ms, verdicts.whole_since_ms),
+            verdicts.lost_from,
+            max(facts.dropped_through, verdicts.dropped_through),
+        )
+        settler.load(page, history)
 
     async def _decide(self, settler: Settler) -> None:
         def decide(page: int) -> bool:

@@ -19,8 +19,12 @@ class Shipper:
         self._log = log
         self._entry_bytes = entry_bytes
 
-    async def ship(self, facts: Iterable[PackedFact]) -> None:
-        await map_concurrently(lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts))
+    async def ship(self, facts: Iterable[PackedFact]) -> int:
+        """Returns the last sequence number that they took."""
+        numbers = await map_concurrently(
+            lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts)
+        )
+        return max(numbers, default=0)
 
     async def mark(self, mark: Mark) -> None:
         body = encode_mark(mark)

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -19,7 +20,8 @@ from msgspec import Raw, Struct
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
-from lanternfall.records.log import Table
+from lanternfall.records.horizons import Horizon
+from lanternfall.records.log import PARTITIONS, Table
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import Verdict
 
@@ -29,6 +31,7 @@ _GROUPS = 16  # Of tenants. It is part of the stored format.
 _PAGE_ROWS = 20_000
 _PAGE_KEYS = 4096
 _KEYS_AT_ONCE = 96
+_OPEN_DAYS = 9  # Hardly any request stays unsettled for longer.
 _LAST_S = 253_402_214_400  # The last day that a date can be written for.
 # A shorter number is more likely a year or a date, and a longer one is in milliseconds.
 _UNIX_SECONDS = re.compile(r"(0|[0-9]{10})(\.[0-9]+)?")
@@ -54,6 +57,14 @@ class Export(Struct, frozen=True, kw_only=True):
     data: list[Row]
     has_more: bool = False
     next_from: str | None = None  # With `has_more`, the `from` of the next page.
+    counted_through: str | None = None  # The rows count every request that was final by then.
+
+
+class Settled(Struct, frozen=True, tag=1):
+    """What readers need of a settler's checkpoint, which is far larger. Its tag is the format's version."""
+
+    marks_ms: int = 0  # The time of the newest mark that it has read.
+    horizons: list[Horizon] = []
 
 
 class Query(NamedTuple):
@@ -152,10 +163,38 @@ def _add(totals: _Totals, verdicts: Iterable[Verdict]) -> None:
     totals.by_tenant |= {tenant: Raw(pack(by_model)) for tenant, by_model in changed.items()}
 
 
+async def save_settled(table: Table, partition: int, settled: Settled) -> None:
+    await table.put(f"settled.{partition}", pack(settled))
+
+
+async def read_settled(table: Table, partition: int) -> Settled:
+    entry = await table.get(f"settled.{partition}")
+    return msgspec.msgpack.decode(entry.value, type=Settled) if entry.revision else Settled()
+
+
+async def last_counted(table: Table, partition: int) -> int:
+    """Returns the last entry of the partition that any recent total includes."""
+    listings = [await table.keys_under(f"totals.{day}.") for day in (await _days(table))[-_OPEN_DAYS:]]
+    keys = [key for keys in listings for key in keys if key.endswith(f".{partition}")]
+    return max((through_in(each.value) for each in await map_concurrently(table.get, keys)), default=0)
+
+
+def through_in(totals: bytes) -> int:
+    return _decode_totals(zlib.decompress(totals)).through
+
+
+async def _days(table: Table) -> list[int]:
+    return sorted(int(key.split(".")[1]) for key in await table.keys_under("days."))
+
+
 async def export_usage(table: Table, query: Query) -> Export:
     """Returns a page of rows, by hour, tenant and model."""
+    marks_ms = min(
+        each.marks_ms for each in await map_concurrently(partial(read_settled, table), range(PARTITIONS))
+    )
+    counted_through = _written(marks_ms // 1000) if marks_ms else None
     hours = range(int(query.from_s // 3600), -int(-query.to_s // 3600))
-    days = sorted(int(key.split(".")[1]) for key in await table.keys_under("days."))
+    days = await _days(table)
     group = "" if query.tenant is None else f"{_group_of(query.tenant)}."
     rows: list[Row] = []
     keys_read = 0
@@ -165,10 +204,15 @@ async def export_usage(table: Table, query: Query) -> Export:
         keys = [key for key in await table.keys_under(f"totals.{day}.{group}") if _hour_in(key) in hours]
         for batch in _whole_hours(keys):
             if len(rows) >= _PAGE_ROWS or keys_read >= _PAGE_KEYS:
-                return Export(data=rows, has_more=True, next_from=_written(_hour_in(batch[0])))
+                return Export(
+                    data=rows,
+                    has_more=True,
+                    next_from=_written(3600 * _hour_in(batch[0])),
+                    counted_through=counted_through,
+                )
             rows += await _read_rows(table, batch, query.tenant)
             keys_read += len(batch)
-    return Export(data=rows)
+    return Export(data=rows, counted_through=counted_through)
 
 
 def _whole_hours(keys: list[str]) -> list[list[str]]:
@@ -193,7 +237,7 @@ async def _read_rows(table: Table, keys: list[str], only_tenant: str | None) -> 
                     list(map(sum, zip(before, counts, strict=True))) if before else counts
                 )
         await asyncio.sleep(0)  # The caller may be serving streams.
-    written = {hour: _written(hour) for hour in map(_hour_in, keys)}
+    written = {hour: _written(3600 * hour) for hour in map(_hour_in, keys)}
     return [
         Row(written[hour], tenant, model, *sums[hour, tenant, model]) for hour, tenant, model in sorted(sums)
     ]
@@ -208,5 +252,5 @@ def _hour_in(key: str) -> int:
     return 24 * int(day) + int(hour)
 
 
-def _written(hour: int) -> str:
-    return datetime.fromtimestamp(3600 * hour, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+def _written(at_s: int) -> str:
+    return datetime.fromtimestamp(at_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -14,7 +14,7 @@ from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Resume
 from lanternfall.records.log import Kind, Log
 from lanternfall.records.outcome import Bill, Outcome, Status
 
-# How long a request waits for a missing end or a missing mark, which may never come, before it is billed.
+# How long a request waits for a missing end, or for a gap in the marks to be filled, before it is billed.
 MAX_DOUBT_MS = 6 * 3600 * 1000
 # A leg renews its event ids while it runs. One that has been open for this long has surely lost its scheduler.
 _LONGEST_LEG_MS = 7 * 24 * 3600 * 1000
@@ -55,7 +55,7 @@ class Due(NamedTuple):
     """When a request is settled, unless another fact comes first."""
 
     covered_ms: int  # Once the marks cover it through this time, if no end may yet come. 0 means at once.
-    latest_ms: int  # And at this time in any case, as in doubt.
+    latest_ms: int  # And otherwise at this time, as in doubt, unless a trio is still silent.
 
 
 def due_of(found: Outcome) -> Due:

@@ -15,6 +15,7 @@ import msgspec
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import AskFacts, PackedFact, TellFacts
 from lanternfall.records.facts import Fact, RequestRef, decode_facts
+from lanternfall.records.horizons import is_whole
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import Entry, Kind, partition_of
 from lanternfall.records.marking import CLOCK_ERROR_MS
@@ -176,7 +177,15 @@ class Views:
                 covered = await self._await_coverage(question)
                 async with asyncio.timeout(_AWAIT_STORE_S):
                     whole_since_ms = await self._read_log(question)
-                complete = {asker for asker in covered if asker.request.arrived_ms >= whole_since_ms}
+                complete = {
+                    asker
+                    for asker in covered
+                    if is_whole(
+                        asker.request,
+                        question.facts[asker.request.id],
+                        whole_since_ms.get(asker.request.page, 0),
+                    )
+                }
                 has_store = True
         finally:
             peeking.cancel()
@@ -250,13 +259,13 @@ class Views:
         with suppress(StoreAway):
             await map_concurrently(peek, pages)
 
-    async def _read_log(self, question: _Question) -> int:
-        """Returns the time since which the log has dropped nothing."""
+    async def _read_log(self, question: _Question) -> dict[int, int]:
+        """Returns, by page, the time since which the log has dropped nothing."""
         pages = _ids_by_page(question.askers)
         histories = await map_concurrently(lambda page: self._pages.read(Kind.FACTS, page), pages)
         for ids, history in zip(pages.values(), histories, strict=True):
             question.add_entries(history.entries, ids)
-        return max((history.whole_since_ms for history in histories), default=0)
+        return {page: history.whole_since_ms for page, history in zip(pages, histories, strict=True)}
 
     def _on_answer(self, sender: str, answer: TellFacts) -> None:
         if question := self._questions.get(answer.question):

@@ -1,0 +1,113 @@
+"""When the log drops its oldest entries, every request is still billed once."""
+
+from random import Random
+
+import pytest
+
+from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
+from lanternfall.records.log import History
+from lanternfall.records.usage import Query, export_usage
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
+
+OLD = ended(request(0, arrived_ms=NOON_MS + 5000))
+
+
+@pytest.fixture
+async def rig():
+    rig = Rig()
+    await rig.mark(NOON_MS)
+    return rig
+
+
+async def requests_billed(rig):
+    await rig.settle()
+    return sum(row.requests for row in await rig.usage())
+
+
+FRESH = {
+    "a new request": ended(request(1, arrived_ms=NOON_MS + 5001)),
+    "one that was deferred until after the drop": ended(request(1), opened_ms=NOON_MS + 5001),
+}
+
+
+@pytest.mark.parametrize("end", FRESH.values(), ids=FRESH)
+async def test_a_request_that_began_after_all_that_was_dropped_is_billed(rig, end):
+    await rig.ship(OLD)
+    await rig.settle()
+    rig.drop_released()
+    await rig.ship(OLD, end)
+    assert (await rig.look_up(end.request, View([end])))["status"] == "completed"
+    assert await requests_billed(rig) == 2
+
+
+async def test_a_request_that_waits_is_carried_so_that_the_rest_can_be_dropped(rig):
+    waiting = ended(request(1), ending="cancelled", position=3)
+    await rig.ship(waiting, OLD)
+    await rig.settle()
+    rig.store.wanted_through[0] = wanted = rig.store.end(0)
+    await rig.settle()
+    assert rig.store.released[0] > wanted
+    rig.drop_released()
+    await rig.ship(OLD)
+    assert await requests_billed(rig) == 1
+    await rig.mark(DEADLINE_MS)
+    assert await requests_billed(rig) == 2
+    verdict = rig.verdicts()[waiting.request.id]
+    assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == ("cancelled", 3, False)
+
+
+@pytest.mark.parametrize("seed", [*range(20), 237, 261])
+async def test_drops_restarts_and_repeated_facts_change_no_bill(rig, seed):
+    rng, runner, shipped, unended, now_ms = Random(seed), rig.runner(), [], [], NOON_MS
+    for number in range(60):
+        now_ms += rng.choice((1000, 70_000))
+        await rig.mark(now_ms)
+        unended.append(request(number, 4 * rng.randrange(3), now_ms, allowed_ms=10**8))
+        facts = [opened(unended[-1]), *rng.sample(shipped, min(len(shipped), 2))]
+        if rng.random() < 0.8:
+            facts.append(ended(unended.pop(rng.randrange(len(unended)))))
+        shipped += facts
+        await rig.ship(*facts)
+        await rig.settle(runner := rng.choice((runner, runner, rig.runner(max_held=rng.choice((9, 999))))))
+        if rng.random() < 0.5:
+            rig.store.wanted_through[0] = rig.store.end(0)
+            rig.drop_released()
+    await rig.ship(*map(ended, unended))
+    assert await requests_billed(rig) == 60
+    assert rig.store.dropped_through[0] > rig.store.end(0) / 2
+
+
+def test_horizons_stay_few_and_are_never_early():
+    horizons = [Horizon(0, 0)]
+    for number in range(1, 5001):
+        horizons = thinned([*horizons, Horizon(number, 5000 * number)])
+    assert len(horizons) < 250
+    for number in range(1, 5001):
+        late_ms = whole_since_ms(History([], dropped_through=number), horizons) - 5000 * number
+        assert 0 < late_ms <= 1 + 5000 * (5000 - number) / 16
+
+
+async def test_an_export_says_how_far_the_slowest_settler_has_counted(rig):
+    async def counted_through():
+        return (await export_usage(rig.table, Query())).counted_through
+
+    for partition in range(4):
+        assert await counted_through() is None
+        await rig.settle(rig.runner(partition))
+    await rig.ship(*(ended(request(n)) for n in range(2000)))
+    await rig.mark(DEADLINE_MS)
+    for partition in (3, 2, 1, 0):
+        assert (await counted_through(), await rig.usage()) == ("2027-01-08T12:00:00Z", [])
+        await rig.settle(rig.runner(partition))
+    assert (await counted_through(), await requests_billed(rig)) == ("2027-01-08T12:10:00Z", 2000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It looks like a repeat of one that was dropped."
+)
+async def test_a_fact_that_comes_after_its_time_was_dropped_is_billed(rig):
+    await rig.ship(OLD)
+    await rig.settle()
+    rig.drop_released()
+    await rig.ship(ended(request(1, page=4)))
+    assert await requests_billed(rig) == 2
