@@ -166,7 +166,9 @@ groups:
           summary: "{{ $labels.instance }} has outcomes that the store has not taken."
 
       - alert: LanternfallUsageBehind
-        expr: max by (instance) (lanternfall_settler_checkpoint_age_seconds) > 120
+        expr: |
+          max by (instance) (lanternfall_settler_checkpoint_age_seconds) > 120
+          or time() - min by (instance) (lanternfall_settler_marks_timestamp_seconds) > 120
         for: 2m
         labels: { severity: ticket }
         annotations:
@@ -175,7 +177,7 @@ groups:
       - alert: LanternfallRecordersSilent
         expr: max(lanternfall_settler_marks_lag_seconds) > 300
         for: 5m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
           summary: "A trio of recorders holds outcomes back."
 

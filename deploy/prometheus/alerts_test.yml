@@ -617,6 +617,20 @@ tests:
           - exp_labels: { instance: a, severity: ticket }
             exp_annotations: { summary: "Usage totals are falling behind at a." }
 
+  - name: UsageBehind fires for a settler that saves checkpoints behind a backlog
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_marks_timestamp_seconds{job="lanternfall",region="us-east",instance="a",partition="0"}'
+        values: 0+30x40
+      - series: 'lanternfall_settler_marks_timestamp_seconds{job="lanternfall",region="us-east",instance="b",partition="1"}'
+        values: 0+60x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallUsageBehind
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Usage totals are falling behind at a." }
+
   - name: RecordersSilent stays quiet
     interval: 1m
     input_series:
@@ -635,7 +649,7 @@ tests:
       - eval_time: 20m
         alertname: LanternfallRecordersSilent
         exp_alerts:
-          - exp_labels: { severity: ticket }
+          - exp_labels: { severity: page }
             exp_annotations: { summary: "A trio of recorders holds outcomes back." }
 
   - name: RecorderDiskFailing stays quiet

@@ -17,7 +17,6 @@ Answer = dict[str, Any]
 
 _TIMED_OUT = ("deadline_exceeded", "resume_timed_out")
 _NO_ERROR = ("completed", "left", "refused", "lost")
-_DOUBTED = ("status", "finish_reason", "error", "completion_tokens")  # By `usage_in_doubt`.
 _RECOVERY_S = 12.0
 _RUNS_ON_S = 10.0  # How long an attempt outlives its connection.
 _TOTALS = (
@@ -39,8 +38,6 @@ class Trouble(NamedTuple):
     has_gap: bool = False
     # The completed replies whose last copy was in a scheduler that crashed.
     unkept: frozenset[str] = frozenset()
-    # The requests whose scheduler crashed while it could reach neither two recorders nor the store.
-    unsaved: frozenset[str] = frozenset()
 
 
 def replies_to(client: Client) -> list[list[int]]:
@@ -137,10 +134,7 @@ def calls(clients: list[Client], finals: list[Answer], trouble: Trouble) -> Iter
                 yield f"billed: {final['id']} failed before any token, and is billed"
         if any(final["tenant"] != client.tenant for final in tries):
             yield f"billed: {client.id} is on another tenant's bill"
-        if (
-            client.ending == "completed"
-            and client.id not in {final["id"] for final in tries} | trouble.unsaved
-        ):
+        if client.ending == "completed" and client.id not in {final["id"] for final in tries}:
             yield f"billed: {client.id} was received whole, and is on no bill"
 
 
@@ -210,25 +204,11 @@ def _look_ups(client: Client) -> Iterator[str]:
 
 
 def _after_final(client: Client) -> Iterator[str]:
-    """A scheduler without the store may know less than a final answer said, but nothing else."""
     if not (final := next((each for each in client.look_ups if each.answer.get("final")), None)):
         return
-    settled = _claims(final.answer)
     for later in client.look_ups:
-        if later.status == 200 and later.asked_s > final.answered_s:
-            doubted = _DOUBTED if later.answer.get("usage_in_doubt") else ()
-            for name, value in _claims(later.answer).items():
-                if value not in (None, settled[name]) and name not in doubted:
-                    yield f"changed: a final answer was followed by one whose {name} is {value}"
-
-
-def _claims(answer: Answer) -> Answer:
-    used = answer["usage"] or {}
-    names = ("status", "finish_reason", "error", "prefill_pod", "decode_pod", "transport")
-    return {name: answer[name] for name in names} | {
-        "completion_tokens": used.get("completion_tokens"),
-        "cached_tokens": used.get("prompt_tokens_details", {}).get("cached_tokens"),
-    }
+        if later.status == 200 and later.asked_s > final.answered_s and later.answer != final.answer:
+            yield f"changed: a final answer was followed by {later.answer}"
 
 
 def _final(client: Client, trouble: Trouble) -> Iterator[str]:
@@ -243,7 +223,7 @@ def _final(client: Client, trouble: Trouble) -> Iterator[str]:
     if final.get("usage_in_doubt"):
         if not _may_be_in_doubt(client, trouble):
             yield "doubt: the final answer is in doubt, though nothing was lost"
-        if client.ending == "completed" and status in ("failed", "cancelled"):
+        if client.ending == "completed" and status != "completed":
             yield f"untrue: a reply that was received whole is on record as {status}"
         return
     if status == "unknown":

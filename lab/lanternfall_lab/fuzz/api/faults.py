@@ -149,10 +149,8 @@ class Faults:
         self._world.faults.strike(name, Kill(for_s=for_s))
 
     def _note_losses(self, scheduler: str) -> None:
-        """Notes what only a scheduler that stops had: completions that are unsaved, and replies that it kept."""
+        """Notes what only a scheduler that stops had: the replies that it kept."""
         world = self._world
-        ids = {client.id for client in self._clients if client.ending == "completed"}
-        unsaved = {fact.request_id for fact in world.records[scheduler].writer.unsaved_of(ids)}
         others = [server.kept for name, server in world.servers.items() if name != scheduler]
         kept = world.kept[scheduler]
         unkept = {
@@ -160,9 +158,7 @@ class Faults:
             for client in self._clients
             if kept.recall(client.id) and not any(other.recall(client.id) for other in others)
         }
-        self.trouble = self.trouble._replace(
-            has_lost_facts=True, unsaved=self.trouble.unsaved | unsaved, unkept=self.trouble.unkept | unkept
-        )
+        self.trouble = self.trouble._replace(has_lost_facts=True, unkept=self.trouble.unkept | unkept)
 
     def _note_restart(self, name: str) -> None:
         if name in self._doubtful_disks:

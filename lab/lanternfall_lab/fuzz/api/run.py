@@ -196,7 +196,6 @@ async def _story(report: SeedReport, world: World) -> None:
     for client in clients:
         _note(report, client, checks.judge(client, faults.trouble, is_late=client in late))
     report.breaches += [*await _check_usage(world, finals), *checks.calls(clients, finals, faults.trouble)]
-    report.seen["completions that a crash left unsaved"] += len(faults.trouble.unsaved)
     if report.seed in SEEDS_OF_MOVES:
         reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
