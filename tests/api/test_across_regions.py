@@ -162,4 +162,4 @@ def test_a_resume_cuts_its_prompt_as_at_first_whatever_window_its_scheduler_know
 
     client = world_of(east=2, west=2).run(story)
     assert (client.ending, client.wrongs, len(client.tokens)) == ("completed", [], 100)
-    assert client.usage["prompt_tokens"] == min(first - 100, 400)
+    assert client.usage["prompt_tokens"] == min(first - 1, 400)

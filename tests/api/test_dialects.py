@@ -235,6 +235,7 @@ BAD = [
         {"input": [{"role": "user", "content": [{"type": "input_text", "content": "Hi"}]}]},
         "input[0].content[0].text",
     ),
+    (RESPONSES, {"input": [{"role": "assistant", "content": "", "tool_calls": [{}]}]}, "input[0].tool_calls"),
     (RESPONSES, {"reasoning": {"experimental": {"a": 1}}}, "reasoning.experimental"),
     (RESPONSES, {"tools": [FUNCTION | {"allowed_callers": ["programmatic"]}]}, "tools[0].allowed_callers"),
     (RESPONSES, {"tools": [FUNCTION | {"async": True}]}, "tools[0].async"),
@@ -377,3 +378,14 @@ async def test_disabled_thinking_gets_the_least_effort_that_the_template_has(
 async def test_the_refusal_of_a_servers_tool_names_it(site):
     refused = await site.open(greeting(RESPONSES, tools=[{"type": "web_search"}]), path=RESPONSES)
     assert "`web_search`" in refused.response.json()["error"]["message"]
+
+
+async def test_a_later_system_message_reaches_a_model_whose_template_skips_it(rig, monkeypatch, tmp_path):
+    source = "{% for m in messages %}{{ m.content if loop.first or m.role != 'system' }}{% endfor %}"
+    (template := tmp_path / "chat.jinja").write_text(source)
+    monkeypatch.setattr("tests.api.rig.FLEET", replace(FLEET, chat_template=str(template)))
+    site, body = await rig.start(), greeting(MESSAGES)
+    await site.open(
+        body | {"messages": [*body["messages"], {"role": "system", "content": "In French."}]}, path=MESSAGES
+    )
+    assert "In French." in TOKENIZER.decode(memoryview(bytes(site.core.last.tokens)).cast("I").tolist())

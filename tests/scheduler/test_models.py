@@ -148,3 +148,17 @@ def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch)
     rig.world.boot("new", "decode", "r0")
     rig.finish()
     assert [client.outcome for client in many + few] == ["length"] * 15 + ["no_pods"] * 5 + ["length"] * 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A region counts though the model has no pod there"
+)
+def test_a_prompt_that_none_of_its_models_pods_could_hold_is_not_told_to_try_again():
+    fleet = Rig(models=MODELS[:2], regions=2, decode=1).cluster.config.fleet
+    regions = fleet.regions[0], replace(fleet.regions[1], decode_profile="small")
+    profiles = fleet.profiles | {"small": Profile(memory_bytes=memory_of(100))}
+    stage = Stage(fleet := replace(fleet, regions=regions, profiles=profiles), Cores(), 0)
+    stage.run_for(2.5)
+    client = stage.clients.send(Ask(0.0, "r0", "large", text(20_000), 5, model=fleet.model_named["b"]))
+    stage.run_for(20)
+    assert client.outcome in ("length", "context_length_exceeded")

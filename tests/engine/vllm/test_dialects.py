@@ -221,3 +221,12 @@ async def test_a_response_has_events_while_a_custom_tools_input_is_made_and_no_c
     events = (await site.run(body, path=RESPONSES, x_resumable="0")).events
     assert sum(each["type"] == "response.custom_tool_call_input.delta" for each in events) > 1
     assert "null" not in json.dumps(events[-1]["response"]["usage"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A call counts as open until the next one, or the end"
+)
+def test_text_that_follows_a_whole_call_is_sent_at_once():
+    order = BlockOrder()
+    order.parts_of({"index": 0, "delta": call(0, name="a", arguments="{}")})
+    assert order.parts_of({"index": 0, "delta": {"content": "Next"}})[-1]["delta"] == {"content": "Next"}

@@ -183,7 +183,7 @@ class ModelTemplate:
         self._knows_developer = "'developer'" in source or '"developer"' in source
         self._takes_text = {role: self._shows(role, _PROBE) for role in _PROBED_ROLES}
         self._takes_parts = {role: self._shows(role, text_parts([_PROBE])) for role in _PROBED_ROLES}
-        self.takes_later_system_messages = self._takes(["system", "user", "system", "user"])
+        self.takes_later_system_messages = self._shows_each(["system", "user", "system", "user"])
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         if not self._clock_format:
@@ -269,12 +269,13 @@ class ModelTemplate:
         except Exception as error:  # A template is a program, so unexpected input can raise anything.
             raise TemplateError(f"{type(error).__name__}: {error}") from None
 
-    def _takes(self, roles: list[str]) -> bool:
+    def _shows_each(self, roles: list[str]) -> bool:
+        messages = [ChatMessage(role, f"{_PROBE}-{number}") for number, role in enumerate(roles)]
         try:
-            self._render([{"role": role, "content": _PROBE} for role in roles], False, now=0.0)
+            text = self._render([self._as_dict(each) for each in messages], False, now=0.0)
         except TemplateError:
             return False
-        return True
+        return all(each.text in text for each in messages)
 
     def _shows(self, role: str, content: Any) -> bool:
         """Whether that content reaches the prompt as plain text."""

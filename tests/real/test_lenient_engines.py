@@ -1,0 +1,50 @@
+"""Messages on an engine whose parser closes unfinished calls, and whose template the scheduler lacks."""
+
+import httpx2
+import pytest
+
+from lanternfall_lab.fuzz.api.dialects import MESSAGES
+from tests.engine.vllm.agents import QUESTION
+from tests.real.servers import vllm_servers
+from tests.real.test_dialects import cluster as cluster
+from tests.real.test_dialects import request
+from tests.real.test_vllm_relay import tool_model as tool_model
+
+pytestmark = pytest.mark.timeout(900)
+
+TEMPLATE = (
+    "Effort: {{ 'low' if reasoning_effort == 'low' else 'as much as there is' }}. {{ messages[0].content }}"
+)
+CALL = (
+    "<tool_call>\n<function=delete>\n<parameter=path>\n/data\n</parameter>\n"
+    "<parameter=only>\n*.tmp\n</parameter>\n</function>\n</tool_call>"
+)
+
+
+@pytest.fixture(scope="module")
+def engines(tools, tool_model, tmp_path_factory):
+    flags = ["--enable-auto-tool-choice", "--tool-call-parser=qwen3_coder", f"--chat-template={TEMPLATE}"]
+    with vllm_servers(tools, tool_model, tmp_path_factory.mktemp("vllm") / "log", flags) as pids:
+        yield pids
+
+
+def message(to, **fields):
+    return httpx2.request(**request(to, MESSAGES, {"messages": QUESTION, **fields})).raise_for_status().json()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the scheduler's copy of the template is probed"
+)
+def test_disabled_thinking_has_the_prompt_that_the_engine_would_give_it(cluster, engines):
+    direct, ours = (message(to, max_tokens=1, thinking={"type": "disabled"}) for to in (*engines, cluster))
+    assert ours["usage"]["input_tokens"] == direct["usage"]["input_tokens"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The engine does not say that it closed the call"
+)
+def test_a_call_that_a_stop_string_cut_short_is_not_to_be_run(cluster):
+    schema = {"type": "object", "properties": {name: {"type": "string"} for name in ("path", "only")}}
+    forced = {"structured_outputs": {"choice": [CALL]}, "tools": [{"name": "delete", "input_schema": schema}]}
+    reply = message(cluster, max_tokens=200, stop_sequences=["<parameter=only>"], **forced)
+    assert reply["stop_reason"] == "stop_sequence"
