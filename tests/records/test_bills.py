@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.facts import Resumes
+from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
 from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
 from lanternfall.runtime.store import StoreAway
@@ -45,7 +46,6 @@ BILLS = {
     "a failure after some tokens": (unfinished("failed", "engine_error", 3), [(1, 100, 3, 0)]),
     "a mismatch after some tokens": (unfinished("failed", "resume_mismatch", 3), [(1, 100, 3, 0)]),
     "an empty reply": (ended(REF, position=0), PROMPT),
-    "a refusal whose open was saved": (unfinished("failed", "ledger_unavailable", is_refused=True), []),
 }
 
 
@@ -54,7 +54,15 @@ async def test_the_bill_follows_from_what_was_written_and_who_ended_it(rig, end,
     await rig.ship(end)
     assert await billed(rig) == totals
     answer = await rig.look_up(REF)
-    assert (answer["usage"]["prompt_tokens"], "waived" in answer) == (100, totals in (WAIVED, []))
+    assert (answer["usage"]["prompt_tokens"], "waived" in answer) == (100, totals == WAIVED)
+
+
+async def test_a_refused_request_whose_open_was_saved_has_no_outcome_and_is_in_no_total(rig):
+    await rig.ship(end := unfinished("failed", "ledger_unavailable", is_refused=True))
+    for view in View([end]), View([]):
+        with pytest.raises(NotAccepted):
+            await rig.look_up(REF, view)
+        assert await billed(rig) == []
 
 
 UNSENT = ended(REF, Resumes.NEVER, is_unsent=True)

@@ -14,7 +14,7 @@ from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.records.lookups import Expired, PartlyKnown
+from lanternfall.records.lookups import Expired, NotAccepted, PartlyKnown
 from lanternfall.runtime.store import StoreAway
 
 PATH = b"/v1/requests/"
@@ -61,6 +61,8 @@ class OutcomeRoute:
                 answer = await self._services.records.lookups.describe(request, self._running.ask)
             except Expired:
                 raise replace(_EXPIRED) from None
+            except NotAccepted:
+                raise replace(_NOT_FOUND) from None
             except PartlyKnown as known:
                 charge_for(known.steps)
                 raise replace(_UNAVAILABLE, last_known=known.last_known) from None

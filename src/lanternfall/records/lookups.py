@@ -17,7 +17,7 @@ from lanternfall.records.horizons import is_whole
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
-from lanternfall.records.outcome import Outcome, outcome, standing
+from lanternfall.records.outcome import Bill, Outcome, outcome, standing
 from lanternfall.records.reading import PageCache
 from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.views import View
@@ -36,6 +36,10 @@ AskRunning = Callable[[list[Fact]], Awaitable[list[Fact]]]
 
 class Expired(Exception):
     """The request's records are no longer kept."""
+
+
+class NotAccepted(Exception):
+    """The request has records, but it was refused before its `200`."""
 
 
 class PartlyKnown(StoreAway):
@@ -65,25 +69,27 @@ class Lookups:
         self._clock = clock
 
     async def describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
-        """Raises `Expired`, or `StoreAway` if nothing can be said without the store."""
+        """Raises `Expired`, `NotAccepted`, or `StoreAway` if nothing can be said without the store."""
         verdict, whole_since_ms = await self._read_verdict(request)
         if verdict:
-            return answer_of(request, verdict, is_final=True)
+            return _final(request, verdict)
         view, running = await self._view_with_running(request, ask_running)
         if not view.has_store:
             return self._without_store(request, view, running)
         if whole_since_ms is None:  # The store is back, and the view may have facts from after a verdict.
             verdict, whole_since_ms = await self._read_verdict(request)
             if verdict:
-                return answer_of(request, verdict, is_final=True)
+                return _final(request, verdict)
             if whole_since_ms is None:
                 raise StoreAway
         if not (is_whole(request, view.facts, whole_since_ms) or _has_first_open(view.facts)):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts:
             found = _outcome_of(view, running)
+            if found.bill is Bill.NO_REQUEST:
+                raise NotAccepted
             if verdict := await self._await_verdict(request, found):
-                return answer_of(request, verdict, is_final=True)
+                return _final(request, verdict)
             with suppress(StoreAway):
                 await self._pages.reopen_if_damaged(view.facts[-1])
             if answer := _before_verdict(request, found, view, is_running=bool(running)):
@@ -150,6 +156,12 @@ class Lookups:
                 if _first_verdict(entries, request.id):
                     return (await self._read_verdict(request))[0]
         return None
+
+
+def _final(request: RequestRef, verdict: Verdict) -> Answer:
+    if verdict.is_refused:
+        raise NotAccepted
+    return answer_of(request, verdict, is_final=True)
 
 
 def _before_verdict(request: RequestRef, found: Outcome, view: View, *, is_running: bool) -> Answer | None:

@@ -242,7 +242,8 @@ async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
         found = await asyncio.gather(*(look_up(world, rng, *each) for each in tenants.items()))
         finals = {each.answer["id"]: each.answer for each in found if each and each.answer.get("final")}
         answers |= finals
-        if len(finals) == len(tenants):
+        refused = sum(1 for each in found if each and each.status == 404)  # `judge` allows no client's to be.
+        if len(finals) + refused == len(tenants):
             return list(answers.values())
     raise AssertionError(f"unsettled: {sorted(tenants.keys() - answers.keys())} never became final")
 
