@@ -1,6 +1,7 @@
 """The Helm chart on a real control plane, with real vLLM on CPU. `make test-kubernetes` installs those."""
 
 import os
+import signal
 from copy import deepcopy
 from hashlib import sha256
 from pathlib import Path
@@ -175,8 +176,9 @@ async def test_the_chart_refuses_what_it_could_not_carry_out(tmp_path_factory):
         tenants = [{"name": f"tenant-{n}", "key_sha256": [f"{n:064}"]} for n in range(3000)]
         assert "fleet.tenants" in await site.helm(VALUES | {"fleet": {"tenants": tenants}})
         assert not await site.helm(values)
-        await site.kubectl("cordon", "a", "b", "c")
-        await site.kubectl("delete", "pod", "store-0")
+        (frozen,) = [pod.processes["store"] for pod in site.ready("store") if pod.name == "store-0"]
+        os.killpg(frozen.pid, signal.SIGSTOP)
+        await site.kubectl("wait", "pod/store-0", "--for=condition=Ready=false", "--timeout=120s")
         assert "store-0 is not ready" in await site.helm(values | {"image": "lanternfall:second"})
         values["fleet"]["tenants"] = [{"name": "default"}, {"name": "new"}]
         assert not await site.helm(values, "--wait=hookOnly")

@@ -12,6 +12,7 @@ from msgspec import Meta
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.protocol.message import Id, Message
 from lanternfall.protocol.serving import Offer
+from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _PIECE_BYTES = 2**18
 _MAX_PIECES = 64
@@ -27,7 +28,8 @@ class OfferPiece(Message, tag="OfferPiece"):
 
 def for_a_link(offer: Offer) -> list[Message]:
     """Returns the messages that carry the offer to another region."""
-    if offer.context_tokens <= DEFAULT_CONTEXT_TOKENS:
+    so_far_tokens = len(offer.reply.so_far) // TOKEN_BYTES if offer.reply else 0  # It carries those twice.
+    if offer.context_tokens + so_far_tokens <= DEFAULT_CONTEXT_TOKENS:
         return [offer]
     content = msgspec.msgpack.encode(offer)
     starts = range(0, len(content), _PIECE_BYTES)
