@@ -6,11 +6,15 @@
 
 **How it showed.** Three idle racks answered `429` to 128 prompts of 4,000 tokens, eight times in a row.
 
-**Cause.** All prompts were submitted at once, each with a lone request's wait for admission. The last used it up behind the
-first, and one refusal refuses the call.
+**Cause.** Each prompt had a lone request's time for admission. The last used it up behind the first, and one refusal refuses
+the call.
 
-**Fix.** Sixteen prompts ask at a time, and each one's wait begins with its turn.
+**Fix.** A prompt may also wait for as long as the earlier prompts of its call could take to prefill. It waits as late work,
+which delays nobody. In a real overload the first prompts are still refused at once.
 
-**Test.** `tests/api/test_batches.py::test_a_prompts_time_for_admission_is_not_spent_behind_the_others`.
+**Test.** `tests/api/test_batches.py::test_an_idle_fleet_serves_a_call_whose_prompts_cannot_all_be_on_time`.
 
-**Cost.** A call of 128 prompts takes eight rounds of offers before its `200`.
+**Cost.** Such a call's `200` comes only once its last prompt is granted, which can take seconds.
+
+**What failed.** Letting sixteen prompts ask at a time did not help, since a grant does not mean that the prefill is over.
+The script passed all the same, at its third or seventh try, because each refused call had left some prompts in the cache.

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from lanternfall.api.reply.batch import ASKING_AT_ONCE
+from lanternfall.config.fleet import Fleet, Region
 from lanternfall.protocol.reply import Ending, Refusal
+from lanternfall_lab.fuzz.api.world import TENANTS, World
 from tests.api.rig import TOKENIZER, completion, eventually, expected, tenant
 from tests.api.test_one_call import ASK, call_async
 from tests.engine.vllm.agents import added_up
@@ -159,16 +160,16 @@ async def test_every_prompt_ends_once_a_silent_path_is_back(rig, monkeypatch):
         assert (await asking).events[-1] == "[DONE]"
 
 
-async def test_a_prompts_time_for_admission_is_not_spent_behind_the_others(rig):
-    site, asked = await rig.start(), []
-    grant, site.core.submit = site.core.submit, asked.append
-    asking = ask(site, streams=False, prompt=[[1, 2]] * (ASKING_AT_ONCE + 1))
-    await eventually(lambda: asked)
-    assert len(asked) == ASKING_AT_ONCE
-    turn_s = time.monotonic()
-    grant(asked.pop(0))
-    await eventually(lambda: len(asked) == ASKING_AT_ONCE)
-    assert asked[-1].arrived_s >= turn_s
-    for request in asked:
-        grant(request)
-    assert len((await asking).response.json()["choices"]) == ASKING_AT_ONCE + 1
+def test_an_idle_fleet_serves_a_call_whose_prompts_cannot_all_be_on_time(monkeypatch):
+    monkeypatch.setattr(
+        "lanternfall.api.prompt.workers.INLINE_BODY_BYTES", 2**22
+    )  # No threads in virtual time.
+
+    async def story(world):
+        body = {"prompt": [[1000 + number] * 4000 for number in range(64)], "max_tokens": 1}
+        call = world.call(world.schedulers[0], "POST /v1/completions", {}, body)
+        return len((await call.json()).get("choices", ()))
+
+    region = Region(name="here", cloud="any", prefill_pods=0, decode_pods=1, schedulers=1)
+    fleet = Fleet(name="small", regions=(region,), stores=1, controllers=0, tenants=TENANTS)
+    assert World(0, fleet).run(story) == 64

@@ -128,6 +128,9 @@ class Request:
     worked_s: float = (
         -inf
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
+    # The earlier prompts of its call. It may wait for admission for as long again as their prefills could take.
+    prompts_ahead: int = 0
+    tokens_ahead: int = 0
 
     @property
     def is_passthrough(self) -> bool:

@@ -237,9 +237,10 @@ class Scheduler(Node):
         pool = self._pool_of(request.model) if request.model else self.pool
         objectives = self.tenants.objectives_of(request.tenant)
         limit_s = request.arrived_s + objectives.ttft_s(pool.profile, len(request.tokens) // TOKEN_BYTES)
-        stream = Stream(
-            request, pool, limit_s, Waiting(request.arrived_s + fleet.admission_wait_s(objectives))
-        )
+        wait_s = fleet.admission_wait_s(objectives)
+        if ahead := request.prompts_ahead:
+            wait_s += ahead * pool.profile.prefill_s(request.tokens_ahead // ahead)
+        stream = Stream(request, pool, limit_s, Waiting(request.arrived_s + wait_s))
         self.watch.add(stream)
         if request.resume:
             self.resumes.begin(stream, request.resume)

@@ -138,7 +138,7 @@ def _trace(stream: ResponseStream, event: Ending, reason: str) -> RequestTrace:
         prompt_tokens=stream.outcome.prompt_tokens,
         cached_tokens=stream.outcome.cached_tokens,
         completion_tokens=stream.sse_encoder.position,
-        arrived_s=stream.arrived_s,
+        arrived_s=parsed.request.arrived_s,
         accepted_s=stream.accepted_s,
         first_token_s=stream.outcome.first_token_s,
         ended_s=time.monotonic(),

@@ -7,8 +7,6 @@ enter each stage together, except that streamed replies end one by one.
 
 import asyncio
 import re
-import time
-from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -28,9 +26,9 @@ from lanternfall.api.reply.stream import ResponseStream, StreamOwner
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.protocol.reply import Usage, WholeReply
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.tokens import TOKEN_BYTES
 
 MAX_PROMPTS = 128
-ASKING_AT_ONCE = 16  # More would use up their time for admission in waiting behind each other.
 BATCH_PREFIX = "batch-"
 _LIST_OF_PROMPTS = re.compile(rb'"prompt"\s*:\s*\[\s*["\[]')
 _FOR_RESUMING = ("X-Resumable", "X-Resumable-Whole", "Last-Event-ID")
@@ -77,12 +75,14 @@ class Batch:
         self._requests = requests
         self._ended = 0  # The members that have no more to send.
         self._ready: dict[Stage, list[Callable[[], None]]] = {}  # What takes each member into that stage.
-        self._unsubmitted: deque[Callable[[], None]] = deque()
         self._has_begun = False
         self._error: ApiError | None = None
         self._body = b""
         sampling = requests[0].request.sampling
+        tokens_ahead = 0
         for number, parsed in enumerate(requests):
+            parsed.request.prompts_ahead, parsed.request.tokens_ahead = number, tokens_ahead
+            tokens_ahead += len(parsed.request.tokens) // TOKEN_BYTES
             first_choice = number * (sampling.choices if sampling else 1)
             parsed.reply_options = parsed.reply_options._replace(batch_id=self.id, first_choice=first_choice)
 
@@ -101,24 +101,14 @@ class Batch:
 
     def on_disconnect(self) -> None:
         members, self.members = self.members, []
-        self._drop_steps()
+        self._ready.clear()
         for member in members:
             member.on_disconnect()
-
-    def queue(self, submit: Callable[[], None]) -> None:
-        """Calls that once another prompt has been granted."""
-        self._unsubmitted.append(submit)
-
-    def _drop_steps(self) -> None:
-        self._ready.clear()
-        self._unsubmitted.clear()
 
     def enter_together(self, stage: Stage, enter: Callable[[], None]) -> None:
         if self._error:
             return
         self._ready.setdefault(stage, []).append(enter)
-        if stage is Stage.SAVING_OPEN and self._unsubmitted:
-            asyncio.get_running_loop().call_soon(self._unsubmitted.popleft())
         if len(self._ready[stage]) < len(self._requests):
             return
         if stage is Stage.SAVING_END and not self._reserve_body():
@@ -147,7 +137,7 @@ class Batch:
         if not self._error:  # Not at once: the core may be in the middle of its queue.
             asyncio.get_running_loop().call_soon(self._cancel_the_rest, error)
             self._error = error
-            self._drop_steps()
+            self._ready.clear()
 
     def note_ended(self) -> None:
         self._ended += 1
@@ -212,20 +202,6 @@ class _Member(ResponseStream):
     @property
     def awaits_others(self) -> bool:
         return self.whole is not None
-
-    def submit_in_turn(self, submit: Callable[[ResponseStream], None]) -> None:
-        def submit_later() -> None:
-            if not self.closed:
-                request = self.parsed.request
-                request.may_defer = request.is_deferrable
-                request.margin_s = request.deadline_s - request.give_up_s
-                request.arrived_s = time.monotonic()  # The core counts its wait for admission from then.
-                submit(self)
-
-        if len(self._batch.members) <= ASKING_AT_ONCE:
-            submit(self)
-        else:
-            self._batch.queue(submit_later)
 
     def _together(self, stage: Stage, enter: Callable[[], None]) -> None:
         self._batch.enter_together(stage, enter)

@@ -28,14 +28,14 @@ class ReplyCounter:
         return self._metrics.of_model[stream.parsed.request.model]
 
     def count_acceptance(self, stream: ResponseStream) -> None:
-        self._of(stream).queue_s.observe(stream.accepted_s - stream.arrived_s)
+        self._of(stream).queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
         self._of(stream).prompt_tokens += stream.outcome.prompt_tokens
         stream.parsed.account.totals.prompt_tokens += stream.outcome.prompt_tokens
 
     def count_first_token(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:
             self.count_cache_hit(stream)
-            ttft_s = max(stream.outcome.first_token_s, stream.accepted_s) - stream.arrived_s
+            ttft_s = max(stream.outcome.first_token_s, stream.accepted_s) - stream.parsed.request.arrived_s
             self._of(stream).first_token_s.observe(ttft_s)
             stream.parsed.account.totals.first_tokens += 1
             stream.parsed.account.totals.ttft_s += ttft_s
@@ -74,7 +74,7 @@ class ReplyCounter:
             metrics.transports[outcome.plans[0][1].transport] += 1
         account.totals.output_tokens += position
         if ending == "completed":
-            metrics.whole_s.observe(now_s - stream.arrived_s)
+            metrics.whole_s.observe(now_s - request.arrived_s)
             if position > 1:  # To its ending, as `vllm bench` counts.
                 metrics.token_s.observe((now_s - outcome.first_token_s) / (position - 1))
         if stream.parsed.is_resumable and ending == "cancelled":

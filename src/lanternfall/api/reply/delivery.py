@@ -54,7 +54,7 @@ _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal
 def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
     connection = stream.connection
     is_silent = stream.may_be_padded and not (connection.chunked or connection.congested)
-    return is_silent and now_s - stream.arrived_s > MAX_PROXIED_WAIT_S
+    return is_silent and now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S
 
 
 def _overdue(stream: ResponseStream, now_s: float) -> errors.ApiError | None:
@@ -134,7 +134,7 @@ class OutputProcessor:
         if parsed.resume_token:
             self._resume(stream)
         else:
-            stream.submit_in_turn(self.limits.submit)
+            self.limits.submit(stream)
 
     def _resume(self, stream: ResponseStream) -> None:
         self._metrics.resumes += 1
@@ -228,7 +228,7 @@ class OutputProcessor:
                 else:
                     stream.refuse(errors.BUSY)
             elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
-                if now_s - stream.arrived_s > MAX_PROXIED_WAIT_S:
+                if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
                     stream.refuse(errors.KEPT_WAITING)
             elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.writer.send_keep_alive(now_s)

@@ -86,7 +86,6 @@ class ResponseStream(Staged):
         self.parsed = parsed
         self.connection = connection
         self.slot: int | None = None
-        self.arrived_s = parsed.request.arrived_s
         self.accepted_s = 0.0  # When it became `OPEN`, if it ever did.
         self.is_hit_counted = (
             parsed.resume_token is not None
@@ -142,9 +141,6 @@ class ResponseStream(Staged):
         return bool(self.closed or self.source.end or self._early_failure)
 
     # What the core and the resolver tell it.
-
-    def submit_in_turn(self, submit: Callable[["ResponseStream"], None]) -> None:
-        submit(self)
 
     def grant(self, resumes: Resumes) -> None:
         """Accepts a new request, once its open is saved."""
