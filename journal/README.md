@@ -197,6 +197,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [a-declared-identity](a-declared-identity.md): a record in the store in place of an election, and digests of the files in place of watching for loads.
+- [what-proves-an-engine](what-proves-an-engine.md): templates, parsers and flags in the identity, and exact answers for hand-offs.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 - [moving-streams-on-vllm](moving-streams-on-vllm.md): streams leave a draining engine with their KV cache, or stay unharmed.
 

@@ -22,6 +22,6 @@ Agents that take work get equal shares. One that drains claims only what its rep
 ## Limits
 
 - A claim lapses ten polls after its agent has left the member list. So the share of a killed agent is idle for about 30 s, unless it restarts under its name.
-- An agent that is cut off from the store for that long, together with a scheduler, keeps its share, since it cannot tell that from the store's absence. If Kubernetes gives
-  its engine another agent meanwhile, only the engine's gauge limits the two. The alternative is to stop serving whenever the store is away.
+- An agent that is cut off from the store for that long, together with a scheduler, keeps its share, since it cannot tell that from the store's absence. Its claim
+  [is kept too](bugs/bug-cut-off-agent-loses-its-claim.md).
 - While two agents take work, a context that needs over half of the engine's memory waits or goes elsewhere.

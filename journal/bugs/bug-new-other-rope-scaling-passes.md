@@ -36,4 +36,6 @@ on the tests' model. The pod takes no work meanwhile. An engine that shows no st
 
 **Later.** [A declared identity](../a-declared-identity.md) added a digest of the configuration files, which shows any such change that is made there.
 
-**Known issue.** RoPE scaling that is set by a flag, or in files that the pod cannot read, can pass unnoticed in half precision, in a window of 1,032 tokens or fewer, or when a proxy swaps in an engine that shows no start time, and so can such a sliding window of over 1,024 tokens that the engine's metrics do not show, so set both in `config.json` and declare `config_sha256`.
+[Flags are compared too](../what-proves-an-engine.md), where the pod can see the engine's process or its URL lists them.
+
+**Known issue.** RoPE scaling that is set by flags or files that the pod cannot read can pass unnoticed in half precision, in a window of 1,032 tokens or fewer, or when a proxy swaps in an engine that shows no start time, and so can such a sliding window of over 1,024 tokens that the engine's metrics do not show, so set both in `config.json` and declare `config_sha256`.

@@ -78,4 +78,6 @@ The last check of each answer made a burst of 24 short adapter replies take abou
 
 **Later.** [A declared identity](../a-declared-identity.md) replaced the election and the watching for loads. Files are digested, and an engine that can load weights is refused.
 
+[Exact answers](../what-proves-an-engine.md) now keep such an engine from exchanging KV cache with the others, and `status` calls it unproven. It can still answer, and continue plain sampling.
+
 **Known issue.** Where a pod cannot read its engine's files, new weights at the same path are taken for the original if they move its logprobs by little more than its own rounding does, so run each pod beside its engine and declare `weights_sha256`, which refuses an engine that cannot be checked.

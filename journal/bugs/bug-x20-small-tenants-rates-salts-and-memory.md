@@ -1,6 +1,6 @@
 # X20: A small tenant's refusals, open routes, salts and memory limits
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the outside review of 0.2.0
 
@@ -36,8 +36,7 @@ now asks for its first limit of 95% on each of 64 seeds, and for 99% on average;
 `tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
 `tests/engine/vllm/test_what_engines_are_sent.py::test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a_restart`, and on vLLM
 `tests/real/test_vllm_requests.py::test_an_engine_that_has_served_text_is_no_quicker_on_words_that_it_has_seen`.
-Salts were fixed later, by [an encoder with no cache](../one-encoder-for-all-tenants.md). One test is expected to fail:
-`tests/engine/vllm/test_what_engines_are_sent.py::test_no_real_engine_tokenises_the_texts_of_two_cache_domains`.
+Salts were fixed later, by [an encoder with no cache](../one-encoder-for-all-tenants.md).
 The review has no script. On 64 seeds that the flood's test does not use, the small tenant had 100% and the flood
 10.5%, against a floor of 10% and room for 11%. The flood had had 10.05%, since the planner kept best-effort work from a pod for a wait that had passed since its report.
 
@@ -45,4 +44,5 @@ The review has no script. On 64 seeds that the flood's test does not use, the sm
 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. A scheduler takes 22,000 connections, since 50,000 would need 27 GiB. The most
 streams that one has been seen to hold is 10,600. Smaller buffers would slow honest uploads instead. One connection carries about 100 KB for each round trip.
 
-**Known issue.** Timing can tell which words any tenant has sent to a real engine that has several API servers or renderer workers, or another tokenizer than a byte-level one of Hugging Face's, so with such engines have users who must not learn that send token ids.
+**Later.** No pod can know every engine's caches, so among several tenants each answer is held until 10 ms and 2.5 µs for each byte have passed, which is what the costliest text took
+(`test_among_tenants_a_text_takes_as_long_as_if_no_word_of_it_had_been_seen`). A text of 100 KB so takes 0.26 s. An engine that is slower than that shows its own time, and there only the nonsense protects.

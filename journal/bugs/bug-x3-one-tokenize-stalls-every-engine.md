@@ -27,4 +27,6 @@ cure in the engine's flags, which a pod cannot set. Beside a text of 2.2 MB, a s
 0.45 s, on one core. Each scheduler sends a lone engine one long body of a tenant at a time, so it needs more workers than there are schedulers.
 More workers have more word caches, which brings back part of [X20](bug-x20-small-tenants-rates-salts-and-memory.md).
 
-**Known issue.** With a fleet of one real engine, a tenant that sends megabytes of text can delay other tenants' text prompts by seconds, unless the engine has more `--renderer-num-workers` than there are schedulers; prompts given as token ids do not wait.
+**Later.** A lone engine that tenants share is sent at most 8 bytes for each token of its window, or 200 KB if that is more. To refuse all that takes over 0.2 s would refuse prompts that fit.
+
+**Known issue.** With a fleet of one real engine, a tenant's longest text can delay other tenants' text prompts by about a second for each 128,000 tokens of the window, unless the engine has more `--renderer-num-workers` than there are schedulers; prompts given as token ids do not wait.

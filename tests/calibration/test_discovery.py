@@ -69,6 +69,14 @@ async def test_each_data_parallel_rank_gets_a_pod(engines):
         await probe.fleet_file_for([first, f"{first}?rank=1"], None, print)
 
 
+async def test_one_server_is_recognised_under_two_addresses(engines):
+    first, second = engines
+    engines[first].times_calls = engines[second].times_calls = True
+    assert await probe.fleet_file_for([first, second], None, print)
+    with pytest.raises(InputError, match="twice"):
+        await probe.fleet_file_for([first, first.replace("127.0.0.1", "localhost")], None, print)
+
+
 def timed_in_virtual_time(step_s: float, prompt_token_s: float) -> tuple[str, float]:
     """Returns the fleet file, and how long the timing took."""
 

@@ -81,7 +81,7 @@ async def fleet_file_for(
     urls = [_checked(url) for url in urls]
     engines = [await _examine(url, tokenizer, report) for url in urls]
     pod_urls = [each for url, engine in zip(urls, engines, strict=True) for each in _pod_urls(url, engine)]
-    if len({(url.partition("?")[0], rank_in(url) or 0) for url in pod_urls}) < len(pod_urls):
+    if len({(await _server_at(url), rank_in(url) or 0) for url in pod_urls}) < len(pod_urls):
         raise InputError("--engine names one server twice")
     _check_alike(engines)
     hands_off = len(engines) > 1 and all(engine.hands_off for engine in engines)
@@ -162,12 +162,21 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
             tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()
             await _check_tokenizer(client, tokenizer)
             hands_off = await client.probe(ask_for_handoff=True)
+            await client.wave()
         except EngineError as error:
             hint = (
                 f". Set ${client.key_variable} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
             )
             raise InputError(f"--engine {url}: {error}{hint}") from None
     return _Engine(client.url, client.model, list(client.adapters), tokenizer, hands_off, stats.ranks)
+
+
+async def _server_at(url: str) -> float | str:
+    """Is the same for every address of one server, once that has been waved to."""
+    async with aclosing(client_for(url)) as client:
+        with suppress(EngineError):
+            return await client.waves() or client.url
+        return client.url
 
 
 def _check_alike(engines: list[_Engine]) -> None:

@@ -148,6 +148,14 @@ def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_
     run(story, hands_off=hands_off)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An engine gives its hit only as a reply ends.")
+def test_a_reply_that_moves_from_the_engine_that_prefilled_it_is_credited_with_its_hit():
+    async def story(world: World) -> None:
+        assert (await bill_a_warm_reply_that_moves(world, {}))[1]["cached_tokens"] == 12 * BLOCK_TOKENS
+
+    run(story, hands_off=False)
+
+
 def differs_after_a_move(body: dict[str, Any], quirk: int) -> list[int]:
     return reply_to(body | {"weights": "kv_transfer_params" in body}, quirk)
 

@@ -457,7 +457,11 @@ async def test_nor_can_a_tenant_spoil_them(rig):
     assert (response.status_code, b"logprob_token_ids" in await response.aread()) == (400, True)
 
 
-@pytest.mark.xfail(strict=True, reason="Its pod cannot read its files, and rounding hides so small a change.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Its pod cannot read its files, and rounding hides so small a change.",
+)
 async def test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed_from_afar(rig):
     rig.set_all(repeats_itself=False)
     rig.engines[1].weights = 0.01

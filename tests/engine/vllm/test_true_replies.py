@@ -8,6 +8,7 @@ from lanternfall.config.models import Model
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.wire import check_counted, checked_answer
 from lanternfall_lab.emulation.fake_vllm import ending_after, reply_to
+from lanternfall_lab.fuzz.api.world import World, fleet_of_engines
 from tests.api.rig import completion, eventually, tenant
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_passthrough import AGENT
@@ -83,6 +84,24 @@ async def test_a_reply_with_hidden_reasoning_is_streamed(rig):
     assert any(engine.running_blocks for engine in rig.engines)
 
 
+def test_a_stream_whose_engine_is_silent_while_it_reasons_is_not_taken_for_stalled():
+    async def story(world):
+        for engine in world.engines:
+            engine.token_s = 20  # To its pod, each event then looks like the end of long reasoning.
+        body = AGENT | {"include_reasoning": False, "tool_choice": "required", "max_tokens": 2}
+        call = world.call(world.schedulers[0], "POST /v1/chat/completions", {}, body)
+        lines = []
+        while (line := await call.lines.get()) is not None:
+            lines.append(line)
+        assert b"[DONE]" in b"".join(lines)
+        assert sum(len(engine.replies) for engine in world.engines) == 1
+
+    world = World(1, fleet_of_engines())
+    for engine in world.engines:
+        engine.parses_reasoning, engine.reply_to = True, reply_to
+    world.run(story)
+
+
 def test_an_answer_with_no_token_ids_does_not_pass_for_empty():
     with pytest.raises(EngineError):
         check_counted(checked_answer(b'{"usage": {"completion_tokens": 3}}'), 0)
@@ -92,6 +111,14 @@ async def test_the_tries_of_one_call_are_one_sample(rig):
     await rig.start()
     tries = [await site.run(completion(), x_call_key=key) for key in "ab" for site in rig.sites]
     assert tries[0].tokens == tries[1].tokens != tries[2].tokens == tries[3].tokens
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One seed can give several replies there.")
+async def test_so_are_they_on_engines_that_do_not_repeat_themselves(rig):
+    rig.set_all(repeats_itself=False)
+    await rig.start()
+    first, second = [await site.run(completion(), x_call_key="a") for site in rig.sites]
+    assert first.tokens == second.tokens
 
 
 async def test_a_resume_that_lacks_its_call_key_has_the_same_sample(rig):

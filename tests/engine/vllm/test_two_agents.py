@@ -126,6 +126,20 @@ def test_an_agent_that_is_cut_off_from_the_store_keeps_its_claim_until_it_is_gon
     site.run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A frozen agent and a dead one look alike.")
+def test_so_does_one_that_is_frozen():
+    site = Site(2)
+
+    async def story(world: World) -> None:
+        far, near = world.pods
+        world.host(far).pause()
+        world.nodes[near]._share._is_member = lambda name: name != far
+        await asyncio.sleep(20)
+        assert site.shares() == [50, 50]
+
+    site.run(story)
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_agents_that_come_and_go_under_a_flood_never_promise_more_than_the_engine_has(seed):
     site = Site(3, seed=seed)

@@ -72,6 +72,7 @@ class Output(NamedTuple):
     delta: Delta | None = None  # Only a passthrough reply has one.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
+    hides_steps: bool = False  # With the first: the stream may be silent for long while it makes tokens.
     came_s: float = inf  # It had reached the pod by then, on the monotonic clock.
 
 
@@ -181,7 +182,7 @@ class EngineClient(ABC):
         return
 
     async def waves(self) -> float:
-        """Returns a figure that changes whenever any client has waved."""
+        """Returns a figure that changes whenever any client has waved, and that no other server has."""
         return 0.0
 
     def kept_clear(self) -> AbstractAsyncContextManager[None]:

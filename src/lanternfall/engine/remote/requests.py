@@ -186,6 +186,7 @@ class EngineRequests:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
+                    sequence.hides_steps |= output.hides_steps
                     has_hit = output.end != GOES_ON or output.cached_tokens is not None
                     if not sequence.knows_hit and (has_hit or (export and output.tokens)):
                         sequence.knows_hit = True
@@ -200,7 +201,7 @@ class EngineRequests:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
                         self._grow(sequence, length)
         finally:
-            self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
+            self._steps.add_streams(-(sequence.outputs > 0 and sequence.shows_steps), self._io.now_s())
 
     async def _compile(self, sequence: RemoteSequence, tenant: str, passthrough: Passthrough) -> None:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
@@ -223,10 +224,10 @@ class EngineRequests:
         if output.delta:
             sequence.deltas.append(output.delta)
         if sequence.outputs == 1:
-            self._steps.add_streams(not sequence.is_whole, self._io.now_s())
+            self._steps.add_streams(sequence.shows_steps, self._io.now_s())
             self._remember(sequence, sequence.prompt)
             sequence.began_at_steps = self._steps.steps(self._io.now_s())
-        elif not sequence.is_whole:
+        elif sequence.shows_steps:
             self._steps.note_tokens(len(output.tokens))
         sequence.wake()
 

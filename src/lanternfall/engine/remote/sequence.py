@@ -88,6 +88,7 @@ class RemoteSequence(Sequence):
     unsent: bytes = b""
     end: int = GOES_ON
     has_given_up: bool = False
+    hides_steps: bool = False  # As in `Output`.
     is_compiling: bool = False  # The engine is taking long over its grammar.
     is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
     went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
@@ -111,6 +112,11 @@ class RemoteSequence(Sequence):
         """Whether its reply is unstreamed, so that the engine gives it all at once."""
         reply = self.offer.reply
         return bool(reply and reply.sampling and reply.sampling.is_whole)
+
+    @property
+    def shows_steps(self) -> bool:
+        """Whether its engine gives each token as it is made, so that silence means trouble."""
+        return not (self.is_whole or self.hides_steps)
 
     @property
     def takes_over(self) -> bool:
@@ -185,7 +191,7 @@ class RemoteSequence(Sequence):
     def _signs_of_work(self, steps: float, *, is_engine_well: bool) -> list[Working]:
         if self.is_compiling:
             return [Working(self.attempt, has_started=False)] if is_engine_well else []
-        if self.is_whole:  # All that can be known is that the engine has its request, and is well.
+        if not self.shows_steps:  # All that can be known is that the engine has its request, and is well.
             working = Working(self.attempt, estimated_tokens=max(int(steps - self.began_at_steps), 0))
             return [working] if is_engine_well and self.outputs else []
         return [Working(self.attempt)] if self.outputs > self.polled_outputs and not self.unsent else []

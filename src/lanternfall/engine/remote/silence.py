@@ -44,9 +44,11 @@ class SilenceWatch:
         is given up only if the engine counts none at all. It may still be only slow on its way there. So the wait
         grows each time, until it outlasts any such delay.
         """
-        if streams := [each for each in sequences if each.outputs and not each.is_whole]:
+        if streams := [each for each in sequences if each.outputs and each.shows_steps]:
             self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
-        others = [each for each in sequences if (each.is_whole or not each.outputs) and not each.is_compiling]
+        others = [
+            each for each in sequences if not (each.shows_steps and each.outputs) and not each.is_compiling
+        ]
         if not (others and self._health.counts_no_request):
             return
         wait_s = self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
@@ -83,7 +85,7 @@ class SilenceWatch:
         self, sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int
     ) -> None:
         is_silent = task and task is sequence.task and sequence.outputs == outputs and not task.done()
-        if is_silent and sequence.is_whole and self._health.may_be_working_on(sequence.opened_s):
+        if is_silent and not sequence.shows_steps and self._health.may_be_working_on(sequence.opened_s):
             # Such a reply is silent until its end, and the engine was only paused or cut off.
             self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
         elif is_silent and task and task.cancel():

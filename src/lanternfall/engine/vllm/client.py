@@ -420,15 +420,21 @@ class VllmClient(EngineClient):
                 events,
                 check_cache,
             ):
-                yield Output([], cached_tokens=warmed.cached_tokens if warmed else None)
+                yield Output(
+                    [],
+                    cached_tokens=warmed.cached_tokens if warmed else None,
+                    hides_steps=reasoning.hides_steps,
+                )
                 async for last, data, came_s in answers_in(events, reasoning.apply):
                     if not is_prompt_checked:
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
                     for choice in last.choices if ending is None else ():
-                        if choice.token_ids or choice.finish_reason:
+                        # A chat's opening follows its prefill, and may be all that shows that.
+                        if choice.token_ids or choice.finish_reason or reasoning.hides_steps:
                             check_cache()
                             end_turn()
+                            is_fetching = False
                         self.last_token_s = time.monotonic()
                         tokens, delta = choice.token_ids or [], None
                         made_tokens += len(tokens)
@@ -436,7 +442,6 @@ class VllmClient(EngineClient):
                             *pieces, (tokens, delta) = deltas_of(data, index)
                             held += [Output(ids, delta=piece, came_s=came_s) for ids, piece in pieces]
                         output = Output(tokens, ENDS[choice.finish_reason], delta=delta, came_s=came_s)
-                        is_fetching &= not (choice.token_ids or choice.finish_reason)
                         while held and not is_fetching:
                             yield held.pop(0)
                         if is_fetching:

@@ -31,6 +31,11 @@ class ReasoningFilter:
             elif self.is_on and not passthrough.is_whole:
                 self.options = _COUNTED
 
+    @property
+    def hides_steps(self) -> bool:
+        """Whether the engine sends no event for as long as the stream reasons."""
+        return self.options == _COUNTED
+
     def apply(self, data: bytes) -> bytes:
         """Returns an answer or an event with its tokens, and with nothing else that would show its reasoning."""
         if not self.is_on:

@@ -1,0 +1,17 @@
+# Engines with different parsers served one model
+
+**Status:** partly fixed
+
+**Found by:** a model that tested the connectors, on vLLM
+
+**How it showed.** Of 40 equal chats with a tool, 18 got the call's markup as text.
+
+**Cause.** Nothing compared parsers.
+
+**Fix.** [An identity covers all that can change a reply](../what-proves-an-engine.md). Two one-token chats show whether an engine parses reasoning and tool calls. Which parsers it has is read from its command line or its URL.
+
+**Test.** `tests/engine/vllm/test_whole_identity.py::test_an_engine_with_another_flag_that_no_answer_shows_is_refused`.
+
+**Cost.** A new parser needs a new `revision`.
+
+**What is left.** Two engines whose flags are not known can have different parsers of one kind, and `status` calls them unproven. A grammar could force a text in every parser's format through them. That was not built: it takes hundreds of steps, and a grammar does not fix the text's tokens, on which parsers depend.

@@ -1,0 +1,42 @@
+# What proves that two engines have one model
+
+**The problem.** Engines passed for the fleet's model with another template, other parsers, another `params.json`, or old weights. Each time the cause was the
+same: what the pod had not seen was taken for equal.
+
+**The rule.** An engine that differs in anything that it shows is refused. One that does not is *proven* only if its pod knows its files and its flags.
+A record gains whatever a later engine shows and the first did not, or two engines that differ there would both match it.
+
+## What was tried
+
+| Evidence | Result |
+|---|---|
+| vLLM's `system_fingerprint` | Not used. By its source it includes the version, the path and the parallelism, so sound engines differ, and it covers no weights, template or parser. |
+| The command line, found by the listening port | Used. It takes 0.1 to 0.7 s on a crowded machine, and gives the start time too. A container beside the pod is hidden, so the chart passes its arguments in the URL. |
+| Rendered chats, and one-token chats | Used. They show the template, its default variables, the limits on a reply, and whether there are parsers. |
+| Logprobs that agree to the last bit | Used for KV cache alone, as below. |
+
+These are the logprobs after two prompts of 192 tokens, each sent alone, on vLLM's CPU build in bfloat16 (live):
+
+| Engine | First | Second |
+|---|---|---|
+| The tests' model | -10.050323 | -10.429754 |
+| With no prefix cache, steps of 512 tokens and a smaller window | the same | the same |
+| With NIXL | the same | the same |
+| Each weight moved by about 0.1% | -10.050852 | -10.396652 |
+| RoPE scaled by 1.001, by a flag | -10.380111 | -10.399075 |
+
+The ordinary examination allows 0.06, so exact answers see far more. But they are no proof either way. They miss a weight or a position that no probe touches,
+and sound engines on other hardware, or with other parallelism, would differ.
+
+## The choice
+
+KV cache passes between two proven engines, or two with the same exact answers. An export carries its engine's proofs, and a pod that shares none computes the prompt.
+The comparison is between the two, and not with the record, so a fleet that moves to other GPUs gets its hand-offs back.
+
+Plain unseeded sampling still goes on at any engine that passed, since two sound engines must carry each other's streams though their pods can read nothing.
+`status` names those pods as unproven. A greedy or seeded reply is made again from its start, so it is one engine's own in any case.
+
+**The costs.** The planner does not know of proofs, so between two strangers a shipped prompt is computed twice. An engine that other clients never leave alone may have no exact answers.
+
+**What I got wrong.** I first read the default limit on a reply from the completions route, which always says 16. And I sent the new chats one after another, which took a pod 71 s
+to join an engine with a long queue, where a test allows 60.
