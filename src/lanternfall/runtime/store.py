@@ -25,6 +25,7 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.protocol.node import StoreEntry
+from lanternfall.runtime.nats_client import NatsClient
 from lanternfall.runtime.process import rest, stop_if_cancelled
 from lanternfall.runtime.tls import Tls, key_for
 
@@ -61,29 +62,6 @@ def _unless_moved(value: bytes, length: str | None) -> bytes:
     if _REST_OF_HEADERS.match(value) if length is None else length != str(len(value)):
         raise StoreAway
     return value
-
-
-class _Client(Client):
-    greeting = b""
-
-    async def _process_connect_init(self) -> None:
-        """nats-py has no way to speak before the server does, and a relay admits only a caller that does."""
-        if self.greeting and self._transport:
-            self._transport.write(self.greeting)
-        await super()._process_connect_init()
-
-    async def _close(self, status: int, do_cbs: bool = True) -> None:
-        """nats-py first sends what is pending. If the server has hung up, that fails, and nothing is closed."""
-        try:
-            await super()._close(status, do_cbs)
-        except (RuntimeError, OSError):
-            self._status, self._pending, self._pending_data_size = Client.DISCONNECTED, [], 0
-            await super()._close(status, do_cbs)
-        finally:  # If it is cancelled part-way, it would leave the socket open.
-            if self._transport is not None:
-                self._transport.close()  # type: ignore[no-untyped-call]
-            for subscription in self._subs.values():
-                subscription._stop_processing()
 
 
 class _Commit(NamedTuple):
@@ -295,7 +273,7 @@ class StoreConnection:
             log.debug("store connection: %r", error)
             stop_if_cancelled()  # Otherwise nats-py would dial a closed port for two minutes more.
 
-        client = _Client()
+        client = NatsClient()
         client.greeting = self._greeting
         unwanted: Client | None = client
         try:

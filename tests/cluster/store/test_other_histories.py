@@ -11,7 +11,7 @@ import pytest
 from lanternfall.cluster.store import comparison, disk, eras
 from lanternfall.cluster.store.comparison import has_what_they_never_had
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
-from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, groups_to_join
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.reports import Report
@@ -229,15 +229,25 @@ def test_whose_messages_are_no_sign_of_damage(its, third, expected):
     assert ("group" in groups_gone_on(its, [its, logs_in(2, 2), third])) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The logs of a damaged disk are not compared.")
-def test_two_rolled_back_disks_wait_for_a_damaged_one_that_goes_further():
-    old, other, damaged = (
-        PeerStatus(status, rank, {META_GROUP: LogPosition(True, 1, index)}, has_compared=True)
-        for rank, (status, index) in enumerate(
-            [(DiskStatus.OLD, 5), (DiskStatus.OLD, 5), (DiskStatus.DAMAGED, 99)]
-        )
-    )
-    assert not groups_to_join(old, [other, damaged])
+@pytest.mark.live
+@pytest.mark.parametrize("damage", ["NATS cannot read it", "a file has gone"])
+async def test_two_rolled_back_disks_deny_nothing_that_a_damaged_one_has(store, tmp_path, damage):
+    await store.append(range(5), size_bytes=2_000_000)
+    store.until_all_hold(range(5))
+    with store.stopped(signal.SIGTERM, 0, 1, 2):
+        for node in (0, 1):
+            shutil.copytree(store.disks[node], tmp_path / f"monday-{node}")
+    await store.append(range(5, 8))
+    store.until_all_hold(range(8))
+    with store.stopped(signal.SIGTERM, 0, 1, 2):
+        for node in (0, 1):
+            restore(store, node, tmp_path / f"monday-{node}")
+        store.files(2)[0].unlink() if damage == "a file has gone" else disk.damage_note(
+            store.disks[2]
+        ).touch()
+    store.until_it_asks_for_a_restore(0, "store-2 may have the last copy")
+    store.restore()
+    assert await store.archived() == set(range(8))
 
 
 @pytest.mark.parametrize("clocks", [(100, 100, 900), (900, 100, 100), (100, 1, 900), (1, 900, 100, 100, 900)])

@@ -101,7 +101,7 @@ class Comparison:
             site.client_addresses
         ):
             log.error(_IS_OF_ANOTHER_HISTORY)
-            self.is_outvoted = True
+            self.is_outvoted, me.committed = True, {}
             return False
         me.has_counted_votes = True
         if any(peer.may_be_outvoted for peer in peers.values()):
@@ -126,6 +126,7 @@ class Comparison:
                 if not self.was_left:
                     log.error(_IS_OF_ANOTHER_HISTORY)
                 self.has_lost = self.was_left = True
+                self._me.committed = {}
                 if (ends := eras.left_at(logs, report.logs, report.notes)) is not None:
                     self._strays = logs.keys() - ends.keys() - report.logs.keys()
 

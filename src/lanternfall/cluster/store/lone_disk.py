@@ -22,12 +22,13 @@ from lanternfall.cluster.store.restore import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.survey import POLL_S, first_of
+from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.config.errors import InputError
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import LEAP, origin_of
-from lanternfall.runtime.node import MEMBERS_TABLE
+from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import read_if_present, rest
 from lanternfall.runtime.store import StoreAway
 
@@ -38,7 +39,7 @@ def require_whole_tables(root: Path) -> None:
     content = read_if_present(root / FOLDER / disk.store_id(root) / MANIFEST)
     manifest = unpack(content or b"", Manifest) or {}
     for folder in disk.streams_in(root):
-        is_needed = folder.name != MEMBERS_TABLE and read_limits(folder).is_table
+        is_needed = folder.name in (CONTROL_TABLE, TENANTS_TABLE, USAGE_TABLE)
         if is_needed and _has_lost_keys(folder, manifest.get(folder.name, Expected({}, 0))):
             raise InputError(
                 f"{root} has lost keys of `{folder.name}`, which its files or its archive still have; "

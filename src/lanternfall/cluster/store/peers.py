@@ -48,6 +48,7 @@ class PeerStatus(Struct):
     name: str = ""  # Only from one that waits.
     era: int = 0  # The same: by its clock, when it started.
     last_writes: dict[str, int] = {}  # See `disk.last_writes`.
+    committed: dict[str, int] = {}  # See `disk.committed_indexes`. Empty if it is of a history that was left.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))
@@ -94,7 +95,7 @@ class PeerStatus(Struct):
 
     def forget_data(self) -> None:
         """Call once its data has been set aside."""
-        self.positions, self.last_writes = {}, {}
+        self.positions, self.last_writes, self.committed = {}, {}, {}
         self.roster = Roster(self.roster.addresses)
 
     def mark_suspect(self, groups: set[str]) -> None:
@@ -239,6 +240,22 @@ def has_last_copy(
     }
     streams = {group: each for group, each in node.positions.items() if group not in {META_GROUP, *level}}
     return must_start_again(replace(node, positions=streams), others, open_ends)
+
+
+def damaged_last_copy(everyone: Sequence[PeerStatus]) -> PeerStatus | None:
+    """In a cold store, the damaged node that saw a commit which the whole disks lack, though they are most.
+
+    One of any majority had each commit, so those disks must have gone back.
+    """
+    if any(each.runs or each.joined for each in everyone):
+        return None
+    for group in known_groups(*everyone):
+        logs = (each.positions.get(group) for each in everyone if each.disk_status == DiskStatus.OLD)
+        ends = [each.last_index for each in logs if each and each.looks_whole]
+        for each in everyone if 2 * len(ends) > len(everyone) else ():
+            if each.committed.get(group, 0) > max(ends):
+                return each
+    return None
 
 
 def terms_of_learners(peers: Sequence[PeerStatus], groups: Collection[str]) -> dict[str, int]:

@@ -33,6 +33,7 @@ from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
     ask_status,
+    damaged_last_copy,
     groups_that_need,
     groups_to_join,
     holds_all,
@@ -106,6 +107,7 @@ class Admission:
             disk.set_aside(site.disk, "half-learned")
         elif disk.has_data(site.disk) and disk.damage_note(site.disk).exists():
             status = DiskStatus.DAMAGED
+            me.committed = await asyncio.to_thread(disk.committed_indexes, site.disk)
         elif disk.is_sealed(site.disk):
             if was_run_by_older_release(site.disk):  # It noted no floors, so what has gone is taken on trust.
                 self.reader.accept(await asyncio.to_thread(Reader(site.disk).read))
@@ -114,10 +116,11 @@ class Admission:
             await verify_checksums(site)
             found = await asyncio.to_thread(self.reader.read_with_logs)
             positions = await asyncio.to_thread(self._read_positions, found)
+            committed = await asyncio.to_thread(disk.committed_indexes, site.disk)
             last_writes = await asyncio.to_thread(disk.last_writes, site.disk)
             if positions.get(META_GROUP, LogPosition()).last_index:
                 status, me.positions, replicas = DiskStatus.OLD, positions, found
-                me.last_writes = last_writes
+                me.last_writes, me.committed = last_writes, committed
         if status == DiskStatus.BLANK:
             self._learner.note_what_is_left()
         me.disk_status = status
@@ -197,6 +200,10 @@ class Admission:
                     if makes_way := self.comparison.is_outvoted:
                         return
                     await rest(0 if me.has_compared else POLL_S)
+                    continue
+                if holder := damaged_last_copy([me, *peers]):
+                    me.wait_for_operator(f"{holder.name} may have the last copy of a write")
+                    await rest(POLL_S)
                     continue
                 more, running = groups_to_join(me, peers, heard_of), sum(peer.runs for peer in peers)
                 if time.monotonic() > ask_at_s and running and not self.comparison.has_lost:

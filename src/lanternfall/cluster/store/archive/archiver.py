@@ -158,6 +158,8 @@ class Archiver:
         async with self._working:
             await asyncio.to_thread(self._archive.forget_vanished)
             states = await self._list_streams()
+            if any(self._holes(name, states[name]) for name in self._logs):
+                self._say_if_whole(False)
             for name in self._logs:
                 released = await released_before(self._connection, name)
                 self._live_from[name] = states[name].first

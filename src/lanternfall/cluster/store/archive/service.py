@@ -38,6 +38,7 @@ _FLUSH_POLL_S = 2.0
 _CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
 _MAX_CALLS = 256  # At once. Further callers are told to try again.
 _PAGE_FILES = 4096  # Of one log in one message.
+_TAKES_PAGES = b"pages:"  # A caller whose name lacks this would take the first page for all of the files.
 
 Sizes = list[tuple[Span, int]]
 
@@ -77,7 +78,7 @@ class _FlushAnswer(Struct):
 
 async def ask_to_flush(connection: StoreConnection, rank: int) -> Listing:
     """Returns once that archive has all that the live store had at this call, however long that takes."""
-    caller = secrets.token_bytes(8)
+    caller = _TAKES_PAGES + secrets.token_bytes(8)
     while True:
         answer = await ask_archiver(connection, "flush", rank, caller, _FlushAnswer)
         if answer.listing:
@@ -133,10 +134,13 @@ class Library:
         shelf = self._archive.shelves.get(question.stream)
         return reach(shelf.accounted_for if shelf else [], question.first)
 
-    def files(self, question: Extent) -> Sizes:
+    def files(self, question: Extent, in_pages: bool = True) -> Sizes:
         if not (shelf := self._archive.shelves.get(question.stream)):
             return []
-        return [(span, shelf.size_of(span)) for span in islice(shelf.spans_from(question.first), _PAGE_FILES)]
+        return [
+            (span, shelf.size_of(span))
+            for span in islice(shelf.spans_from(question.first), _PAGE_FILES if in_pages else None)
+        ]
 
     def check(self, question: Piece) -> bool:
         shelf = self._archive.shelves.get(question.stream)
@@ -151,7 +155,7 @@ class Library:
                 return file.read(BATCH_BYTES)
         return b""
 
-    def listing(self, rank: int, flushed: Flushed) -> Listing:
+    def listing(self, rank: int, flushed: Flushed, in_pages: bool) -> Listing:
         listing = Listing(rank, self._archive.folder.name, flushed, {})
         for name, shelf in list(self._archive.shelves.items()):
             if name in flushed.tables:
@@ -163,7 +167,7 @@ class Library:
                     raise Unreadable("a table's file has been set aside since the flush")
                 listing.sizes[name] = [(span, shelf.size_of(span)) for span in files]
             else:
-                listing.sizes[name], listing.ends[name] = self.files(Extent(name, 0)), shelf.last
+                listing.sizes[name], listing.ends[name] = self.files(Extent(name, 0), in_pages), shelf.last
         return listing
 
     def _messages(self, query: ArchiveQuery, span: Span, found: dict[Span, set[str]]) -> list[Message]:
@@ -212,13 +216,13 @@ class Service:
     async def _flush_for(self, caller: bytes) -> _FlushAnswer:
         if caller not in self._flushes:
             self._flushes = {each: task for each, task in self._flushes.items() if not task.done()}
-            self._flushes[caller] = asyncio.create_task(self._flush_and_list())
+            self._flushes[caller] = asyncio.create_task(self._flush_and_list(caller.startswith(_TAKES_PAGES)))
             self._flushes[caller].add_done_callback(lambda task: task.cancelled() or task.exception())
         done, _ = await asyncio.wait([self._flushes[caller]], timeout=_FLUSH_POLL_S)
         return _FlushAnswer(done.pop().result() if done else None)
 
-    async def _flush_and_list(self) -> Listing:
-        return self._library.listing(self._rank, await self._flush())
+    async def _flush_and_list(self, in_pages: bool) -> Listing:
+        return self._library.listing(self._rank, await self._flush(), in_pages)
 
     async def _take(self, kind: Any, handle: Callable[[Any], Awaitable[object]], request: Msg) -> None:
         async def answer(is_busy: bool) -> None:
