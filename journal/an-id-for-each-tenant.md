@@ -15,4 +15,6 @@
 
 `add` refuses such a name, and does not number it. A scheduler of the last release would ignore the number, and `add` already refused the names that commands had touched.
 
+**What failed.** The first version kept only a tenant's last keys, and one holder's settings. A model tester rolled back past a rotation and got a new tenant, and rolled back after a `set` and lost the first holder's limits. So 16 earlier keys are kept too, and a record has settings for each holder.
+
 **What is left.** A name that the last release dropped left no trace. That release also ignores the numbers, and its `publish` discards them. Each former tenant keeps about 100 bytes of a publication's 8 MiB.

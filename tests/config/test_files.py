@@ -37,6 +37,7 @@ def test_only_keys_whose_whole_digests_are_equal_are_duplicates():
 
 
 MISTAKES = {
+    "a null in a path": ("toml", 'tokenizer = "\\u0000"\n' + TEXTS["toml"], "null character"),
     "a key that is repeated": ("json", '{"name": "a", ' + TEXTS["JSON"][1:], "has the key `name` twice"),
     "a line break after a name": (
         "toml",

@@ -39,7 +39,7 @@ def _refuse_repeated_keys(pairs: list[tuple[str, Any]]) -> None:
 
 
 def refuse_mistakes(written: Any, kind: Any) -> None:
-    """Raises `ValidationError` for an unknown key, or for a line break after a name.
+    """Raises `ValidationError` for an unknown key, a null character, or a line break after a name.
 
     The types themselves let both pass, since another release may have stored them.
     """
@@ -53,8 +53,10 @@ def _check(written: Any, kind: inspect.Type, path: str) -> None:
         case inspect.UnionType():
             for each in kind.types:
                 _check(written, each, path)
-        case inspect.StrType(pattern=str(pattern)) if isinstance(written, str):
-            if re.match(pattern, written) and written.endswith("\n"):
+        case inspect.StrType(pattern=pattern) if isinstance(written, str):
+            if "\0" in written:
+                raise msgspec.ValidationError(f"{written!r} has a null character - at `{path}`")
+            if pattern and re.match(pattern, written) and written.endswith("\n"):
                 raise msgspec.ValidationError(f"{written!r} ends with a line break - at `{path}`")
         case inspect.IntType() | inspect.FloatType() if isinstance(written, dict) and written:
             raise msgspec.ValidationError(

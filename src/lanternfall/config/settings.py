@@ -46,9 +46,8 @@ class Settings(Struct, frozen=True):
     # Random ids of the latest publications that it is known to follow, and last its own. 0.2.0 kept none.
     history: tuple[int, ...] = ()
     catalog: Catalog | None = None  # Earlier releases published none, and the fleet's own model then stands.
-    former_tenants: tuple[
-        Tenant, ...
-    ] = ()  # Those that a publication dropped, so that no other gets their ids.
+    # The tenants and the keys that publications have dropped, by which a name that returns gets its id.
+    former_tenants: tuple[Tenant, ...] = ()
 
     def over(self, fleet: Fleet) -> Fleet:
         fleet = self.catalog.over(fleet) if self.catalog else fleet

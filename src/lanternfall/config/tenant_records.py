@@ -58,6 +58,7 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     settings: dict[str, str] = {}
     settings_at_ms: int = 0  # Of two versions, the later has its settings kept.
     generation: int = 1  # Of the tenant that was added, or that was given the settings.
+    others_settings: dict[int, dict[str, str]] = {}  # By generation. A rollback may bring such a tenant back.
 
     def encode(self) -> bytes:
         """Returns the same bytes for equal records."""
@@ -66,7 +67,16 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
         revoked = self.revoked | other.revoked
         return replace(
-            max(self, other, key=lambda r: (r.settings_at_ms, sorted(r.settings.items()), r.generation)),
+            max(
+                self,
+                other,
+                key=lambda r: (
+                    r.settings_at_ms,
+                    sorted(r.settings.items()),
+                    r.generation,
+                    _ENCODER.encode(r.others_settings),
+                ),
+            ),
             is_removed=self.is_removed or other.is_removed,
             is_added=self.is_added or other.is_added,
             keys=(self.keys | other.keys) - revoked,
@@ -79,7 +89,23 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
         return self.is_added and not self.is_removed and has_other_keys
 
     def settings_of(self, tenant: Tenant) -> dict[str, str]:
-        return self.settings if tenant.generation == self.generation else {}
+        if tenant.generation == self.generation:
+            return self.settings
+        return self.others_settings.get(tenant.generation, {})
+
+    def turned_to(self, tenant: Tenant) -> "TenantRecord":
+        """Returns the record with that holder of its name as the one that `settings` are of."""
+        if tenant.generation == self.generation:
+            return self
+        others = self.others_settings | {self.generation: self.settings}
+        settings = others.pop(tenant.generation, {})
+        return replace(
+            self,
+            generation=tenant.generation,
+            settings=settings,
+            others_settings=others,
+            settings_at_ms=self.settings_at_ms + 1,
+        )
 
     def over(self, listed: Tenant | None) -> Tenant | None:
         """Returns the tenant in force, given the fleet file's entry of its name. A bad setting is passed over."""

@@ -17,6 +17,7 @@ from lanternfall.config.fields import Name
 from lanternfall.config.objectives import TenantObjectives
 
 KeyDigest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+_KEPT_KEYS = 16  # Of those that a tenant had before its last ones.
 _TokensPerMinute = Annotated[int, Meta(ge=1, le=10**15)]
 
 
@@ -82,10 +83,13 @@ def identified(
 
 
 def all_but(listed: Sequence[Tenant], known: Sequence[Tenant]) -> tuple[Tenant, ...]:
-    """Returns what is kept of each known tenant that is not listed."""
-    ids = {tenant.id for tenant in listed}
-    others = {tenant.id: tenant for tenant in known if tenant.id not in ids}
-    return tuple(
-        Tenant(name=each.name, key_sha256=each.key_sha256, generation=each.generation)
-        for each in others.values()
-    )
+    """Returns what is known and no longer listed: tenants, and listed tenants' old keys."""
+    keys_now = {tenant.id: tenant.key_sha256 for tenant in listed}
+    former: dict[str, Tenant] = {}
+    for tenant in known:
+        earlier = former[tenant.id].key_sha256[-_KEPT_KEYS:] if tenant.id in former else ()
+        keys = dict.fromkeys(
+            key for key in earlier + tenant.key_sha256 if key not in keys_now.get(tenant.id, ())
+        )
+        former[tenant.id] = Tenant(name=tenant.name, key_sha256=tuple(keys), generation=tenant.generation)
+    return tuple(each for each in former.values() if each.key_sha256 or each.id not in keys_now)

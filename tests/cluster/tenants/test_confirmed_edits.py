@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from itertools import takewhile
 from random import Random
 
 import pytest
@@ -121,9 +122,10 @@ def test_random_edits_and_publications_under_random_faults(seed, tmp_path):
     async def command(world, step):
         name, kind = rng.choice(list(given)), rng.randrange(4)
         if kind == 0 and name == "bob":
-            given[name].append(f"key-{step}")
-            world.publish_tenants(tenant("ada"), bob(*given[name]))
+            world.publish_tenants(tenant("ada"), bob(*given[name], f"key-{step}"))
             await asyncio.sleep(2)
+            if world.publication in world.saved_publications.values():  # Otherwise it is still under way.
+                given[name].append(f"key-{step}")
         elif kind == 0:
             await world.make(edit("add-key", name, f"key-{step}"))
             given[name].append(f"key-{step}")
@@ -141,7 +143,7 @@ def test_random_edits_and_publications_under_random_faults(seed, tmp_path):
         world.before_call = lambda url, name: (
             rng.random() < (0.3 if name == "tenants/edit" else 0.02) and fault(world)
         )
-        for step in range(1, 50):
+        for step in takewhile(lambda step: step < 50 or not revoked, range(1, 500)):
             with suppress(NotDone, InputError):
                 await command(world, step)
             for name in [name for name in world.schedulers if world.host(name).running]:

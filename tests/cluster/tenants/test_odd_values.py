@@ -122,6 +122,7 @@ def test_a_fleet_file_with_odd_values_is_refused_or_starts_schedulers(seed, tmp_
         "bob", weight=2, max_streams=2, max_requests_per_s=2, max_tokens_per_min=9, cache_domain="d"
     )
     written = json.loads(msgspec.json.encode(replace(FLEET, tenants=(tenant("ada"), limited))))
+    published = first_publication(FLEET)
     for place, key in rng.sample(list(places_in(written)), 30):
         usual, place[key] = place[key], rng.choice(NUMBERS + TEXTS)
         path.write_text(json.dumps(written))
@@ -129,7 +130,7 @@ def test_a_fleet_file_with_odd_values_is_refused_or_starts_schedulers(seed, tmp_
             fleet = load_fleet(str(path))
             region = fleet.regions[0]
             if region.pods + region.schedulers + region.gates + fleet.controllers < 20:  # Each is simulated.
-                stored = msgspec.msgpack.encode(first_publication(fleet))
+                published = first_publication(fleet)
                 continue
         place[key] = usual
 
@@ -139,4 +140,4 @@ def test_a_fleet_file_with_odd_values_is_refused_or_starts_schedulers(seed, tmp_
             assert status == 200 or answer["error"]["code"] != "internal_error"
         assert not world.errors
 
-    World(seed, decode_bootstrap(stored).layout.fleet).run(story)
+    World(seed, decode_bootstrap(msgspec.msgpack.encode(published)).layout.fleet).run(story)

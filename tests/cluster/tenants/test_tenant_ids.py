@@ -19,6 +19,7 @@ def bob(*keys):
 PUBLICATIONS = {  # The keys of each, or `None` if it leaves the name out; and the id in the last.
     "new keys for a tenant that stays": (["a", "b"], "bob"),
     "a return with an old key": (["ab", None, "bc"], "bob"),
+    "a return with a key from before a rotation": (["a", "b", "c", None, "a"], "bob"),
     "a return with other keys": (["a", None, "b"], "bob.2"),
     "new keys for the second holder": (["a", None, "b", "c"], "bob.2"),
     "a rollback to the first holder": (["a", None, "b", "a"], "bob"),
@@ -62,6 +63,7 @@ def test_the_next_holder_of_a_name_gets_none_of_the_last_ones_records_usage_or_c
 
 def test_a_name_that_the_file_dropped_is_added_only_with_one_of_its_old_keys(tmp_path):
     async def story(world):
+        await world.make(edit("set", "bob", weight="2"))
         world.publish_tenants(tenant("ada"))
         with pytest.raises(InputError, match="another tenant's name"):
             await world.make(edit("add", "bob", "new"))
@@ -71,11 +73,13 @@ def test_a_name_that_the_file_dropped_is_added_only_with_one_of_its_old_keys(tmp
     TenantWorld(tmp_path).run(story)
 
 
-def test_the_next_holder_has_none_of_the_last_ones_settings():
+def test_each_holder_keeps_its_own_settings():
     directory = after(edit("set", "bob", cache_domain="partners"))
     publish(directory, replace(bob("new"), generation=2))
     holder = after(edit("set", "bob", weight="2"), directory=directory).in_force["bob"]
     assert (holder.cache_domain, directory.weight_of(holder.id)) == (None, 2)
+    publish(directory, bob("bob"))
+    assert directory.in_force["bob"] == replace(bob("bob"), cache_domain="partners")
 
 
 @pytest.mark.parametrize(("keys", "owner"), [(["listed"], None), (["listed", "added"], "x")])

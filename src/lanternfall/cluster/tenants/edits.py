@@ -65,12 +65,12 @@ def edited(
     if edit.action is Action.ADD:
         earlier = [each for each in former if each.name == name]
         same = holder_of(edit.key_sha256, earlier)
-        if name in directory.encoded or (earlier and not same):
+        if record.is_removed or ((earlier or name in directory.encoded) and not same):
             raise InputError(
                 f"{name} was another tenant's name, and its usage and cache go by it; choose a new one"
             )
         tenant = same or Tenant(name=name)
-        record = replace(record, is_added=True, generation=tenant.generation)
+        record = replace(record.turned_to(tenant), is_added=True)
     if edit.action.only_takes_away and (tenant or name in directory.encoded):
         return _without_keys(record, edit, tenant)
     if not tenant:
@@ -117,7 +117,7 @@ def _with_settings(
     if settings == before and not (given and edit.if_revision):
         return record
     settings_at_ms = max(now_ms, record.settings_at_ms + 1)
-    return replace(record, settings=settings, settings_at_ms=settings_at_ms, generation=tenant.generation)
+    return replace(record.turned_to(tenant), settings=settings, settings_at_ms=settings_at_ms)
 
 
 def _problem_of(path: str, text: str, fleet: Fleet) -> str:
