@@ -8,6 +8,6 @@
 
 A key whose publication has reached no scheduler yet counts as given after the `revoke --all`.
 
-**Who must confirm.** `expected_schedulers` counts each one that the store lists or has ceased to hear, and makes up each region's count from the fleet file's names. Counting all of those names would have failed every command where schedulers have names of their own.
+**Who must confirm.** `expected_schedulers` counts each one that the store lists or has ceased to hear, and makes up each region's count from the fleet file's names. Counting all of those names would have failed every command where schedulers have names of their own. The first version also counted the schedulers of an earlier `up`, so after a start with fewer, every command failed for 48 hours. A model tester found that.
 
 **The cost.** `tenants` and `publish` exit with 1 while any such node is down. In a deployment's hook that would block the very upgrade or rollback that mends the node, so hooks set `LANTERNFALL_ALLOW_SILENT`. An earlier image ignores a variable, where it would refuse an option. A frozen scheduler delays a command's end by about 5 s, where it was 2 s, but not its effect elsewhere.

@@ -1,13 +1,30 @@
 """Which nodes may be taking tenants' keys, and so must confirm a change to them. Silent ones count."""
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 
 from lanternfall.cluster.handover import port_owner
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import Node, scheduler_names
+from lanternfall.config.settings import startup_digest
+from lanternfall.protocol.node import Node, scheduler_names, starting_nodes
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.store import StoreAway, Table
+
+_NAMED_BY_UP = re.compile(r"(.+-(scheduler|gate|pod)|controller)-[0-9]+")
+
+
+def without_earlier_ups(fleet: Fleet, records: Sequence[MemberRecord]) -> list[MemberRecord]:
+    """Leaves out the nodes that only an earlier `up` ran. They died with it, though the store may not know."""
+    digest, names = startup_digest(fleet), {name for name, _, _ in starting_nodes(fleet)}
+
+    def is_of_earlier_up(record: MemberRecord) -> bool:
+        name = port_owner(record.member.name)
+        return (
+            record.member.fleet_digest != digest and name not in names and bool(_NAMED_BY_UP.fullmatch(name))
+        )
+
+    return [record for record in records if not is_of_earlier_up(record)]
 
 
 def expected_schedulers(fleet: Fleet, records: Sequence[MemberRecord]) -> dict[str, str]:
@@ -17,7 +34,7 @@ def expected_schedulers(fleet: Fleet, records: Sequence[MemberRecord]) -> dict[s
     region has fewer than the fleet file counts.
     """
     members = [each.member for each in records if each.member.role == "scheduler" and each.state != "left"]
-    urls = {port_owner(member.name): member.url for member in members}
+    urls = {port_owner(member.name): member.url for member in members if member.region in fleet.region_named}
     for region in fleet.regions:
         known = {port_owner(member.name) for member in members if member.region == region.name}
         missing = [name for name in scheduler_names(fleet, region.name) if name not in known]
@@ -25,11 +42,12 @@ def expected_schedulers(fleet: Fleet, records: Sequence[MemberRecord]) -> dict[s
     return urls
 
 
-async def schedulers_known_to(core: Node, members: Table) -> dict[str, str]:
+async def schedulers_known_to(core: Node, members: Table, *, is_under_up: bool) -> dict[str, str]:
     """As `expected_schedulers`, from a node's own list of members and that of the nearest replica of the store."""
     stored: list[MemberRecord] = []
     with suppress(StoreAway):
         stored = await read_members(members) or []
     left = {record.member for record in stored if record.state == "left"}
     own = [MemberRecord(member, "joined") for member in core.members.values() if member not in left]
-    return expected_schedulers(core.config.fleet, stored + own)
+    fleet, records = core.config.fleet, stored + own
+    return expected_schedulers(fleet, without_earlier_ups(fleet, records) if is_under_up else records)

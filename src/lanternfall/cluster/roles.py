@@ -293,7 +293,12 @@ async def _run_scheduler(
     tenants = follower_for(setup, scheduler, scheduler.tenants, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants, settings).offer_on(server.offer)
     members = Table(runtime.connection, MEMBERS_TABLE)
-    server.offer("tenants/schedulers", lambda: asyncio.ensure_future(schedulers_known_to(scheduler, members)))
+    server.offer(
+        "tenants/schedulers",
+        lambda: asyncio.ensure_future(
+            schedulers_known_to(scheduler, members, is_under_up=bool(setup.layout.nodes))
+        ),
+    )
     assert isinstance(runtime.registry, Registrar)
     server.offer("pods", runtime.registry.pods, str | None)
 

@@ -58,7 +58,7 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     settings: dict[str, str] = {}
     settings_at_ms: int = 0  # Of two versions, the later has its settings kept.
     generation: int = 1  # Of the tenant that was added, or that was given the settings.
-    others_settings: dict[int, dict[str, str]] = {}  # By generation. A rollback may bring such a tenant back.
+    others_settings: dict[str, dict[str, str]] = {}  # By generation. A rollback may bring such a tenant back.
 
     def encode(self) -> bytes:
         """Returns the same bytes for equal records."""
@@ -91,14 +91,14 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     def settings_of(self, tenant: Tenant) -> dict[str, str]:
         if tenant.generation == self.generation:
             return self.settings
-        return self.others_settings.get(tenant.generation, {})
+        return self.others_settings.get(str(tenant.generation), {})
 
     def turned_to(self, tenant: Tenant) -> "TenantRecord":
         """Returns the record with that holder of its name as the one that `settings` are of."""
         if tenant.generation == self.generation:
             return self
-        others = self.others_settings | {self.generation: self.settings}
-        settings = others.pop(tenant.generation, {})
+        others = self.others_settings | {str(self.generation): self.settings}
+        settings = others.pop(str(tenant.generation), {})
         return replace(
             self,
             generation=tenant.generation,

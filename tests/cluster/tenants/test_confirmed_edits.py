@@ -7,9 +7,10 @@ from random import Random
 
 import pytest
 
-from lanternfall.cluster.key_checkers import expected_schedulers
+from lanternfall.cluster.key_checkers import expected_schedulers, without_earlier_ups
 from lanternfall.cluster.tenants.client import NotDone
 from lanternfall.config.errors import InputError
+from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.members import MemberRecord
 from lanternfall_lab.fuzz.api.world import STORE
@@ -100,6 +101,18 @@ def test_every_scheduler_that_may_be_serving_must_confirm(listed, expected):
         MemberRecord(Member(name, "scheduler", "here", 1), state or "joined") for name, _, state in rows
     ]
     assert list(expected_schedulers(FLEET, records)) == expected.split()
+
+
+def test_a_scheduler_that_died_with_an_earlier_up_is_not_waited_for():
+    digests = {
+        "here-scheduler-0": "old",
+        "here-scheduler-3": "old",
+        "here-scheduler-4": startup_digest(FLEET),
+        "guest": "old",
+    }
+    members = [Member(name, "scheduler", "here", 1, fleet_digest=each) for name, each in digests.items()]
+    kept = without_earlier_ups(FLEET, [MemberRecord(member, "expired") for member in members])
+    assert digests.keys() - {record.member.name for record in kept} == {"here-scheduler-3"}
 
 
 @pytest.mark.parametrize("seed", range(8))

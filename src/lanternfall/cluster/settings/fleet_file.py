@@ -81,8 +81,10 @@ class FleetFile:
         self._fleet = setup.layout.fleet
         self._model_digests = model_digests(self._fleet)
         self._basis = setup.layout.settings_basis
-        self._replaces_up_to = note_start(setup.state, self._basis, file)
         self._saved = newest_copy_in(setup.state / "settings", setup.secret)
+        if self._saved and not setup.machine:  # A start that is refused must replace no publication.
+            _require_owner_of_cluster_key(self._fleet, self._saved)
+        self._replaces_up_to = note_start(setup.state, self._basis, file)
 
     def saved_settings(self) -> Settings | None:
         """What this machine's nodes last had, if that is still in force. They can then start without the store."""

@@ -19,7 +19,7 @@ from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.handover import port_owner
-from lanternfall.cluster.key_checkers import expected_schedulers
+from lanternfall.cluster.key_checkers import expected_schedulers, without_earlier_ups
 from lanternfall.cluster.local.layout import Layout
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
@@ -212,7 +212,9 @@ class _Publisher:
         self, before: BootstrapConfig, in_force: bytes, records: Sequence[MemberRecord], table: Table
     ) -> tuple[BootstrapConfig, Publication]:
         """Returns what to publish and what would change. Raises `InputError` if the nodes could not take it up."""
-        members, is_under_up = _running(records), bool(before.layout.nodes)
+        if is_under_up := bool(before.layout.nodes):
+            records = without_earlier_ups(before.layout.fleet, records)
+        members = _running(records)
         old = _settings_in(in_force, before, self._access.secret)
         old_fleet = old.over(before.layout.fleet)
         if before.text_digest and not old_fleet.lineage:  # An earlier release published it.

@@ -61,9 +61,7 @@ class PeerExchange:
         self._buckets = Buckets(directory)
         self.has_heard_all = False  # From a scheduler that had caught up itself.
         self.is_learning = False  # An answer to the latest question had news, and was not the whole of them.
-        self._told_all: set[str] = (
-            set()
-        )  # The schedulers whose latest answer left nothing to learn from them.
+        self._told_all: set[str] = set()  # Those whose answer left nothing to learn from them.
         self._awaited: set[int] = set()  # Receipts.
         core.handlers |= {AskTenants: self._on_ask, TellTenants: self._on_tell, TookTenants: self._on_took}
 
