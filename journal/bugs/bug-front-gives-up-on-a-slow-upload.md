@@ -10,6 +10,8 @@
 
 **Fix.** An upload that the kernel sees advance is not silence.
 
+**What failed.** A first try watched the transport's buffer until it was empty, and only then the kernel's. The first drains in rare bursts, so the sum is needed.
+
 **Test.** `tests/api/test_front.py`.
 
 **Cost.** None.

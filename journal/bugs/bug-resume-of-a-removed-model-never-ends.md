@@ -4,7 +4,7 @@
 
 **Found by:** a model that tested the core on simulated pods
 
-**How it showed.** After a broken connection, or a scheduler's restart, the resume got no token and timed out.
+**How it showed.** After a broken connection, the resume got no token and timed out.
 
 **Cause.** All of the model's pods were drained at once, and a draining pod takes no recovery.
 

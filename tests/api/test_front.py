@@ -2,9 +2,9 @@
 
 import asyncio
 import json
+import socket
 from contextlib import closing, suppress
 from dataclasses import replace
-from itertools import count
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -174,15 +174,20 @@ async def test_all_else_is_passed_on_as_it_is(site, start_front):
     assert statuses == [200, 200, 404]
 
 
-@pytest.mark.parametrize("advances", [True, False])
-async def test_an_upload_is_silence_only_if_it_does_not_advance(monkeypatch, advances):
-    upstream, left_bytes = Upstream(Endpoint("http://unused", "")), count(10_000, -100 * advances)
-    upstream.transport = Mock(is_closing=lambda: False)
-    monkeypatch.setattr("lanternfall.front.upstream.unsent_bytes", lambda _: next(left_bytes))
-    upstream.exchange(bytes(20_000), Mock())
-    began_s = upstream.heard_s
-    silences_s = [upstream.silent_s(began_s + seconds) for seconds in (1, 2, 3)]
-    assert silences_s == pytest.approx([0, 0, 0] if advances else [0, 1, 2])
+async def test_an_upload_is_silence_only_while_it_does_not_advance():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        loop, endpoint = asyncio.get_running_loop(), Endpoint("http://unused", "")
+        _, upstream = await loop.create_connection(lambda: Upstream(endpoint), *server.getsockname())
+        with server.accept()[0] as far, far.makefile("rb") as arriving:
+            upstream.exchange(bytes(8_000_000), Mock())
+            now_s = upstream.heard_s
+            for _ in range(30):
+                await asyncio.to_thread(arriving.read, 250_000)
+                now_s += 1
+                assert upstream.silent_s(now_s) == 0
+            await eventually(lambda: upstream.silent_s(now_s + 1) < upstream.silent_s(now_s + 2))
+            upstream.abandon()
 
 
 async def test_a_stream_has_keep_alives_while_no_scheduler_answers(rig, start_front):

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import httptools
 import httpx2
 
-from lanternfall.api.http.sockets import unsent_bytes
+from lanternfall.api.http.orphans import unacked_bytes
 from lanternfall.client.endpoints import (
     MAX_RESUMES_IN_FLIGHT,
     PROBE_TIMEOUT_S,
@@ -71,8 +71,10 @@ class Upstream(asyncio.Protocol):
 
     def silent_s(self, now_s: float) -> float:
         """An upload that advances is not silence."""
-        if self._unsent_bytes and (left_bytes := unsent_bytes(self.transport)) < self._unsent_bytes:
-            self._unsent_bytes, self.heard_s = left_bytes, now_s
+        if self._unsent_bytes and not (transport := self.transport).is_closing():
+            in_kernel = unacked_bytes(transport.get_extra_info("socket").fileno())
+            if (left_bytes := transport.get_write_buffer_size() + in_kernel) < self._unsent_bytes:
+                self._unsent_bytes, self.heard_s = left_bytes, now_s
         return now_s - self.heard_s
 
     def abandon(self) -> None:
