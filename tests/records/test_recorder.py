@@ -159,6 +159,20 @@ def test_an_end_outlives_the_disk_of_a_lone_recorder():
         assert end in rig.stored()
 
 
+@pytest.mark.parametrize("has_store", [False, True])
+def test_a_recorder_that_is_stopped_with_the_store_waits_for_a_scheduler_that_drains(rig, has_store):
+    rig.start("guest")
+    rig.wait(5.0)
+    rig.cut_off, has_streams = set() if has_store else {STORE}, True
+    staying = rig.spawn(GATE, rig.records[GATE].recorder.stay_while_needed(lambda: 300))
+    rig.spawn("guest", rig.records["guest"].keep_recorders_running(lambda: has_streams))
+    rig.wait(10.0)
+    assert staying.done() == has_store
+    has_streams = False
+    rig.wait(3.0)
+    assert staying.done()
+
+
 def test_what_nothing_took_before_a_scheduler_stopped_is_shipped_at_its_next_start(rig):
     rig.start("guest")
     rig.cut_off = {"guest"}

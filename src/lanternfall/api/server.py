@@ -248,6 +248,8 @@ class ApiServer:
         self._serves_until_s = time.monotonic() + min(REUSE_S, within_s / 10)
         self.shorten_drain(within_s)
         self.acceptor.stop_accepting()
+        keeping = self._records.keep_recorders_running(lambda: bool(self.streams.open or self.streams.ending))
+        self._background_tasks.append(asyncio.create_task(keeping))
         await _until(lambda: self._is_drained() or time.monotonic() >= self._drain_until_s, within_s)
         self._serves_until_s = 0.0
         self.acceptor.close()

@@ -40,6 +40,10 @@ class FactsShipped(Message, tag="FactsShipped"):
     batches: list[Id]
 
 
+class KeepRecording(Message, tag="KeepRecording"):
+    """Asks a recorder not to stop yet, since a draining scheduler may have nowhere else to save its last ends."""
+
+
 class RecorderBeat(Message, tag="RecorderBeat"):
     """What a recorder tells the other two, whether or not it has caught up."""
 

@@ -65,10 +65,11 @@ async def recording(
     connection: RelayedConnection,
     records: Records,
     offer: Callable[[str, Callable[[], object]], None],
+    may_stay_s: Callable[[], float],
 ) -> AsyncIterator[None]:
     """Records and settles while it is entered. As it is left, it saves and ships what it can.
 
-    `offer` adds an operation to the node's admin API.
+    `offer` adds an operation to the node's admin API. `may_stay_s` bounds the wait for schedulers that drain.
     """
     progress = Progress()
     offer(
@@ -87,6 +88,8 @@ async def recording(
     async with connection.kept(), asyncio.TaskGroup() as group:
         tasks = [group.create_task(job) for job in jobs]
         yield
+        if records.recorder:
+            await records.recorder.stay_while_needed(may_stay_s)
         await records.drain(_DRAIN_S)
         for task in tasks:
             task.cancel()

@@ -17,6 +17,7 @@ from lanternfall.protocol.records import (
     FactsRefused,
     FactsSaved,
     FactsShipped,
+    KeepRecording,
     RecorderBeat,
     SaveFacts,
     TellFacts,
@@ -39,6 +40,8 @@ _NEXT_STAND_IN_S = 0.5
 _SHIPMENT_BYTES = 4 * 2**20
 _RECEIPTS_AT_ONCE = 2000
 _RETRY_DISK_S = 1.0
+# Nodes that are stopped together hear of it at slightly different times.
+_AWAIT_DRAINS_S, _STAY_S = 0.3, 2.0
 _READ_TRIES = 5
 # An answer must fit in the largest message that its sender's link quota allows.
 _ANSWER_BYTES = {"scheduler": 400_000}
@@ -66,6 +69,7 @@ class Recorder:
         self._limits = limits or SpoolLimits()
         self._marker = Marker(node.io, trio, clock, disk, shipper, source, self._shipped_through_ms)
         self._spool: Spool | None = None  # None while it does not hold the disk.
+        self._needed_until_s = 0.0
         self._store_back_s = 0.0  # When a shipment last failed. No receipt could have come before then.
         self._dropped_ms = 0  # The time of the newest batch that it has forgotten, since the log has it.
 
@@ -75,6 +79,7 @@ class Recorder:
             SaveFacts: self._on_save,
             FactsShipped: self._on_receipt,
             AskFacts: self._on_ask,
+            KeepRecording: self._on_keep_recording,
             RecorderBeat: self._on_beat,
         }
 
@@ -113,6 +118,16 @@ class Recorder:
                 await self._ship(spool, list(spool.batches.values()))
                 if not spool.backlog:
                     await self._marker.end_run()
+
+    async def stay_while_needed(self, longest_s: Callable[[], float]) -> None:
+        """Waits, as the node stops, for the schedulers that ask it to."""
+        began_s = self._io.now_s()
+        self._needed_until_s = max(self._needed_until_s, began_s + _AWAIT_DRAINS_S)
+        while self._io.now_s() < min(self._needed_until_s, began_s + longest_s()):
+            await asyncio.sleep(_AWAIT_DRAINS_S / 3)
+
+    def _on_keep_recording(self, sender: str, _: KeepRecording) -> None:
+        self._needed_until_s = self._io.now_s() + _STAY_S
 
     async def close(self) -> None:
         """Ships the disk of a trio that the fleet file no longer has, and tells the log that it has closed."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.records import KeepRecording
 from lanternfall.records.clock import FleetClock
 from lanternfall.records.interfaces import Disk
 from lanternfall.records.log import Log, Table
@@ -18,7 +19,7 @@ from lanternfall.records.recorder import Recorder
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
-from lanternfall.records.trios import planned_trios
+from lanternfall.records.trios import nearest_first, planned_trios
 from lanternfall.records.views import Views
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
@@ -28,6 +29,7 @@ logger = logging.getLogger(__name__)
 # The folder for facts that nothing had taken when their scheduler stopped. It is shipped as a former trio's is.
 _UNSAVED = "unsaved"
 _LEAVE_S = 2.0
+_STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
 _RETRY_S = 0.25
 
@@ -50,6 +52,7 @@ class Records:
         self._trios = planned_trios(node.config.fleet)
         self._shipper = Shipper(log, entry_bytes)
         self.is_store_writable = False  # Only a scheduler keeps this up to date.
+        self._store_answered_s = 0.0
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
@@ -97,6 +100,17 @@ class Records:
             self.writer.close()
             self.views.close()
 
+    async def keep_recorders_running(self, has_streams: Callable[[], bool]) -> None:
+        """Runs beside a scheduler's drain. The whole fleet may be stopping, unless the store goes on answering."""
+        io = self._node.io
+        trios = nearest_first(self._trios, self._node.config.fleet, io.me)[:1]
+        others = [name for trio in trios for name in trio.recorders if name != io.me.name]
+        store_stops_by_s = io.now_s() + _STORE_STOPS_S
+        while True:
+            if has_streams() and not (self.is_store_writable and self._store_answered_s > store_stops_by_s):
+                io.broadcast(others, KeepRecording())
+            await asyncio.sleep(_RETRY_S)
+
     async def drain(self, within_s: float) -> None:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
         await self.writer.flush(within_s / 2)
@@ -128,6 +142,7 @@ class Records:
         while True:
             try:
                 self.is_store_writable = await self._ensure_fresh_marks()
+                self._store_answered_s = self._node.io.now_s()
             except StoreAway:
                 self.is_store_writable = False
             wait_s = MARK_EVERY_S if self.is_store_writable else _RETRY_S
