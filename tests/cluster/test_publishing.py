@@ -454,3 +454,16 @@ def test_a_key_is_revoked_while_the_store_has_no_majority_and_is_stored_later(st
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
     eventually(lambda: stored_serial() == done.serial, within_s=90)
+
+
+async def test_a_pod_that_ends_during_a_publication_is_not_waited_for(monkeypatch):
+    members = [
+        Member(name, role, "us-east", 1)
+        for name, role in [("frozen", "decode"), ("ended", "decode"), ("cut-off", "scheduler")]
+    ]
+    listed = [SimpleNamespace(member=members[0], state="joined")]
+    monkeypatch.setattr(publishing, "_read_all_members", AsyncMock(return_value=listed))
+    publication = confirmation.Publication(1, [], members, [], unconfirmed=[each.name for each in members])
+    publisher = publishing._Publisher(FLEET, StoreAccess([], SECRET, None), False, False, False)
+    await publisher._without_ended_pods(publication, SimpleNamespace(connection=None))
+    assert publication.unconfirmed == ["frozen", "cut-off"]

@@ -87,3 +87,12 @@ def test_the_file_gives_an_added_tenant_a_key_only_beside_one_of_its_own(keys, o
     directory = after(edit("add", "x", "added"))
     publish(directory, replace(bob(*keys), name="x"))
     assert owners(directory, "added", "listed") == ["x", owner]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a drop that is lost looks like a change of keys"
+)
+def test_a_second_holder_keeps_its_id_after_a_restore_to_before_the_first_was_dropped():
+    backup = identified([bob("old")], (), ())
+    (holder,), _ = identified([bob("new")], *identified([], *backup))
+    assert identified([bob("new")], *backup)[0] == (holder,)

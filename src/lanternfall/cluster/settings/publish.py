@@ -10,6 +10,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 
 import msgspec
 from msgspec import Struct
@@ -63,6 +64,7 @@ from lanternfall.runtime.store import StoreAway, Table
 _MODEL_FILES = "the content of `tokenizer` or `chat_template`"
 _MODEL = f"the model, `stores`, and {_MODEL_FILES}"  # A digest does not say which of them differs.
 _AWAIT_ELECTION_S = 60.0
+_REREAD_S = 5.0
 _FIRST_WAIT_S = 15.0  # Longer than an election usually takes. Nodes are then tried in the store's place.
 MAX_PUBLISHED_BYTES = MAX_MESSAGE_BYTES - 4096  # The rest is for a message's headers.
 
@@ -119,6 +121,18 @@ class _Publisher:
             raise self._obstacle
         if not self._check:
             await await_nodes(publication, self._access)
+        if publication.unconfirmed and not self._fleet.pod_doors:
+            await self._retry(partial(self._without_ended_pods, publication), _REREAD_S)
+        return publication
+
+    async def _without_ended_pods(self, publication: Publication, table: Table) -> Publication:
+        """A pod that has dropped from the lists meanwhile would not have been asked a moment later."""
+        running = _running(await _read_all_members(Table(table.connection, MEMBERS_TABLE), self._access))
+        silent_pods = {each.name for each in publication.members if each.role in POD_ROLES}
+        silent_pods &= set(publication.unconfirmed)
+        ended = silent_pods - {member.name for member in running}
+        publication.members = [member for member in publication.members if member.name not in ended]
+        publication.unconfirmed = [name for name in publication.unconfirmed if name not in ended]
         return publication
 
     async def _retry(
