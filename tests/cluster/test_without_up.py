@@ -101,6 +101,7 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
     eventually(lambda: [known_to(pod) for pod in pods] == [3, 3], within_s=90)
     assert f"not confirmed by {FIRST}" in bare.publish(fleet_of(1), status=1)
     assert f"not confirmed by {FIRST}" in bare.run("tenants", "revoke", "leaver", "--all", status=1)
+    assert FIRST in bare.publish(fleet_of(1), "--force")
     said = bare.publish(fleet_of(1), "--allow-silent")
     assert "in force on 3 of 4 nodes" in said and f"does not hear from {FIRST}" in said
 

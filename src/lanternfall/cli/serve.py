@@ -497,7 +497,7 @@ def publish(
         )
     if done.behind:
         raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
-    if (silent := sorted(done.unconfirmed + done.out_of_touch)) and not (check or allow_silent):
+    if (silent := sorted(done.unconfirmed + done.out_of_touch)) and not (check or force or allow_silent):
         raise failure(f"it is published, but not confirmed by {in_runs(silent)}")
 
 
