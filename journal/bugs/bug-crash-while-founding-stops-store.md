@@ -13,4 +13,4 @@ more to lose.
 
 **Test.** The case `it has only seen more elections` in `tests/cluster/store/test_turns.py`.
 
-**Cost.** One more field in what a waiting node says of itself.
+**Cost.** One more field in what a node says of itself. Our first try asked only waiting nodes, and the sealed one had opened.

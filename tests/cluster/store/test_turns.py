@@ -191,6 +191,12 @@ def test_who_may_have_the_last_copy(node, others, expected):
     assert has_last_copy(node, others, []) == expected
 
 
+@pytest.mark.parametrize(("teachers_write", "expected"), [(7, False), (6, True)])
+def test_a_longer_log_is_no_last_copy_if_an_open_teacher_has_its_last_write(teachers_write, expected):
+    node = replace(with_a_stream(half_learned(3)), last_writes={"stream": 7})
+    assert has_last_copy(node, [OPEN, BLANK], [{"stream": {1: 2}}], [{"stream": teachers_write}]) == expected
+
+
 WHOLE, SUSPECT = LogPosition(True, 1, 5), LogPosition(False, 1, 5)
 HOLDERS = {
     "it has the same logs": ({"a": WHOLE, "b": WHOLE}, True),

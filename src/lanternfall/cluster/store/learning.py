@@ -99,15 +99,16 @@ class Learner:
         everyone = [self._me, *peers]
         if any(each.has_seed for each in everyone):
             return True
-        ends = []
+        reports = []
         if any(each.disk_status == DiskStatus.BLANK and each.logs for each in everyone):
-            ends = [report.term_ends for report in await reports_with_logs(self._site)]
-            if len(ends) < sum(bool(peer.server_name) for peer in peers):
+            reports = await reports_with_logs(self._site)
+            if len(reports) < sum(bool(peer.server_name) for peer in peers):
                 return False
+        ends, writes = [each.term_ends for each in reports], [each.last_writes for each in reports]
         holders = [
             each.name
             for each in everyone
-            if has_last_copy(each, [other for other in everyone if other is not each], ends)
+            if has_last_copy(each, [other for other in everyone if other is not each], ends, writes)
         ]
         if holders:
             self._me.wait_for_operator(f"{', '.join(sorted(holders))} may have the last copy of a write")

@@ -223,8 +223,19 @@ def must_start_again(
     return not all(is_held(group, mine) for group, mine in me.logs.items())
 
 
+def of_whole_logs(last_writes: dict[str, int], logs: dict[str, LogPosition]) -> dict[str, int]:
+    return {
+        group: at_ns
+        for group, at_ns in last_writes.items()
+        if logs.get(group, LogPosition()).looks_whole or not at_ns
+    }
+
+
 def has_last_copy(
-    node: PeerStatus, others: Sequence[PeerStatus], open_ends: Sequence[dict[str, dict[int, int]]]
+    node: PeerStatus,
+    others: Sequence[PeerStatus],
+    open_ends: Sequence[dict[str, dict[int, int]]],
+    open_writes: Sequence[dict[str, int]] = (),
 ) -> bool:
     """Whether that node is blank, and yet may have a write that no disk which can teach has."""
     if node.disk_status != DiskStatus.BLANK:
@@ -232,11 +243,11 @@ def has_last_copy(
     if node.has_leftovers and all(each.disk_status == DiskStatus.BLANK for each in others):
         return True
     # An election lengthens a log too, but only writes can be lost.
+    waiting = [
+        of_whole_logs(each.last_writes, each.logs) for each in others if each.disk_status != DiskStatus.BLANK
+    ]
     level = {
-        group
-        for other in others
-        for group, _ in node.last_writes.items() & other.last_writes.items()
-        if other.disk_status != DiskStatus.BLANK and other.positions.get(group, LogPosition()).looks_whole
+        group for writes in (*waiting, *open_writes) for group, _ in writes.items() & node.last_writes.items()
     }
     streams = {group: each for group, each in node.positions.items() if group not in {META_GROUP, *level}}
     return must_start_again(replace(node, positions=streams), others, open_ends)

@@ -13,7 +13,7 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.cluster.store import disk, eras
-from lanternfall.cluster.store.peers import ask_status, superseded_from
+from lanternfall.cluster.store.peers import ask_status, of_whole_logs, superseded_from
 from lanternfall.cluster.store.replicas import Reader, Replicas, key_digest
 from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite
@@ -36,6 +36,7 @@ class Report(Struct):
     term_ends: dict[str, dict[int, int]] = {}
     dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
     notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
+    last_writes: dict[str, int] = {}  # With its logs, for those that look whole. See `disk.last_writes`.
 
 
 def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -> None:
@@ -44,6 +45,7 @@ def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -
     last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
     positions = disk.read_positions(root, last_seqs)
     report.term_starts, report.term_ends = disk.term_starts(root), disk.term_ends(root)
+    report.last_writes = of_whole_logs(disk.last_writes(root), positions)
     in_use = disk.groups_of(root, set(last_seqs))
     report.logs = {group: each for group, each in positions.items() if each.last_index or group in in_use}
 
