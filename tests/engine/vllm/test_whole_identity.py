@@ -92,7 +92,7 @@ def test_flags_are_compared_by_their_meaning():
         "1",
         "-q",
         "fp8",
-        "--hf_overrides.rope.factor",
+        "--hf_over.rope.factor",
         "8",
         "--kv-cache-dtype",
         "auto",

@@ -177,7 +177,7 @@ class EngineRequests:
             handoff=sequence.handoff_of(export) if export else None,
             adapter=offer.adapter,
             offloads=sequence.offloads,
-            may_be_cut=reply.has_stops and not reply.so_far,
+            may_be_cut=reply.has_stops,
             needs_seed=reply.names_a_sample,
         )
         length = prompt_tokens

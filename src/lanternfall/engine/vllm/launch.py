@@ -11,7 +11,7 @@ import psutil
 from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import NONE
 
-# These can change a reply. A flag that names a file is left out, since its path says nothing of its content.
+# These can change a reply. A template or tokenizer is judged by its prompts, and not by its path.
 _DECIDING_FLAGS = (
     "--chat-template-content-format",
     "--code-revision",
@@ -19,22 +19,34 @@ _DECIDING_FLAGS = (
     "--default-chat-template-kwargs",
     "--disable-sliding-window",
     "--exclude-tools-when-tool-choice-none",
+    "--generation-config",
+    "--hf-config-path",
     "--hf-overrides",
     "--kv-cache-dtype",
+    "--kv-cache-dtype-skip-layers",
     "--logits-processors",
     "--logprobs-mode",
+    "--lora-target-modules",
+    "--model-class-overrides",
     "--override-generation-config",
     "--quantization",
+    "--quantization-config",
     "--reasoning-config",
     "--reasoning-parser",
+    "--response-role",
+    "--return-tokens-as-token-ids",
     "--revision",
     "--structured-outputs-config",
     "--tokenizer-mode",
     "--tokenizer-revision",
     "--tool-call-parser",
     "--tool-strict-level",
+    "--use-fp64-gumbel",
+    "--watermark",
+    "--watermark-config",
 )
 _SHORT_FLAGS = {"-q": "--quantization"}
+_NOT_ABBREVIATED = ("--chat-template", "--config", "--model", "--tokenizer")
 _UNSET = ("auto", "{}")
 _FLAG = re.compile(r"(?P<name>--?[a-z][\w-]*)(?P<key>\.[^=]*)?(?:=(?P<value>.*))?", re.DOTALL)
 
@@ -70,7 +82,7 @@ def flags_among(words: list[str]) -> dict[str, str] | None:
     values: list[str] = []
     for word in filter(None, words):
         if flag := _FLAG.fullmatch(word):
-            name = _SHORT_FLAGS.get(flag["name"], flag["name"].replace("_", "-"))
+            name = _in_full(flag["name"].replace("_", "-"))
             values = given[name, flag["key"] or ""] = [flag["value"]] if flag["value"] else []
         else:
             values.append(word)
@@ -81,6 +93,12 @@ def flags_among(words: list[str]) -> dict[str, str] | None:
         if name in settings and (value := " ".join(values) or "set") not in _UNSET:
             settings[name] += _leaves(key, _parsed(value))
     return {name: " ".join(sorted(leaves)) or NONE for name, leaves in settings.items()}
+
+
+def _in_full(name: str) -> str:
+    """vLLM takes any start of a flag's name that only one flag has."""
+    meant = [each for each in _DECIDING_FLAGS if each.startswith(name)]
+    return meant[0] if len(meant) == 1 and name not in _NOT_ABBREVIATED else _SHORT_FLAGS.get(name, name)
 
 
 def _parsed(value: str) -> object:
