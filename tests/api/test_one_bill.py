@@ -6,6 +6,7 @@ import json
 import re
 import socket
 from collections import Counter
+from contextlib import closing
 
 import httpx2
 import openai
@@ -131,3 +132,12 @@ async def test_the_client_leaves_a_frozen_scheduler_for_any_call(site):
         urls = [f"http://127.0.0.1:{frozen.getsockname()[1]}", site.url]
         async with connect_async(urls, "ada", timeout=8, max_retries=0) as client:
             assert (await client.models.list()).data
+
+
+@pytest.mark.xfail(strict=True, raises=httpx2.TransportError, reason="Such a call has no event ids")
+async def test_the_front_carries_a_stream_with_several_prompts_through_a_broken_connection(site, start_front):
+    cutter = Cutter()
+    front, cutter.left_bytes = await start_front(await cutter.start(site.url)), 2500
+    with closing(cutter.server):
+        response = await post(front, completion(60, prompt=BATCH["prompt"]))
+    assert response.text.endswith("[DONE]\n\n")

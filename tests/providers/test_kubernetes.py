@@ -236,3 +236,18 @@ async def test_a_pod_that_outlasts_its_grace_period_holds_up_neither_a_successor
     rig.east.objects[TEMPLATES, NAMESPACE, "pod"].patch(template={"metadata": {"labels": {"new": "yes"}}})
     await leader.wait_a_while()
     assert sorted(leader.states.values()) == ["noticed", "running"]
+
+
+async def test_a_long_listing_has_its_time_for_each_page(monkeypatch):
+    async def slowly(kind, labels, chunk_size=None):
+        assert chunk_size
+        for number in range(3):
+            skipped_s.append(400)
+            await asyncio.sleep(0.01)
+            yield number
+
+    loop, skipped_s, api = asyncio.get_running_loop(), [], kubernetes.Api(kubernetes.Place())
+    monkeypatch.setattr(kubernetes, "_CALL_S", 500)
+    api._client = SimpleNamespace(list=slowly)
+    monkeypatch.setattr(loop, "time", lambda: time.monotonic() + sum(skipped_s))
+    assert await api.find("pods", {}) == [0, 1, 2]

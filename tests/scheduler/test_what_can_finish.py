@@ -196,3 +196,13 @@ def test_what_only_another_regions_pods_can_hold_is_served_there(monkeypatch, pr
     monkeypatch.setattr("tests.scheduler.rig.Fleet", with_small_pods_at_home)
     rig = Rig(decode=8, prefill=4, regions=2, memory_bytes=memory_of(2000))
     assert burst(rig, 3, prompt, max_tokens, gap_s=3) == ["length"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A reply that never could be on time is not refused"
+)
+def test_a_reply_that_is_too_long_for_its_deadline_is_not_accepted():
+    rig = Rig(decode=1)
+    client = rig.ask(100, 5000, deadline_s=5)
+    rig.run_for(6)
+    assert client.outcome and not client.tokens

@@ -37,6 +37,7 @@ Object = dict[str, Any]
 
 _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
+_PAGE_SIZE = 250
 _KINDS = {
     f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
     for group, kind in (
@@ -103,8 +104,14 @@ class Api:
 
     async def find(self, kind: str, labels: dict[str, Any]) -> list[Object]:
         """With no `resourceVersion`, the answer reflects every write that finished before the call."""
+        found: list[Object] = []
         async with self._calling() as client:
-            return [each async for each in client.list(_KINDS[kind], labels=labels)]
+            listing = aiter(client.list(_KINDS[kind], labels=labels, chunk_size=_PAGE_SIZE))
+        while True:
+            async with self._calling():  # Each page has a call's time.
+                if (each := await anext(listing, None)) is None:
+                    return found
+            found.append(each)
 
     async def create(self, kind: str, body: Object) -> None:
         async with self._calling() as client:
