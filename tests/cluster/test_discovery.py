@@ -7,9 +7,12 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
-from lanternfall.cluster.discovery import HAND_OVER_S, Agents, Engine
+from lanternfall.cluster.discovery import HAND_OVER_S, Agents, Engine, Launcher
+from lanternfall.config.engines import shared_name_in
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet, problems
+from lanternfall_lab.emulation.fake_vllm import FakeVllm
+from tests.api.rig import eventually
 
 
 def pod(name: str, is_ready: bool = True) -> dict:
@@ -53,6 +56,22 @@ async def test_replicas_divide_the_engines_and_leave_none_without_an_agent():
     assert await a.sees(pods, "ab", HAND_OVER_S - 1) == names
     assert await a.sees(pods, "ab", HAND_OVER_S + 1) == names - taken
     assert await a.sees(pods, "a", HAND_OVER_S + 2) == names
+
+
+async def test_each_data_parallel_rank_gets_an_agent(tmp_path, monkeypatch):
+    async def run_agent(_, name, url):
+        agents[name] = shared_name_in(url)
+        await asyncio.Future()
+
+    monkeypatch.setattr(Launcher, "_run_agent", run_agent)
+    agents, engine = {}, FakeVllm()
+    engine.ranks = 2
+    launcher = Launcher("a", await engine.start(), tmp_path, ())
+    keeping = asyncio.create_task(launcher.keep_agent(Engine("x", "uid", "127.0.0.1")))
+    await eventually(lambda: len(agents) == 2)
+    keeping.cancel()
+    await asyncio.gather(keeping, engine.runner.cleanup(), return_exceptions=True)
+    assert sorted(agents.values()) == ["uid 0", "uid 1"]
 
 
 def test_a_fleet_that_discovers_its_engines_has_no_controller():

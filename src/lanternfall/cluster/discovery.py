@@ -19,9 +19,10 @@ from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
 
-from lanternfall.config.engines import with_setting
+from lanternfall.config.engines import rank_in, with_setting
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.metrics import STATS_METRICS
 from lanternfall.providers.kubernetes import Api, ApiFailure, Object, is_ready, is_terminating
 
 log = logging.getLogger(__name__)
@@ -56,6 +57,16 @@ def _hash(replica: str, engine: Engine) -> str:
     return blake2s(f"{replica} {engine.uid} {engine.host}".encode(), digest_size=4).hexdigest()
 
 
+async def _ranks_of(url: str) -> int:
+    """Returns how many ranks need an agent, once the engine has answered."""
+    while rank_in(url) is None:
+        with suppress(EngineError):
+            async with aclosing(VllmClient(url)) as client:
+                return (await client.some_metrics(*STATS_METRICS)).ranks
+        await asyncio.sleep(_RETRY_S)
+    return 1
+
+
 @dataclass(frozen=True)
 class Launcher:
     replica: str
@@ -64,16 +75,22 @@ class Launcher:
     node_options: Sequence[str]
 
     async def keep_agent(self, engine: Engine) -> None:
-        """Runs the engine's agent, and again whenever it exits. Once cancelled, it waits for the agent to drain."""
+        """Runs an agent for each data-parallel rank. Once cancelled, it waits for them to drain."""
         name = f"{engine.pod.replace('.', '-')[:80]}-{_hash(self.replica, engine)}"
         url = self.url.replace("{host}", f"[{engine.host}]" if ":" in engine.host else engine.host)
         url = with_setting(url, "shared", engine.uid)
+        async with asyncio.TaskGroup() as agents:
+            agents.create_task(self._keep_running(name, url))
+            for rank in range(1, await _ranks_of(url)):
+                agents.create_task(self._keep_running(f"{name}-{rank}", with_setting(url, "rank", rank)))
+
+    async def _keep_running(self, name: str, url: str) -> None:
         try:
             while True:
                 try:
                     await self._run_agent(name, url)
                 except (EngineError, OSError) as error:
-                    log.warning("cannot start an agent: %r", error, extra={"pod": engine.pod})
+                    log.warning("cannot start an agent: %r", error, extra={"pod": name})
                 await asyncio.sleep(_RETRY_S)
         finally:
             shutil.rmtree(self.state / name, ignore_errors=True)

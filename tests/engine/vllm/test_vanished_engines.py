@@ -216,6 +216,17 @@ def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
     assert heard.is_exact and heard.took_s < 15
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A preempted stream is silent too.")
+def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue():
+    async def story(world):
+        asking = asyncio.create_task(ask(world, [1, 2], 100))
+        await lose_the_first_call(world.engines[0], "made_tokens")
+        await asyncio.wait([asking], timeout=40)
+        return asking.done() and asking.result().is_exact
+
+    assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1).run(story)
+
+
 def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod():
     async def story(world):
         lost = asyncio.create_task(ask(world, [1, 2], 100))
