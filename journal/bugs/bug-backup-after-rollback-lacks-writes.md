@@ -14,4 +14,5 @@ holds](../what-a-copy-holds.md).
 
 **Test.** `test_a_backup_and_a_bucket_keep_two_histories_apart` in `tests/cluster/store/archive/test_holdings.py`.
 
-**Cost.** The new folder is a full copy. Records that every archive had dropped stay only in the earlier folder.
+**Cost.** The new folder is a full copy. Records that every archive had dropped stay only in the earlier folder. A restore takes
+them from there if both folders agree on the new one's first message, and otherwise prints them as missing.

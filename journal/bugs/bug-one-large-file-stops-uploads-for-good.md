@@ -8,10 +8,10 @@
 
 **Cause.** obstore's default limit covers a whole request, and the mirror stopped at its first failure.
 
-**Fix.** A large upload, or any download that makes progress, may take an hour. The mirror goes on past a file that fails. Every
-wait has a limit, and one failure holds up nothing else.
+**Fix.** An upload's limit [grows with its size](bug-one-unanswered-upload-stops-all-for-an-hour.md), and a download that makes
+progress may take an hour. The mirror goes on past a file that fails.
 
 **Test.** `test_a_large_file_may_take_longer_than_obstore_allows` in `tests/cluster/store/archive/test_holdings.py`.
 
-**Cost.** A bucket that hangs in a large upload is noticed late. Passing the limit as a configuration key made obstore panic, and
+**Cost.** Passing the limit as a configuration key made obstore panic, and
 `client_options` discards the environment's options, so we pass those on ourselves.

@@ -3,6 +3,7 @@
 NATS would deny whatever the disk has lost, and use the lost numbers again. Readers that had gone further in a log
 would skip its new messages, so that log is archived, and goes on from a later number, as after a restore. A table
 that has lost keys would give wrong totals, or take revoked keys, so the node does not run until it is restored.
+Nor does it if a stream has lost its configuration.
 """
 
 import asyncio
@@ -21,28 +22,33 @@ from lanternfall.cluster.store.replicas import read_limits
 from lanternfall.cluster.store.restore import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
+from lanternfall.cluster.store.streams import stream_configs
 from lanternfall.cluster.store.survey import POLL_S, first_of
-from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.config.errors import InputError
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
-from lanternfall.runtime.archive import LEAP, origin_of
-from lanternfall.runtime.node import CONTROL_TABLE
+from lanternfall.runtime.archive import LEAP, is_table, origin_of
+from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
 
-def require_whole_tables(root: Path) -> None:
+def require_whole_streams(root: Path) -> None:
     content = read_if_present(root / FOLDER / disk.store_id(root) / MANIFEST)
     manifest = unpack(content or b"", Manifest) or {}
-    for folder in disk.streams_in(root):
-        is_needed = folder.name in (CONTROL_TABLE, TENANTS_TABLE, USAGE_TABLE)
-        if is_needed and _has_lost_keys(folder, manifest.get(folder.name, Expected({}, 0))):
+    folders = {folder.name: folder for folder in disk.streams_in(root)}
+    for config in stream_configs():
+        folder = folders.get(name := config["name"])
+        if folder and disk.read_config(folder):
+            is_whole = not (is_table(config) and _has_lost_keys(folder, manifest.get(name, Expected({}, 0))))
+        else:  # NATS would leave it out, and its first writer would make it anew.
+            is_whole = name not in manifest and not (folder and any(disk.records_of(folder)))
+        if not is_whole and name != MEMBERS_TABLE:  # Nodes list themselves again.
             raise InputError(
-                f"{root} has lost keys of `{folder.name}`, which its files or its archive still have; "
+                f"{root} has lost part of `{name}`, which its files or its archive still have; "
                 "move it away, and give it to `lanternfall store restore`"
             )
 

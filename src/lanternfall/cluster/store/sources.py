@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise, takewhile
 from operator import attrgetter
 from pathlib import Path
 from typing import Any, Protocol
@@ -72,6 +73,7 @@ class ArchiveSource:
     warn: Callable[[str], None]
     files: dict[str, dict[Span, str]] = field(default_factory=dict)  # By stream and span: the name.
     manifest: Manifest = field(default_factory=dict)
+    earlier: "ArchiveSource | None" = None  # The same store's folder from before it was rolled back.
 
     def streams(self) -> set[str]:
         return {*self.files, *self.manifest}
@@ -101,7 +103,13 @@ class ArchiveSource:
                 if holding := self._read(stream, span):
                     yield from holding.messages
 
-        return list(map(messages_in, lanes))
+        runs = list(map(messages_in, lanes))
+        # Two histories that have one message in common also have all before it.
+        if self.earlier and spans:
+            first = self._message_at(stream, seq := spans[0].first)
+            if first and first == self.earlier._message_at(stream, seq):
+                runs += [takewhile(lambda each: each.seq < seq, run) for run in self.earlier.runs(stream)]
+        return runs
 
     def table(self, name: str) -> TableCopy:
         """Reads from the newest file back, until every revision is accounted for."""
@@ -131,6 +139,12 @@ class ArchiveSource:
 
     def unapplied(self, stream: str, after_ns: int) -> list[Message]:
         return []
+
+    def _message_at(self, stream: str, seq: int) -> Message | None:
+        for span in self.files.get(stream, ()):
+            if span.first <= seq <= span.last and (holding := self._read(stream, span)):
+                return holding.messages[seq - span.first]
+        return None
 
     def _read(self, stream: str, span: Span) -> Holding | None:
         try:
@@ -246,11 +260,10 @@ def _find_archives(url: str, root: str, warn: Callable[[str], None]) -> list[Arc
             archive_in(prefix[:-1]).files.setdefault(prefix[-1], {})[span] = name
         elif file == MANIFEST and (manifest := holdings.unpack(place.get(name), Manifest)) is not None:
             archive_in(prefix).manifest = manifest
-    latest = dict(sorted(map(history_in, archives)))
-    for label in list(archives):
-        if (history := history_in(label))[1] < latest[history[0]]:
+    for earlier, later in pairwise(sorted(archives, key=history_in)):
+        if history_in(earlier)[0] == history_in(later)[0]:
             warn(
-                f"{label} is from before the store was rolled back, and is read only if it is named as a source"
+                f"{earlier} has writes that a rollback undid, which are restored only if it is named instead"
             )
-            del archives[label]
+            archives[later].earlier = archives.pop(earlier)
     return [archive for archive in archives.values() if archive.store_id != shelf.RESTORING]

@@ -22,7 +22,7 @@ from lanternfall.cluster.store.archive import process as archiver
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import require_capacity, wait_for_room
 from lanternfall.cluster.store.learning import plant_alone
-from lanternfall.cluster.store.lone_disk import require_whole_tables, skip_lost_ends
+from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import (
     StoreSite,
@@ -55,7 +55,7 @@ def become_store(site: StoreSite) -> NoReturn:
             asyncio.run(plant_alone(site))
         else:
             disk.mend_header_lengths(site.disk)
-            require_whole_tables(site.disk)
+            require_whole_streams(site.disk)
             skip_lost_ends(site)
     elif era := disk.found_if_new(site.disk):
         eras.begin(site.disk, era, [])

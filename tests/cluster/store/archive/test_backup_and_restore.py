@@ -185,6 +185,10 @@ class MockBucket(BaseHTTPRequestHandler):
 
     def do_PUT(self):
         content = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.server.swallows:
+            self.server.swallows -= 1
+            self.rfile.read(1)  # Until the client hangs up.
+            return
         time.sleep(self.server.delay_s)
         if not self.server.is_refusing:
             self.server.objects[self._key()] = content
@@ -242,6 +246,7 @@ def bucket(monkeypatch):
     """With an endpoint and a key of its own, so that obstore looks nowhere else for either."""
     with ThreadingHTTPServer(("127.0.0.1", 0), MockBucket) as server:
         server.objects, server.is_refusing, server.downloads, server.delay_s = {}, False, [], 0
+        server.swallows = 0
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         settings = {

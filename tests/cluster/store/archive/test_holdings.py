@@ -17,7 +17,7 @@ from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.backup import back_up
-from lanternfall.cluster.store.lone_disk import require_whole_tables
+from lanternfall.cluster.store.lone_disk import require_whole_streams
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
@@ -165,6 +165,17 @@ async def test_a_backup_and_a_bucket_keep_two_histories_apart(rig, totals, tmp_p
         assert results(tmp_path, each / rig.store_id) == WHOLE
 
 
+@pytest.mark.parametrize(("fork", "seqs"), [(5, range(1, 7)), (3, range(4, 7))])
+def test_an_earlier_history_gives_only_the_records_that_are_proven_to_be_shared(tmp_path, fork, seqs):
+    for folder, span, has_forked in (("id", Span(1, 8), False), ("id.history-2", Span(4, 6), True)):
+        numbers = range(span.first, span.last + 1)
+        messages = [Message(n, int(has_forked and n >= fork), "log.a", b"", b"") for n in numbers]
+        Directory(tmp_path).put(f"{folder}/log/{span.name}", parquet.encode(messages, {}))
+    (source,) = find_sources(str(tmp_path), print)
+    found = sorted((each.seq, each.at_ns) for run in source.runs("log") for each in run)
+    assert found == [(n, n >= fork) for n in seqs]
+
+
 async def test_what_any_archive_has_is_read_and_backed_up(rig, tmp_path):
     await rig.overflow()
     await drop_at(rig, 0, 1)
@@ -224,21 +235,39 @@ async def test_a_restore_names_a_total_that_a_disk_has_spoiled(rig, totals, tmp_
 
 
 @pytest.mark.parametrize("fault", ["a bad byte", "its end is gone", "its start is gone"])
-async def test_a_lone_node_does_not_run_on_a_table_that_has_lost_keys(rig, totals, fault):
+async def test_a_lone_node_does_not_run_on_a_table_that_has_lost_keys(rig, fault):
+    await rig.create(stream_configs()[-1])
+    for key in "abc":
+        await UsageTable(rig.connection).put(key, b"total of " + key.encode())
+    await rig.flush_all()
     rig.server.kill()
     rig.server.wait()
     (rig.disk_of(0) / "archive").rename(rig.disk / "archive")
-    (block,) = rig.disk.glob("jetstream/*/streams/totals/msgs/*.blk")
+    (block,) = rig.disk.glob("jetstream/*/streams/usage/msgs/*.blk")
     block.write_bytes((content := block.read_bytes()) + content[:40])  # A write that a crash has cut short.
-    require_whole_tables(rig.disk)
+    require_whole_streams(rig.disk)
     spoiled = {
         "a bad byte": content.replace(b"total of b", b"total of B"),
         "its end is gone": content[:-1],
         "its start is gone": content[len(content) // 3 :],
     }
     block.write_bytes(spoiled[fault])
-    with pytest.raises(InputError, match="has lost keys of `totals`"):
-        require_whole_tables(rig.disk)
+    with pytest.raises(InputError, match="has lost part of `usage`"):
+        require_whole_streams(rig.disk)
+
+
+@pytest.mark.parametrize("fault", [lambda folder: flip_a_bit(folder / "meta.inf"), shutil.rmtree])
+async def test_nor_does_it_run_on_a_log_that_has_lost_its_configuration(rig, fault):
+    await rig.create(stream_configs()[0])
+    await rig.connection.ask("records-0.f.0", b"")
+    await rig.flush_all()
+    rig.server.kill()
+    rig.server.wait()
+    (rig.disk_of(0) / "archive").rename(rig.disk / "archive")
+    require_whole_streams(rig.disk)
+    fault(rig.disk / "jetstream/$G/streams/records-0")
+    with pytest.raises(InputError, match="has lost part of `records-0`"):
+        require_whole_streams(rig.disk)
 
 
 @pytest.mark.parametrize("is_cut_short", [False, True])
@@ -330,6 +359,28 @@ def test_a_large_file_may_take_longer_than_obstore_allows(bucket):  # noqa: F811
     bucket.delay_s = 31
     open_place("s3://bucket").put("large", content := bytes(2**20))
     assert bucket.objects == {"large": content}
+
+
+@pytest.mark.timeout(120)
+def test_a_large_upload_that_gets_no_answer_is_soon_sent_again(bucket, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("lanternfall.cluster.store.archive.places._REQUEST_S", 1)
+    bucket.swallows = 1
+    open_place("s3://bucket").put("large", content := bytes(400_000))
+    assert bucket.objects == {"large": content}
+
+
+async def test_a_node_that_starts_on_a_full_disk_uploads_its_files_and_so_makes_room(
+    rig, tmp_path, monkeypatch
+):
+    await rig.overflow()
+    await release(rig.connection, "log", 1100)
+    await rig.stop(0)
+    node = await rig.start(0, max_bytes=1, mirror=partial(Mirror, url=str(tmp_path / "bucket")))
+    monkeypatch.setattr(archiver, "MIN_FREE_BYTES", 2**60)
+    with pytest.raises(OSError, match="little room"):
+        await node.flush()
+    await node.make_room()
+    assert rig.archives[0].shelf("log").spans[0].kind is Kind.DROPPED
 
 
 async def test_one_file_that_cannot_be_uploaded_holds_back_no_other(rig, totals, tmp_path):

@@ -166,6 +166,8 @@ class Archiver:
                 self._droppable[name] = min(released, states[name].first) - 1
                 await self._leave_other_history(name, states[name])
             tables = {name: await self._read_table(name, states[name]) for name in self._tables}
+            # The files are now known to be of this history. A full disk gets room only once they are uploaded.
+            self._manifest = self._manifest or await asyncio.to_thread(self._describe, states)
             are_whole = await _each(self._copy_log(name, is_due=True) for name in self._logs)
             if None in are_whole:
                 raise StoreAway
@@ -232,7 +234,7 @@ class Archiver:
             mark.unlink()
             log.warning("the archive lacks messages, and the node is not healthy until it has fetched them")
 
-    def _write_manifest(self, states: dict[str, LiveState]) -> None:
+    def _describe(self, states: dict[str, LiveState]) -> Manifest:
         manifest = {}
         for name, state in states.items():
             if (shelf := self._archive.shelf(name)).last >= state.origin:
@@ -242,7 +244,10 @@ class Archiver:
                     manifest[name].key_count = sum(
                         len(file.keys) for file in self._archive.table(name).values()
                     )
-        self._manifest = manifest
+        return manifest
+
+    def _write_manifest(self, states: dict[str, LiveState]) -> None:
+        self._manifest = self._describe(states)
         write_if_room(self._archive.folder / MANIFEST, pack(self._manifest), durably=True)
 
     async def _list_streams(self) -> dict[str, LiveState]:

@@ -48,7 +48,8 @@ class Mirror:
             ours = there & set(self._archive.shelf(stream).files)
             if gone := (ours - self._copy.survey(stream, ours).keys()) & there:
                 facts = {"stream": stream, "files": len(gone)}
-                log.error("the archive's bucket has lost files, which are uploaded again", extra=facts)
+                # A node that shares the bucket deletes a file of the same name once it has replaced that.
+                log.warning("the archive's bucket lacks files, which are uploaded again", extra=facts)
                 there -= gone
                 self._announced = {}
 

@@ -8,9 +8,11 @@ import hashlib
 import os
 import re
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 from urllib.parse import unquote, urlsplit
@@ -28,8 +30,9 @@ _CLIENT_OPTION = re.compile(
     r"allow_(http|invalid_certificates)|(connect_|read_)?timeout|http[12]_only|user_agent"
     r"|proxy_(url|ca_certificate|excludes)"
 )
-_SMALL_BYTES = 2**18  # So much arrives within obstore's usual 30 s, even at 100 kb/s.
-_LARGE_FILE_TIME = "1h"  # And so does the largest file within this.
+_REQUEST_S = 30
+# An upload first gets the time that it takes at the usual rate, and twice as long at each further try.
+_USUAL_BYTES_PER_S, _LEAST_BYTES_PER_S = 250_000, 10_000
 
 
 class Fingerprint(NamedTuple):
@@ -122,8 +125,8 @@ class Bucket:
 
         with _as_os_error():
             self._store = client()
-            self._patient = client(timeout=_LARGE_FILE_TIME)
-            self._reader = client(timeout=_LARGE_FILE_TIME, read_timeout="30s")
+            self._reader = client(timeout="1h", read_timeout=f"{_REQUEST_S}s")
+        self._client = cache(client)
 
     def names(self, under: str = "") -> list[str]:
         with _as_os_error():
@@ -149,10 +152,20 @@ class Bucket:
             return bytes(self._reader.get(name).bytes())
 
     def put(self, name: str, content: bytes) -> Fingerprint:
-        store = self._store if len(content) <= _SMALL_BYTES else self._patient
-        with _as_os_error():
-            tag = store.put(name, content, use_multipart=False)["e_tag"]
-        return Fingerprint(len(content), (tag or "").strip('"'))
+        """obstore shows no progress, so only a longer try can tell a slow upload from one that is unanswered."""
+        limit_s = _REQUEST_S
+        while limit_s < len(content) / _USUAL_BYTES_PER_S:
+            limit_s *= 2
+        while True:
+            began_s = time.monotonic()
+            try:
+                with _as_os_error():
+                    tag = self._client(timeout=f"{limit_s}s").put(name, content, use_multipart=False)["e_tag"]
+                return Fingerprint(len(content), (tag or "").strip('"'))
+            except OSError:
+                if time.monotonic() < began_s + limit_s or limit_s >= len(content) / _LEAST_BYTES_PER_S:
+                    raise
+            limit_s *= 2
 
     def delete(self, name: str) -> None:
         with suppress(FileNotFoundError), _as_os_error():
