@@ -28,3 +28,9 @@ tokens. To go on without its word could change a delivered token.
 **A stream that is resumed before its first token reports a `null` cache hit, though its bill has the hit.** Its pod could say
 what its present attempt found, but that may be a later attempt, which finds the cache that the first computed. Only the records
 can tell, and such a resume must not wait for them. The test is in `tests/api/test_cache_hits.py`.
+
+**A stream that cannot be resumed ends with its scheduler's drain.** The drain is bounded because whoever restarts a node has
+a limit too, and a deadline may be hours away. The test is in `tests/api/test_draining.py`.
+
+[A very late resume](bugs/bug-w11-end-of-reply-cannot-be-fetched.md) and [a lone scheduler's fast
+clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md) have entries of their own, whose arguments still hold.

@@ -38,6 +38,7 @@ a small chance of losing both disks.
 - A scheduler that reaches no two recorders and no store serves nothing. That includes a fleet whose disks are all full.
 - A stream has four facts where it had two, and one more for every 10 s. A reply that is not streamed has three.
 - At 75 requests/s a recorder syncs 0.7 to 0.8 times for each request, where it synced under 0.3 times (simulated).
+- At that rate a scheduler exchanges 10.3 messages and wakes 8.8 times for each request, where the test allowed 9 and 8 (simulated).
 - A `200` waits for one sync, and at a busy scheduler up to 25 ms more. The prefill runs meanwhile.
 - The first endings after a region is cut off wait 0.75 s, and not 0.25 s.
 - A settler of the release before ignores the two new flags. It may settle a completion that is then withdrawn, or bill the

@@ -56,3 +56,12 @@ async def test_a_request_whose_body_is_still_arriving_is_served(site, monkeypatc
     writer.close()
     assert answer.startswith(b"HTTP/1.1 200")
     await draining
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a connection cannot outlive its process")
+async def test_a_stream_that_cannot_be_resumed_outlasts_a_drain(rig):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(7), x_resumable="0")
+    await site.api_server.drain(0.05)
+    site.core.emit(7)
+    assert (await heard.until()).ending == "length"

@@ -32,10 +32,10 @@ CASES = {
 # Each bound is about a quarter above the count. Calls are those of the product's Python functions.
 KINDS = ("writes", "looks", "syncs", "messages", "wake-ups", "calls")
 BOUNDS = {
-    "chat": (18, 7.5, 0.95, 9, 8, 1200),
-    "messages": (18, 7.5, 0.95, 9, 8, 1250),
-    "responses": (18, 7.5, 0.95, 9, 8, 1350),
-    "an engine's text": (19, 7.5, 0.85, 18, 15, 2300),
+    "chat": (18, 7.5, 0.95, 12.5, 10.5, 1200),
+    "messages": (18, 7.5, 0.95, 12.5, 10.5, 1250),
+    "responses": (18, 7.5, 0.95, 12.5, 10.5, 1350),
+    "an engine's text": (19, 7.5, 0.85, 22, 15, 2300),
     "an engine's deltas": (20, 7.5, 1.0, 26, 15, 2800),
 }
 

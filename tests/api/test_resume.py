@@ -152,6 +152,16 @@ async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, a
     assert (late.tokens, late.ending) == (whole.tokens, "length")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell a completion from a timeout")
+async def test_so_can_it_in_a_region_that_has_not_heard_of_the_completion(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    first, far = await rig.start("a"), await rig.start("c", region=FAR)
+    rig.cut_off = {FAR}
+    whole = await first.run(completion(), x_deadline_ms="60000")
+    set_clock(far, monkeypatch, first.core.last, 0.2)
+    assert (await far.run(completion(), last_event_id=whole.marks[1][0])).ending == "length"
+
+
 @pytest.mark.parametrize("has_completed", [True, False])
 async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up(
     rig, monkeypatch, has_completed

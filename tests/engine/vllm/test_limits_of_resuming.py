@@ -67,3 +67,17 @@ def test_a_checked_resume_goes_on_without_the_store():
         return client.ending
 
     assert run_in_virtual_time(0, story) == "completed"
+
+
+def test_a_lone_scheduler_whose_clock_is_a_little_fast_ends_no_resume_early():
+    async def story(world):
+        client, name = slow_client(world), world.schedulers[0]
+        await read_from(client, name, None, 4 * TOKEN_S)
+        for each in world.schedulers:
+            world.kill(each)
+        await world.restart(name)
+        world.set_wall_clock(name, 115)
+        await read_from(client, name, -1, 40)
+        return client.ending
+
+    assert run_in_virtual_time(0, story) == "completed"
