@@ -9,15 +9,14 @@
 **Cause.** The node that left never closed its trio, and the seconds of a restart were covered only once all three had marked
 past them.
 
-**Fix.** A recorder that stops in order refuses further stamps, ships what it has, and writes a closing mark. That speaks for
-all the time until its next run is in the log, and that run takes no stamp before then. Peers say in their beats who has
-closed, so an old or empty disk cannot hide it.
+**Fix.** A recorder that stops in order refuses further stamps, ships what it has, and notes that on its disk. Its next run
+vouches for the pause, if a peer confirms that no run came between. That guards against a disk which has gone back to the
+stop. A recorder that is closing an old trio has no peer to ask, and takes its disk's word.
 
-**Test.** `test_changing_the_number_of_schedulers_leaves_no_gap` and
-`test_a_recorder_that_has_closed_takes_no_resume_until_the_log_lists_it` in `tests/records/test_regrouping.py`.
+**Test.** `tests/records/test_regrouping.py`, and `TrialWithStops` in `tests/records/test_recorder_faults.py`.
 
-**Cost.** A recorder that stopped while the store was there, and starts while it is away, saves no resume until it is back.
-`RecorderBeat` has one more field.
+**Cost.** `RecorderBeat` and a recorder's mark file each have one more field.
 
-**What was rejected.** Letting the next run vouch for the pause from its own disk is unsound. A snapshot from the clean stop
-would hide a run that never reached the log.
+**What was rejected.** The first fix wrote a closing mark at every orderly stop, and let the next run take no stamp until the
+log listed it. A model that tested it found that schedulers which then started without the store served no resume. In 2 of
+400 seeded runs, marks also passed a resume that the log lacked.

@@ -1,12 +1,14 @@
 """What each request costs its tenant, and how little a tenant can get for nothing."""
 
+import zlib
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Resumes
+from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.lookups import NotAccepted
+from lanternfall.records.settling import read_checkpoint
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
 from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
 from lanternfall.runtime.store import StoreAway
@@ -109,6 +111,14 @@ async def test_a_resume_need_not_repeat_its_call_key(rig, order):
     assert await billed(rig) == [(1, 100, 10, 1)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A completion does not wait for its first leg.")
+async def test_nor_need_one_whose_first_leg_is_in_a_cut_off_region(rig):
+    await rig.ship(ended(REF, ending="cancelled", call=CALL), ended(NEXT, leg=7, rank=1))
+    await rig.settle()
+    await rig.ship(opened(NEXT, call=CALL))
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
 async def test_a_dropped_try_waits_for_a_cut_off_region_in_which_the_next_completed(rig):
     far = ("x", "y", "z")
     await rig.mark(NOON_MS, far, far)
@@ -207,3 +217,13 @@ async def test_without_the_store_an_end_that_may_have_a_verdict_is_not_described
     view = View([ended(REF, Resumes.NEVER)], False, False, stored_nearby_ms=NOON_MS)
     with pytest.raises(StoreAway):
         await rig.look_up(REF, view)
+
+
+async def test_a_sole_try_is_billed_though_an_earlier_release_took_it_for_completed(rig, monkeypatch):
+    await rig.ship(replace(UNSENT, call=CALL), replace(HUNG_UP, call=CALL))
+    with monkeypatch.context() as earlier:
+        earlier.setattr("lanternfall.records.settler.is_receipt", lambda fact: fact.ending == "completed")
+        await rig.settle()
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, horizons=[]))))
+    assert await billed(rig) == [(1, 100, 10, 0)]

@@ -4,6 +4,8 @@ import pytest
 
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Pages
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
 
 REF = request(page=Pages(scheduler="scheduler-0").next(b"\0", 0))
@@ -83,3 +85,27 @@ async def test_a_gap_left_by_two_lost_disks_is_waited_for_only_until_every_recor
         fact.position,
         True,
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lost disks may have had a resume.")
+async def test_a_hang_up_keeps_its_status_though_two_disks_were_lost():
+    rig = Rig()
+    await rig.mark(NOON_MS)
+    await rig.ship(ended(REF, ending="cancelled"))
+    await rig.mark(DEADLINE_MS + 60_000, "ab", from_ms=NOON_MS + 5000)
+    await rig.mark(DEADLINE_MS + 60_000, "c")
+    await rig.settle()
+    assert rig.verdicts()[REF.id].status == "cancelled"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retired trio is not waited for.")
+async def test_a_resume_counts_though_its_trio_was_retired_while_only_cut_off():
+    rig, far = Rig(), ("x", "y", "z")
+    await rig.mark(NOON_MS - 90_000, far, far)
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 1000))
+    await rig.ship(ended(REF, ending="cancelled"))
+    await rig.mark(DEADLINE_MS)
+    await rig.settle()
+    await rig.ship(ended(REF, **RESUME))
+    await rig.settle()
+    assert rig.verdicts()[REF.id].status == "completed"

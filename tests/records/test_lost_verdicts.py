@@ -39,6 +39,18 @@ async def test_a_request_whose_counted_verdict_was_lost_is_not_billed_again(has_
     assert [rig.verdicts()[request(n).id].is_in_doubt for n in (0, 2)] == [True, False]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing before the gap names it.")
+async def test_nor_is_one_whose_facts_were_lost_too_and_are_shipped_again():
+    rig = Rig()
+    await rig.ship(ended(request(0)))
+    await rig.settle()
+    lose_verdicts(rig)
+    rig.store.pages.clear()
+    await rig.ship(ended(request(0)))
+    await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [1]
+
+
 async def test_a_request_whose_lost_verdict_was_never_counted_is_billed():
     rig = Rig()
     await rig.ship(ended(request(0)), opened(request(1)))

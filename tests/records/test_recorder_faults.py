@@ -17,7 +17,7 @@ from lanternfall.records.trios import planned_trios
 from tests.records.recorders import LAPTOP, STORE, Fleet, one_region
 
 SEEDS = range(int(os.environ.get("LANTERNFALL_RECORDER_SEEDS", "24")))
-ONCE_FAILED = 15, 39, 53, 59, 98, 442
+ONCE_FAILED = 15, 39, 53, 59, 98, 176, 299, 442
 FLEETS = LAPTOP, one_region(2, 2), one_region(2, 2), one_region(1, 0)
 TICK_S, TROUBLE_S, CALM_S = 0.1, 60.0, 30.0
 
@@ -154,9 +154,28 @@ class Trial:
         return self.broken
 
 
+class TrialWithStops(Trial):
+    """Nodes also stop in order."""
+
+    def disturb(self):
+        rig = self.rig
+        if self.rng.random() < 0.4:
+            names = self.rng.sample(list(rig.nodes), self.rng.choice([1, 1, len(rig.nodes)]))
+            names = [name for name in names if rig.hosts[name].running]
+            for name in names:
+                rig.spawn(name, rig.records[name].recorder.stop())
+            rig.wait(self.rng.choice([0.1, 0.5]))
+            for name in names:
+                rig.kill(name)
+        super().disturb()
+        if self.rng.random() < 0.5:
+            self.start_the_dead()
+
+
+@pytest.mark.parametrize("kind", [Trial, TrialWithStops])
 @pytest.mark.parametrize("seed", sorted({*SEEDS, *ONCE_FAILED}))
-def test_no_saved_fact_is_lost_or_overlooked_and_all_recovers(seed):
-    trial = Trial(seed)
+def test_no_saved_fact_is_lost_or_overlooked_and_all_recovers(seed, kind):
+    trial = kind(seed)
     with closing(trial.rig) as rig:
         trial.run()
         assert not trial.check_safety()

@@ -70,22 +70,29 @@ def test_a_planned_restart_beside_a_dead_recorder_leaves_no_gap():
         assert is_covered_since(rig, began_ms)
 
 
-@pytest.mark.parametrize("disk", ["kept", "empty", "old"])
-def test_a_recorder_that_has_closed_takes_no_resume_until_the_log_lists_it(disk):
+def test_a_trio_that_stopped_in_order_saves_resumes_without_the_store():
     with running(one_region(3, 0)) as rig:
-        platter = rig.platter(SECOND)
-        disks = {"empty": {}, "old": dict(platter.files)}
-        stop(rig, SECOND)
-        rig.wait(3.0)
+        stop(rig, *rig.nodes)
         rig.cut_off = {STORE}
-        platter.files = disks.get(disk, platter.files)
+        rig.start_all()
+        rig.wait(5.0)
+        assert rig.save(FIRST, rig.fact(rig.request(), leg=5, rank=1))
+
+
+def test_a_disk_that_goes_back_to_an_orderly_stop_hides_no_resume():
+    with running() as rig:
+        stop(rig, SECOND)
+        snapshot = dict(rig.platter(SECOND).files)
+        rig.cut_off = {STORE}
         rig.start(SECOND)
         rig.wait(3.0)
-        marker = rig.records[SECOND].recorder._marker
-        assert not marker.takes(rig.now_ms())
-        rig.cut_off = set()
-        rig.wait(3.0)
-        assert marker.takes(rig.now_ms())
+        rig.cut_off = {FIRST, SECOND}
+        assert rig.save(FIRST, resume := rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+        rig.kill(SECOND)
+        rig.platter(SECOND).files, rig.cut_off = snapshot, {FIRST}
+        rig.start(SECOND)
+        rig.wait(12.0)
+        assert rig.view(FAR, resume.request)[:2] == ([], False)
 
 
 def test_a_crash_beside_a_dead_recorder_is_shown_and_its_wait_can_be_ended():

@@ -55,7 +55,8 @@ class RecorderBeat(Message, tag="RecorderBeat"):
         Amount, ...
     ]  # In the trio's order: the number of its own run, and the highest known of the others.
     has_backlog: bool
-    closed: tuple[str, ...] = ()  # The recorders whose last mark it knows to be a closing one.
+    # The number of its own run since which it has forgotten no run of the others. 0 if it has none yet.
+    remembers_from: Amount = 0
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -7,12 +7,14 @@ confirm the time.
 The lock on a disk shows that the last run has ended. A run on a new or doubtful disk has no such proof, since the
 machine that it replaces may only be cut off. So it counts for nothing until both peers know of it.
 
-A run that stops in order ends with a closing mark, which speaks for all the time until the next run is in the log.
+A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
+if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
@@ -41,12 +43,20 @@ Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which orde
 _NONE: Progress = (0, 0)
 
 
+class _Stop(Struct, frozen=True):
+    """What a run knew as it stopped in order. The fields are those of `RecorderBeat`."""
+
+    runs: tuple[int, ...]
+    remembers_from: int
+
+
 class _OnDisk(Struct, frozen=True, tag=1):
     """Written before each mark is sent. Against the log, it shows whether the disk or the log has gone back."""
 
     mark: Mark
     confirmed: Progress  # Of the last mark that the log had confirmed.
     highest_mark_ms: int  # Of its trio. A new run's first mark says nothing of that.
+    stop: _Stop | None = None  # The next run removes it as it starts.
 
 
 def _progress(mark: Mark | None) -> Progress:
@@ -83,14 +93,16 @@ class Marker:
         self._peers = [name for name in recorders_of(trio) if name != io.me.name]
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
-        self._closed: set[str] = set()  # Those whose last mark there is a closing one.
-        self._has_stopped = False
-        self._marking = asyncio.Lock()
         self._highest_mark_ms = 0
         self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
         self._numbers = dict.fromkeys(recorders_of(trio), 0)  # The highest that is known of each.
         self._inherited: _OnDisk | None = None  # Until it has been compared with the log.
         self._has_read_log = False
+        self._remembers_from = 0
+        self._has_stopped = False
+        self._kept: _OnDisk | None = None  # What this process last wrote.
+        self._writing = asyncio.Lock()
+        self._is_pause_witnessed = False
         self._confirmed = _NONE  # This recorder's last mark that the log is known to have.
         self._run: Mark | None = None  # None until it has caught up.
         self._refuses_through_ms = FOREVER_MS
@@ -109,10 +121,8 @@ class Marker:
 
     def takes(self, stamp_ms: int) -> bool:
         is_sole_run = bool(self._run and self._run.from_ms < FOREVER_MS) or self._is_known_to_peers()
-        is_listed = self._has_read_log or self._is_known_as_listed()
         return (
             is_sole_run
-            and is_listed
             and not self._has_stopped
             and self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
         )
@@ -136,12 +146,17 @@ class Marker:
             log.error("the recorder's last mark cannot be read, so its disk counts as new: %s", error)
             return
         self._learn_of_mark(kept.highest_mark_ms)
-        if kept.mark.is_closing:
-            self._closed.add(self._io.me.name)
-        elif kept.confirmed != _NONE:
+        if kept.confirmed != _NONE and not kept.mark.is_closing:
             self._listed.add(self._io.me.name)
+        if kept.stop:
+            with suppress(OSError):
+                await self._write(replace(kept, stop=None))
+                self._numbers = dict(zip(self._numbers, kept.stop.runs, strict=True))
+                self._remembers_from = kept.stop.remembers_from
 
     def beat(self) -> None:
+        if self._has_stopped:  # Its disk would not remember a run that it acknowledged now.
+            return
         listed = tuple(sorted(self._listed))
         beat = RecorderBeat(
             self._trio,
@@ -150,7 +165,7 @@ class Marker:
             listed,
             self.runs,
             not self._shipped_through_ms(),
-            tuple(sorted(self._closed)),
+            self._remembers_from,
         )
         self._io.broadcast(self._peers, beat)
 
@@ -160,6 +175,7 @@ class Marker:
         is_news = self._beats.get(sender, (beat, -_FRESH_BEAT_S))[1] + _FRESH_BEAT_S <= self._io.now_s()
         self._beats[sender] = beat, self._io.now_s()
         self._learn_of_mark(beat.highest_mark_ms)
+        self._is_pause_witnessed |= self._witnesses_pause(sender, beat)
         for name, number in zip(self._numbers, beat.runs, strict=True):
             is_news |= number > self._numbers[name]
             self._numbers[name] = max(self._numbers[name], number)
@@ -173,15 +189,12 @@ class Marker:
         self._catch_up_from_peers()
 
     async def keep_marking(self) -> None:
-        while True:
+        while not self._has_stopped:
             self._catch_up_from_peers()
             try:
-                async with self._marking:
-                    if self._has_stopped:
-                        return
-                    await self._check_log()
-                    self._vouch_once_known()
-                    await self._mark()
+                await self._check_log()
+                self._vouch_once_known()
+                await self._mark()
             except (StoreAway, OSError):
                 await asyncio.sleep(BEAT_EVERY_S)
                 continue
@@ -196,13 +209,9 @@ class Marker:
         self._has_stopped = True
 
     async def end_run(self) -> None:
-        """Closes this run, after `stop_taking`. All that it took with a stamp must have been shipped."""
-        async with self._marking:
-            # Reading first spares the next run a wait for a store that is already away.
-            last = self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
-            run = self._run
-            if run and last and last.started_ms == run.started_ms and run.from_ms < FOREVER_MS:
-                await self._send(replace(run, started_ms=run.started_ms + 1, is_closing=True))
+        """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
+        if self._kept and self._run and self._kept.mark.key == self._run.key:
+            await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
 
     async def close(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
@@ -211,7 +220,22 @@ class Marker:
         if last and not last.is_closing:
             run = self._start_run(self._intact_from_ms(last), after_ms=last.started_ms)
             from_ms = run.started_ms + _HAND_OVER_MS
-            await self._send(replace(run, from_ms=from_ms, through_ms=from_ms, is_closing=True))
+            closing = replace(run, from_ms=from_ms, through_ms=from_ms, is_closing=True)
+            self._is_pause_witnessed = True  # Its trio no longer beats, so its disk's word must do.
+            await self._send(self._spanning_pause(closing, last))
+
+    def _witnesses_pause(self, peer: str, beat: RecorderBeat) -> bool:
+        """Whether that peer shows that this recorder has not run since the orderly stop on its disk."""
+        if not (self._inherited and (stop := self._inherited.stop)):
+            return False
+        own, its = map(list(self._numbers).index, (self._io.me.name, peer))
+        return 0 < beat.remembers_from <= stop.runs[its] and beat.runs[own] == stop.runs[own]
+
+    def _spanning_pause(self, run: Mark, last: Mark | None) -> Mark:
+        kept = self._inherited
+        if kept and kept.stop and self._is_pause_witnessed and self._intact_from_ms(last) < FOREVER_MS:
+            return replace(run, from_ms=min(run.from_ms, kept.mark.from_ms))
+        return run
 
     def _learn_of_mark(self, through_ms: int) -> None:
         self._highest_mark_ms = max(self._highest_mark_ms, through_ms)
@@ -234,10 +258,7 @@ class Marker:
 
     def _is_known_as_listed(self) -> bool:
         me = self._io.me.name
-        beats = [beat for beat, _ in self._beats.values()]
-        if me in self._closed or any(me in beat.closed for beat in beats):
-            return False
-        return me in self._listed or any(me in beat.listed for beat in beats)
+        return me in self._listed or any(me in beat.listed for beat, _ in self._beats.values())
 
     def _is_ahead(self, run: Mark) -> bool:
         """Whether the clock has been corrected since that run started, which can happen until it is settled."""
@@ -254,6 +275,7 @@ class Marker:
         times_ms = [self._clock.now_ms(), self._highest_mark_ms, *self._peer_times_ms()]
         started_ms = max(*times_ms, after_ms + 1, self._confirmed[0] + 1)
         self._number = self._numbers[me] = max(started_ms, self._numbers[me] + 1)
+        self._remembers_from = self._remembers_from or self._number
         self._run = _believing_disk(
             Mark(self._trio, me, started_ms, FOREVER_MS, FOREVER_MS, 0), intact_from_ms
         )
@@ -283,7 +305,6 @@ class Marker:
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
         }
-        self._closed = {name for name, mark in last.items() if mark.is_closing}
         self._learn_of_mark(max((mark.through_ms for mark in marks if not mark.is_closing), default=0))
         return last.get(self._io.me.name)
 
@@ -304,7 +325,7 @@ class Marker:
             if self._has_read_log:
                 return
             if last.started_ms < run.started_ms and not self._is_ahead(run):  # It caught up from its peers.
-                self._run = _believing_disk(run, self._intact_from_ms(last))
+                self._run = self._spanning_pause(_believing_disk(run, self._intact_from_ms(last)), last)
                 self._confirmed = _progress(last)
                 self._has_read_log = True
                 return
@@ -313,13 +334,14 @@ class Marker:
         if not run or self.is_caught_up:  # Otherwise the store did not answer the last try at listing it.
             runs_ms = [mark.started_ms for mark in marks if mark.recorder in (me, OPERATOR)]
             run = self._start_run(self._intact_from_ms(last), after_ms=max(runs_ms, default=0))
+            run = self._run = self._spanning_pause(run, last)
             ends = [each for each in marks if each.is_closing and each.recorder in (me, OPERATOR)]
             if not (last or was_listed):  # So no earlier run has taken a stamp.
                 run = self._run = replace(run, from_ms=0, intact_from_ms=0)
-            elif ends and not (
-                was_listed or me in self._listed
-            ):  # Nor has one since it closed, or was retired.
-                from_ms = max(max(each.from_ms, each.through_ms) for each in ends)
+            elif ends and not (was_listed or me in self._listed):
+                from_ms = max(
+                    each.through_ms for each in ends
+                )  # Nor has one since it closed, or was retired.
                 run = self._run = replace(
                     run, from_ms=from_ms, intact_from_ms=min(run.intact_from_ms, from_ms)
                 )
@@ -334,7 +356,7 @@ class Marker:
         self._listed.add(me)
 
     async def _mark(self) -> None:
-        if not (self._run and self._has_read_log and self._clock.is_settled):
+        if not (self._run and self._has_read_log and self._clock.is_settled) or self._has_stopped:
             return
         through_ms = min(self._confirmed_now_ms() - TRAIL_MS, self._shipped_through_ms())
         if through_ms > self._run.through_ms:
@@ -345,8 +367,12 @@ class Marker:
 
     async def _send(self, mark: Mark) -> None:
         """The disk must have a mark first, since a trio that restarts without the store has only its disks."""
-        kept = _OnDisk(mark, self._confirmed, self._highest_mark_ms)
-        await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(kept))
+        await self._write(_OnDisk(mark, self._confirmed, self._highest_mark_ms))
         await self._shipper.mark(mark)
         self._confirmed = _progress(mark)
         self._inherited = None
+
+    async def _write(self, kept: _OnDisk) -> None:
+        self._kept = kept
+        async with self._writing:
+            await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(kept))

@@ -123,9 +123,8 @@ class PageCache:
         """Has a settler read that fact's page again, if a verdict may have been lost since it last did."""
         page = self._pages.get(_Key(Kind.FACTS, fact.request.page))
         name = fact.request.id.encode()
-        if page and max(page.lost_from, default=0) > _last_of(
-            [each for each in page.entries if name in each.body]
-        ):
+        last = _last_of([each for each in page.entries if name in each.body]) if page else 0
+        if page and 0 < last < max(page.lost_from, default=0):
             await self._log.append(Kind.FACTS, fact.request.page, body_of([pack(fact)]))
 
     def _use(self, key: _Key) -> _Page:

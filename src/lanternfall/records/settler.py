@@ -107,12 +107,13 @@ class _Pending:
     def has_claimed(self) -> bool:
         return bool(self.call) and self.completed_tokens is not None
 
-    def note(self, fact: Fact) -> Claim | None:
+    def note(self, fact: Fact, *, needs_receipt: bool = True) -> Claim | None:
         """Returns the request's claim on its call, if this fact is the last that it took."""
         if self.has_claimed:
             return None
         self.call = self.call or fact.call
-        if self.completed_tokens is None and is_receipt(fact):
+        is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
+        if self.completed_tokens is None and is_whole:
             self.completed_tokens = fact.prompt_tokens + fact.position
         if self.call and self.completed_tokens is not None:
             return Claim(fact.request.id, fact.tenant, self.call, self.completed_tokens)
@@ -271,7 +272,8 @@ class Settler:
         for entry in entries:
             page.first_sequence = min(page.first_sequence, entry.sequence)
             if entry.kind is Kind.FACTS:
-                self._file_facts(page, entry.body)
+                # The release that kept no horizons let a completion claim its call without a receipt.
+                self._file_facts(page, entry.body, needs_receipt=entry.sequence > self._horizons[0].through)
             elif entry.kind is Kind.VERDICTS:
                 self._file_verdicts(page, entry.body)
             if entry.sequence < doubted_before:
@@ -441,7 +443,7 @@ class Settler:
         else:
             self.open_pages.pop(number, None)
 
-    def _file_facts(self, page: _Page, body: bytes) -> list[Claim]:
+    def _file_facts(self, page: _Page, body: bytes, *, needs_receipt: bool = True) -> list[Claim]:
         claims: list[Claim] = []
         filed = 0
         for packed in _split(body):
@@ -476,7 +478,7 @@ class Settler:
                     pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
             filed += 1
-            if claim := pending.note(fact):
+            if claim := pending.note(fact, needs_receipt=needs_receipt):
                 claims.append(claim)
         self._resize(page, _FACT_SIZE * filed)
         return claims

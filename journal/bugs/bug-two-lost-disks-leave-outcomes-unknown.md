@@ -1,0 +1,15 @@
+# Two lost disks of a trio leave outcomes unknown
+
+**Status:** open
+
+**Found by:** the check of clients' records against the promises.
+
+**How it showed.** Unfinished resumable requests of that time settle as `unknown`, in doubt.
+
+**Cause.** A hang-up, and a resume that only those two disks knew of, leave the same records.
+
+**Fix.** None is possible while a cut-off region serves resumes, since it can then save them nowhere else. The record says
+that it is in doubt, and bills what it proves.
+
+**Test.** `test_a_hang_up_keeps_its_status_though_two_disks_were_lost` in `tests/records/test_lost_legs.py`, which is
+expected to fail.
