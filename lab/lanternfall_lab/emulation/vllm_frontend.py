@@ -262,6 +262,7 @@ class VllmFrontend:
         self.keyring = Keyring(self.tenants, self._quotas)
         self._preprocessor = Preprocessor(config, ModelDirectory(config.fleet), IdSigner(config.secret))
         self._open = 0
+        self._started_s = time.time()
 
     async def reconfigure(self, fleet: Fleet) -> None:
         self.tenants.set_fleet(fleet)
@@ -272,12 +273,13 @@ class VllmFrontend:
             web.post("/v1/completions", _with_errors(partial(self._complete, chat=False))),
             web.post("/tokenize", _with_errors(self._tokenize)),
             web.get("/v1/models", self._list_models),
-            web.get("/metrics/", self._count_expired_leases),
+            web.get("/metrics/", self._show_metrics),
         ]
 
-    async def _count_expired_leases(self, _: web.Request) -> web.Response:
-        """None ever expires: a simulated pod is asked for its blocks, and never read behind its back."""
-        return web.Response(text="vllm:nixl_num_kv_expired_reqs_total 0.0\n")
+    async def _show_metrics(self, _: web.Request) -> web.Response:
+        """No lease expires: a simulated pod is asked for its blocks, and never read behind its back."""
+        started = f"process_start_time_seconds {self._started_s}\n"
+        return web.Response(text=started + "vllm:nixl_num_kv_expired_reqs_total 0.0\n")
 
     async def _list_models(self, _: web.Request) -> web.Response:
         # Routers choose their dialect by the owner.

@@ -27,17 +27,24 @@ pytestmark = pytest.mark.live
 
 
 @pytest.fixture(scope="module")
-def frontends() -> Iterator[Cluster]:
+def proof(tmp_path_factory) -> str:
+    """A door shows no logprobs, so only files and flags can show that two have one model."""
+    (folder := tmp_path_factory.mktemp("model")).joinpath("model.safetensors").touch()
+    return f"?model_dir={folder}&flag="
+
+
+@pytest.fixture(scope="module")
+def frontends(proof) -> Iterator[Cluster]:
     with Cluster.start(replace(one_region(1, 2, Profile()), pod_doors=True)) as running:
         yield running
 
 
 @pytest.fixture
-def wrap(frontends, start_cluster, monkeypatch):
+def wrap(frontends, proof, start_cluster, monkeypatch):
     def start(prefill_pods: int) -> Cluster:
         monkeypatch.setenv(VllmClient.key_variable, frontends.api_key)
         pods = frontends.nodes("prefill")[:prefill_pods] + frontends.nodes("decode")
-        cluster = start_cluster(wrapping([pod.url for pod in pods], Profile(), prefill_pods))
+        cluster = start_cluster(wrapping([pod.url + proof for pod in pods], Profile(), prefill_pods))
         await_engines(cluster)
         return cluster
 
