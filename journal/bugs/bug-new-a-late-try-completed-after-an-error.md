@@ -24,5 +24,8 @@ finds such an error. That costs one view for each such resume, and a client that
 `X-Sent-Before`. To hold its tokens for the view would make every failover wait for other regions. The case with no count now
 passes, and `test_nor_does_an_uncounted_one_that_cannot_read_the_records` is expected to fail.
 
+At first that refusal began a new branch, as a fault does, which took the first connection's later tokens off the bill. A
+model that read the change saw it, and `test_a_try_that_is_overtaken_takes_no_tokens_off_the_bill` shows it.
+
 **Known issue.** An uncounted resume that its client gave up can still complete the reply after an error, if it is cut off
 from that error's record or finishes before it has read it. The record then has `usage_in_doubt`.

@@ -451,6 +451,15 @@ async def test_nor_does_an_uncounted_one_that_cannot_read_the_records(rig, east,
     assert (await settled(rig, east, first))[:2] == ("failed", 5)
 
 
+async def test_a_try_that_is_overtaken_takes_no_tokens_off_the_bill(rig, east, west):
+    first, event_id = await begin(east)
+    east.core.emit(7)
+    await hang_up(east, first)
+    await fail(west, await resume(west, event_id, headers={"x_sent_before": "1"}))
+    assert (await east.run(STREAMED, last_event_id=event_id, **LATEST)).ending == "resume_mismatch"
+    assert await settled(rig, east, first) == ("failed", 12, False)
+
+
 async def test_a_client_may_try_again_as_latest_after_a_checked_resume_has_failed(rig, east, west):
     first, event_id = await begin(east)
     await hang_up(east, first)

@@ -291,6 +291,7 @@ class Resolver:
         view = await self._services.records.views.view(self._token.signed_id, is_overtaken)
         self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
         if is_overtaken(view.facts):
+            self._stream.outcome.is_checked = True
             self._stream.fail(errors.MISMATCH)
 
     async def _finish_if_slow(self) -> None:
