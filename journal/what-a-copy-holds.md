@@ -35,4 +35,4 @@ left, which an operator who rolled back by mistake needs. So a new history gets 
 
 `tests/cluster/store/archive/test_random_faults.py` spoils archives, a backup and a bucket at random, and compares each restore
 with all that was written. It runs three archivers on one NATS server, so it does not test replication. `STORE_FAULT_SEEDS` sets
-how many seeds it tries.
+how many seeds it tries. Forty passed. At `4dbbd817`, without its call to the mirror's audit, six of six failed.

@@ -1,6 +1,6 @@
 # L18: Two nodes waited for ever on a teacher that was rolled back
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** the outside review of 0.2.0
 
@@ -18,3 +18,8 @@ back]`, and the audit's plan `teacher-rolled-back`. `teacher_rolled_back_stops_s
 
 **Since then.** `store restore` has replaced giving back. The nodes now answer nobody, and log that they wait for an operator to restore
 from their disks. `test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored` has replaced the test above.
+
+**Why it stays.** `teacher_rolled_back_stops_store` exits with 1 again. In its last run the two copies held five confirmed writes, and
+the teacher two. Going on from the teacher would deny three, and NATS cannot lead from a half-made copy. The only other way that we know
+is giving back, which [lost data in three ways](../founding-a-store-once.md), so we tried no new fix.
+`test_two_half_made_copies_and_a_rolled_back_teacher_need_no_operator` in `tests/cluster/store/test_turns.py` is expected to fail.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import zlib
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -24,8 +25,8 @@ from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
-from lanternfall.runtime.archive import LiveLog, Message, release
-from lanternfall.runtime.store import Table, table_config
+from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
+from lanternfall.runtime.store import StoreAway, Table, table_config
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
 
@@ -183,6 +184,20 @@ async def test_what_any_archive_has_is_read_and_backed_up(rig, tmp_path):
         assert await rig.read("log.f.1") == {n: m for n, m in rig.written.items() if m[0] == "log.f.1"}
         assert not (await back_up(rig.connection, Directory(tmp_path / f"backup-{n}"))).lacking
         assert results(tmp_path, tmp_path / f"backup-{n}")["log"] == (len(rig.written), [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Reads of new pages cross that range, and cannot wait."
+)
+async def test_nothing_is_called_dropped_while_the_archive_that_has_it_is_away(rig):
+    await rig.overflow()
+    await drop_at(rig, 0, 1)
+    await rig.stop(2)
+    for _ in range(
+        20
+    ):  # To wait for that archive would be right, but a crowded machine must not pass for it.
+        with suppress(StoreAway):
+            assert not (await LogReader(rig.connection, "log").read_all("log.f.1")).dropped
 
 
 async def test_what_every_archive_has_dropped_is_named_by_the_backup_and_the_restore(rig, tmp_path):
