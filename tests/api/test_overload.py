@@ -17,7 +17,7 @@ from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.tenants import Tenant, key_digest
 from lanternfall_lab.fuzz.api.clients import Client, Habit
-from lanternfall_lab.fuzz.api.floods import REQUEST_S, short_of_cpu
+from lanternfall_lab.fuzz.api.floods import READ_S, REQUEST_S, short_of_cpu
 from lanternfall_lab.fuzz.api.world import TENANTS, World
 from tests.api.rig import completion, expected
 
@@ -89,6 +89,15 @@ def test_a_burst_is_served_whole_if_the_queue_can_hold_it(burst, refused):
 def test_a_light_tenant_is_served_on_time_beside_a_flood(light):
     async def story(world):
         _, answers = await offer_together(world, (10, 10, ["t0"]), (light, 10, ["t1"]))
+        assert all(each.is_good for each in answers)
+
+    run(story, CROWD[:2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a connection is read before it can show a key")
+def test_a_light_tenant_is_served_on_time_beside_more_connections_than_can_be_read():
+    async def story(world):
+        _, answers = await offer_together(world, (2 * REQUEST_S / READ_S, 1, ["no key"]), (0.25, 1, ["t1"]))
         assert all(each.is_good for each in answers)
 
     run(story, CROWD[:2])

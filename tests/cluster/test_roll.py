@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -87,6 +88,23 @@ def test_a_release_that_cannot_start_leaves_the_cluster_as_it_was(tmp_path):
         assert "a_missing_library" in run(builds, cluster, "roll", "--force", status=1)
         assert cluster.nodes() == before
         assert serves_exactly(cluster, cluster.nodes("scheduler")[0].url)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial adopts no node")
+def test_a_release_that_cannot_adopt_the_nodes_leaves_them_running(tmp_path):
+    builds = Builds(tmp_path)
+    with running(builds, tmp_path, patient_fleet()) as cluster:
+        (scheduler,) = cluster.nodes("scheduler")
+        with (tmp_path / "later/src/lanternfall/cluster/local/supervisor.py").open("a") as source:
+            source.write("\ndel Supervisor.adopt\n")
+        builds.install("later")
+        up = psutil.Process(scheduler.pid).parent()
+        with subprocess.Popen([builds.command, "roll", "--force", f"--state={cluster.state}"]) as rolling:
+            eventually(
+                lambda: rolling.poll() is not None or up.status() == psutil.STATUS_ZOMBIE, within_s=240
+            )
+            rolling.kill()
+        assert up.status() != psutil.STATUS_ZOMBIE
 
 
 def test_a_model_with_one_pod_is_found_before_any_node_is_restarted(start_cluster):

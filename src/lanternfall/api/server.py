@@ -183,7 +183,9 @@ class ApiServer:
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise ApiError(400, "invalid_json", str(error)) from None
             if isinstance(result := act(*body), asyncio.Future):
-                result.add_done_callback(lambda done: answer(connection, done.result()))
+                result.add_done_callback(
+                    lambda done: None if done.cancelled() else answer(connection, done.result())
+                )
             else:
                 answer(connection, result)
 

@@ -270,10 +270,11 @@ def _connection_for_records(setup: Setup, runtime: NodeRuntime) -> RelayedConnec
 
 
 def _schedulers_config(setup: Setup) -> ClusterConfig:
-    """It starts on the models in force, since a removed one's files may be gone, unless it cannot load them."""
+    """It starts on the file's models, so as to resume their streams, unless a removed one's files are gone."""
     if (fleet := fleet_in_force(setup)).model_named != setup.config.fleet.model_named:
-        with suppress(InputError):  # It then refuses that publication, and says why.
-            load_offering(fleet)
+        try:
+            load_offering(setup.config.fleet)
+        except InputError:
             return replace(setup.config, fleet=fleet)
     return setup.config
 
