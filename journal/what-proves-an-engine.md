@@ -40,3 +40,6 @@ Plain unseeded sampling still goes on at any engine that passed, since two sound
 
 **What I got wrong.** I first read the default limit on a reply from the completions route, which always says 16. And I sent the new chats one after another, which took a pod 71 s
 to join an engine with a long queue, where a test allows 60.
+
+I also left `--dtype` and the flags that name files to the probes. A model that tested the change then had float16 pass for bfloat16, and a template pass that differs only when thinking is off.
+The precision is now compared, and such a file is digested. A flag that names a folder, or a file that the pod cannot read, leaves the engine unproven.

@@ -8,7 +8,7 @@
 
 **Cause.** The examination sent only token ids, and no digest covered the template.
 
-**Fix.** [An identity covers all that can change a reply](../what-proves-an-engine.md). The pod has four chats rendered, and compares digests of the prompts. Digits and the names of days and months are left out, or a template that prints the date would differ from its own record a day later.
+**Fix.** [An identity covers all that can change a reply](../what-proves-an-engine.md). The pod has six chats rendered, and compares digests of the prompts. Digits and the names of days and months are left out, or a template that prints the date would differ from its own record a day later.
 
 **Test.** `tests/engine/vllm/test_whole_identity.py::test_of_two_engines_that_treat_text_differently_only_one_serves`.
 

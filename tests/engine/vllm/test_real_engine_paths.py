@@ -180,7 +180,7 @@ async def see_the_whole_lease(meter: LeaseMeter) -> None:
 async def rig(tmp_path, monkeypatch) -> AsyncIterator[Rig]:
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.05)
     monkeypatch.setattr(LeaseMeter, "_time_an_export", see_the_whole_lease)
-    monkeypatch.setattr(launch, "of_server_at", lambda _: Launch())  # These engines have no process.
+    monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch())  # These engines have no process.
     rig = Rig(tmp_path)
     yield rig
     await rig.close()

@@ -79,7 +79,7 @@ def test_a_record_learns_what_its_first_engine_did_not_show():
 async def test_an_engine_with_another_flag_that_no_answer_shows_is_refused(rig, later, monkeypatch, flag):
     rig.url_query = f"?flag={flag}"
     await rig.start()
-    monkeypatch.setattr(launch, "of_server_at", lambda _: Launch(flags=launch.flags_among(["vllm"])))
+    monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch(flags=launch.flags_among(["vllm"])))
     assert [flag[:12] in each for each in await refusals_in(await later({}))] == [True]
 
 
@@ -102,15 +102,43 @@ def test_flags_are_compared_by_their_meaning():
     assert launch.flags_among([*one, "--config", "more.yaml"]) is None
 
 
-@pytest.mark.parametrize("program", ["vllm", "proxy"])
-def test_a_server_on_this_machine_is_found_by_its_port(program):
+def test_a_precision_is_the_same_whether_a_flag_or_the_model_sets_it(tmp_path):
+    (tmp_path / "config.json").write_text('{"torch_dtype": "bfloat16"}')
+    unset, same, other = [
+        launch.flags_among([flag], launch.dtype_in(tmp_path))
+        for flag in ("", "--dtype=bfloat16", "--dtype=half")
+    ]
+    assert unset == same != other
+
+
+def launch_of(*words: str) -> Launch:
+    """Runs a process that has those arguments, and only listens."""
     code = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
-    command = [sys.executable, "-uc", code, program, "--revision=2"]
+    command = [sys.executable, "-uc", code, *words]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
         seen = launch.of_server_at(f"http://localhost:{int(server.stdout.readline())}")
         server.kill()
+    return seen
+
+
+def test_a_template_that_a_flag_names_is_known_by_its_content(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        launch, "START_MARGIN_S", float("inf")
+    )  # The machine's time of boot may have drifted.
+    for name, text in zip("abc", "112", strict=True):
+        (tmp_path / name).write_text(text)
+    one, same, other, unknown = [
+        launch_of("vllm", f"--chat-template={tmp_path / name}").flags for name in "abcd"
+    ]
+    assert one == same != other and all(one.values()) and not all(unknown.values())
+    assert unknown["--chat-template"] != launch.flags_among([])["--chat-template"]
+
+
+@pytest.mark.parametrize("program", ["vllm", "proxy"])
+def test_a_server_on_this_machine_is_found_by_its_port(program):
+    seen = launch_of(program, "--revision=2")
     assert (bool(seen.began_s), seen.flags) == (
-        (True, launch.flags_among(command[3:])) if program == "vllm" else (False, None)
+        (True, launch.flags_among(["--revision=2"])) if program == "vllm" else (False, None)
     )
 
 
@@ -121,7 +149,7 @@ async def test_a_declared_digest_needs_the_files_to_be_older_than_the_engine(
     """With several API servers, an engine does not show when it started."""
     source = write_model(tmp_path / "model")
     seen = Launch(began_in_s and time.time() + began_in_s)
-    monkeypatch.setattr(launch, "of_server_at", lambda _: seen)
+    monkeypatch.setattr(launch, "of_server_at", lambda *_: seen)
     rig.set_all(model_source=source, started_s=0, times_calls=True)
     await rig.start(serves=serves, weights_sha256=digest_of(source, "*.safetensors"))
     assert (len(await refusals_in(rig)), bool(rig.store.entries)) == (0 if serves else 2, serves)

@@ -30,6 +30,7 @@ pytestmark = pytest.mark.live
 def proof(tmp_path_factory) -> str:
     """A door shows no logprobs, so only files and flags can show that two have one model."""
     (folder := tmp_path_factory.mktemp("model")).joinpath("model.safetensors").touch()
+    (folder / "config.json").write_text("{}")
     return f"?model_dir={folder}&flag="
 
 

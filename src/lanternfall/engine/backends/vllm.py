@@ -1,6 +1,7 @@
 """vLLM, whose parts are in `engine.vllm`."""
 
 import asyncio
+from pathlib import Path
 
 from lanternfall.config.engines import endpoints_in, flags_in, is_local
 from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
@@ -40,12 +41,12 @@ class VllmBackend(Backend):
             metrics = await self.client.some_metrics(STARTED)
         return Start(metrics.mark)
 
-    async def launch(self) -> Launch:
-        seen = Launch()
+    async def launch(self, folder: Path | None) -> Launch:
+        seen, dtype = Launch(), await asyncio.to_thread(launch.dtype_in, folder) if folder else ""
         if is_local(self._url):
-            seen = await asyncio.to_thread(launch.of_server_at, self._url)
+            seen = await asyncio.to_thread(launch.of_server_at, self._url, dtype)
         given = flags_in(self._url)
-        return seen if seen.flags or given is None else seen._replace(flags=launch.flags_among(given))
+        return seen if seen.flags or given is None else seen._replace(flags=launch.flags_among(given, dtype))
 
     async def ready_s(self) -> float | None:
         return (await self.client.metrics()).total(READY)

@@ -6,6 +6,7 @@ abstract has the answer of a server that shows nothing.
 
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import ClassVar, NamedTuple
 
 from lanternfall.engine.remote.cache_index import CacheIndex
@@ -29,7 +30,9 @@ class Launch(NamedTuple):
     """How an engine was started, as far as its pod can see that without asking it."""
 
     began_s: float | None = None  # In Unix time.
-    flags: dict[str, str] | None = None  # Those that can change a reply, as in `Evidence.traits`.
+    flags: dict[str, str] | None = (
+        None  # Those that can change a reply, with an empty value if it is not known.
+    )
 
 
 class BackendParts(NamedTuple):
@@ -60,8 +63,8 @@ class Backend(ABC):
         """Says which start of the engine is answering. This is asked after every answer, so it must be cheap."""
         return Start()
 
-    async def launch(self) -> Launch:
-        """Says how the present start was made. This is asked once for each."""
+    async def launch(self, folder: Path | None) -> Launch:
+        """Says how the present start was made. `folder` has its model's files, if the pod can read them."""
         return Launch()
 
     async def ready_s(self) -> float | None:

@@ -82,7 +82,8 @@ class IdentityCheck:
     async def read_files(self) -> None:
         """Digests the model's files and the adapters'. That can take minutes, and asks little of the engine."""
         self._check_served_name(self._client.model)
-        launch = self._launch = (self._start.mark and self._launch) or await self._backend.launch()
+        folder = self._files.folder_of(BASE)
+        launch = self._launch = (self._start.mark and self._launch) or await self._backend.launch(folder)
         for name in (BASE, *self.adapter_names):
             try:
                 await self._files.read(name, self._start.started_s or launch.began_s)
@@ -158,7 +159,7 @@ class IdentityCheck:
     def proofs(self, adapter: str) -> tuple[bytes, ...]:
         """Returns digests of which any one, if another engine has it too, shows that the two have one model."""
         names, known = dict.fromkeys((BASE, adapter)), list[object]()
-        if self._flags and all(map(self._files.are_proven, names)):
+        if self._knows_flags and all(map(self._files.are_proven, names)):
             known.append([self._flags, *map(self._files.digests, names)])
         if all(answers := [self._exact.get(name) for name in names]):
             known.append(answers)
@@ -166,7 +167,12 @@ class IdentityCheck:
 
     @property
     def _flags(self) -> dict[str, str]:
-        return (self._launch and self._launch.flags) or {}
+        flags = (self._launch and self._launch.flags) or {}
+        return {name: value for name, value in flags.items() if value}
+
+    @property
+    def _knows_flags(self) -> bool:
+        return bool(self._launch and self._launch.flags and all(self._launch.flags.values()))
 
     async def seems_unchanged(self, name: str) -> bool:
         """Examines an engine that shows no start time again, as far as that is cheap enough for every answer."""
@@ -215,7 +221,7 @@ class IdentityCheck:
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
         server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
-        is_proven = bool(self._flags) and self._files.are_proven(BASE)
+        is_proven = self._knows_flags and self._files.are_proven(BASE)
         self.served = ServedModel(
             self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven, server
         )

@@ -56,15 +56,15 @@ class LoadedFiles:
 
     def digests(self, name: str) -> Digests | None:
         """Returns `None` if it has files that are yet to be read, or that have changed."""
-        folder = self._folder_of(name)
+        folder = self.folder_of(name)
         return self._read.get(folder) if folder else Digests()
 
     def are_proven(self, name: str) -> bool:
-        return bool(self._proof.folders.get(str(self._folder_of(name)), Digests()).weights_sha256)
+        return bool(self._proof.folders.get(str(self.folder_of(name)), Digests()).weights_sha256)
 
     async def read(self, name: str, began_s: float | None) -> None:
         """Digests the files of an engine whose process began then. Raises `Refused` if they have changed since."""
-        if not (folder := self._folder_of(name)) or folder in self._read:
+        if not (folder := self.folder_of(name)) or folder in self._read:
             return
         proof, read = self._proof, self._read  # The engine may restart meanwhile.
         digests, changed_s = await self._files.digests(folder)
@@ -94,7 +94,7 @@ class LoadedFiles:
 
     async def have_changed(self, name: str) -> bool:
         """Whether the folder now holds other content than was read. If so, what was read is forgotten."""
-        if not (folder := self._folder_of(name)):
+        if not (folder := self.folder_of(name)):
             return False
         if (known := self._read.get(folder)) is None:
             return True
@@ -119,13 +119,13 @@ class LoadedFiles:
                 )
             if declared not in own:
                 raise Refused(f"its files have the `{key}` {own[0]}, but the fleet file declares {declared}")
-            if str(self._folder_of(BASE)) not in self._proof.folders:
+            if str(self.folder_of(BASE)) not in self._proof.folders:
                 raise Refused(
                     f"the fleet file declares `{key}`, but the engine does not show when it started, so it may "
                     "have loaded earlier files. Start it with `--api-server-count=1`"
                 )
 
-    def _folder_of(self, name: str) -> Path | None:
+    def folder_of(self, name: str) -> Path | None:
         """Returns where the engine's own files are. On another machine, the same path may hold other files."""
         if not name and (given := model_dir_in(self._url)) is not None:
             return Path(given) if given else None

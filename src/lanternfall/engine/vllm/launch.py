@@ -1,7 +1,10 @@
 """Reads how a vLLM server was started. No route shows its flags, nor always its start time."""
 
 import re
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from hashlib import sha256
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -10,8 +13,9 @@ import psutil
 
 from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import NONE
+from lanternfall.engine.remote.loaded_files import START_MARGIN_S
 
-# These can change a reply. A template or tokenizer is judged by its prompts, and not by its path.
+# These can change a reply.
 _DECIDING_FLAGS = (
     "--chat-template-content-format",
     "--code-revision",
@@ -19,8 +23,6 @@ _DECIDING_FLAGS = (
     "--default-chat-template-kwargs",
     "--disable-sliding-window",
     "--exclude-tools-when-tool-choice-none",
-    "--generation-config",
-    "--hf-config-path",
     "--hf-overrides",
     "--kv-cache-dtype",
     "--kv-cache-dtype-skip-layers",
@@ -45,13 +47,24 @@ _DECIDING_FLAGS = (
     "--watermark",
     "--watermark-config",
 )
+# So can these, but by the content of what they name.
+_FILE_FLAGS = (
+    "--chat-template",
+    "--generation-config",
+    "--hf-config-path",
+    "--reasoning-parser-plugin",
+    "--tokenizer",
+    "--tool-parser-plugin",
+)
+_DTYPE = "--dtype"
+_DTYPE_NAMES = {"half": "float16", "float": "float32"}
 _SHORT_FLAGS = {"-q": "--quantization"}
 _NOT_ABBREVIATED = ("--chat-template", "--config", "--model", "--tokenizer")
 _UNSET = ("auto", "{}")
 _FLAG = re.compile(r"(?P<name>--?[a-z][\w-]*)(?P<key>\.[^=]*)?(?:=(?P<value>.*))?", re.DOTALL)
 
 
-def of_server_at(url: str) -> Launch:
+def of_server_at(url: str, model_dtype: str = NONE) -> Launch:
     """Finds the vLLM process on this machine that listens there. A proxy or a container's port has none."""
     address = urlsplit(url)
     hosts = {
@@ -70,12 +83,36 @@ def of_server_at(url: str) -> Launch:
                 and each.laddr.ip in hosts
                 for each in process.net_connections("tcp")
             ):
-                return Launch(process.create_time(), flags_among(words))
+                began_s = process.create_time()
+                digest_of = partial(_digest_of_file, process, began_s)
+                return Launch(began_s, flags_among(words, model_dtype, digest_of))
     return Launch()
 
 
-def flags_among(words: list[str]) -> dict[str, str] | None:
-    """Returns the value of each deciding flag, however it was spelled. `None` if a file may hold more of them."""
+def _digest_of_file(process: psutil.Process, began_s: float, name: str) -> str:
+    with suppress(OSError, psutil.Error):
+        path = Path(process.cwd(), name)
+        if path.is_file() and path.stat().st_ctime <= began_s + START_MARGIN_S:
+            return sha256(path.read_bytes()).hexdigest()
+    return ""
+
+
+def dtype_in(folder: Path) -> str:
+    """Returns the precision that a model runs in without `--dtype`. Empty if its files cannot be read."""
+    with suppress(OSError, ValueError):
+        config = msgspec.json.decode((folder / "config.json").read_bytes(), type=dict)
+        dtype = str(config.get("dtype") or config.get("torch_dtype"))
+        return dtype if dtype.endswith("float16") else NONE  # Otherwise vLLM chooses by the device.
+    return ""
+
+
+def flags_among(
+    words: list[str], model_dtype: str = NONE, digest_of: Callable[[str], str] = lambda _: ""
+) -> dict[str, str] | None:
+    """Returns the value of each deciding flag, however it was spelled. `None` if a file may hold more of them.
+
+    A value is empty if it is not known.
+    """
     given: dict[
         tuple[str, str], list[str]
     ] = {}  # By name, and by the key in `--name.key`. The last one counts.
@@ -92,12 +129,20 @@ def flags_among(words: list[str]) -> dict[str, str] | None:
     for (name, key), values in given.items():
         if name in settings and (value := " ".join(values) or "set") not in _UNSET:
             settings[name] += _leaves(key, _parsed(value))
-    return {name: " ".join(sorted(leaves)) or NONE for name, leaves in settings.items()}
+    flags = {name: " ".join(sorted(leaves)) or NONE for name, leaves in settings.items()}
+    dtype = "".join(given.get((_DTYPE, ""), ["auto"]))
+    flags[_DTYPE] = model_dtype if dtype == "auto" else _DTYPE_NAMES.get(dtype, dtype)
+    for name in _FILE_FLAGS:
+        value = "".join(given.get((name, ""), ["auto"]))
+        flags[name] = {"auto": NONE, "vllm": value}.get(value, "given")
+        if flags[name] == "given":
+            flags[f"{name}'s digest"] = digest_of(value)
+    return flags
 
 
 def _in_full(name: str) -> str:
     """vLLM takes any start of a flag's name that only one flag has."""
-    meant = [each for each in _DECIDING_FLAGS if each.startswith(name)]
+    meant = [each for each in (*_DECIDING_FLAGS, *_FILE_FLAGS, _DTYPE) if each.startswith(name)]
     return meant[0] if len(meant) == 1 and name not in _NOT_ABBREVIATED else _SHORT_FLAGS.get(name, name)
 
 

@@ -41,6 +41,10 @@ _CHATS: tuple[dict[str, Any], ...] = (
             {"role": "tool", "tool_call_id": _CALL["id"], "content": "Noon."},
         ]
     },
+    *[
+        {"messages": [_QUESTION], "chat_template_kwargs": {"enable_thinking": thinks, "thinking": thinks}}
+        for thinks in (False, True)
+    ],
 )
 # A template may print the date or the time, which say nothing of the template.
 _OF_THE_CLOCK = re.compile(
