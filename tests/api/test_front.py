@@ -5,6 +5,7 @@ import json
 import socket
 from contextlib import closing, suppress
 from dataclasses import replace
+from itertools import count
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -13,6 +14,7 @@ import pytest
 
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import text_of
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
 from tests.api.rig import Heard, Site, completion, eventually, expected
@@ -174,19 +176,30 @@ async def test_all_else_is_passed_on_as_it_is(site, start_front):
     assert statuses == [200, 200, 404]
 
 
-async def test_an_upload_is_silence_only_while_it_does_not_advance():
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_an_upload_is_silence_only_while_it_does_not_advance(tmp_path, has_tls):
+    tls = tls_from(tmp_path, [])
+
+    def accept():
+        far = server.accept()[0]
+        return tls.for_http.wrap_socket(far, server_side=True) if has_tls else far
+
     with socket.create_server(("127.0.0.1", 0)) as server:
         server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
         loop, endpoint = asyncio.get_running_loop(), Endpoint("http://unused", "")
-        _, upstream = await loop.create_connection(lambda: Upstream(endpoint), *server.getsockname())
-        with server.accept()[0] as far, far.makefile("rb") as arriving:
+        connecting = loop.create_connection(
+            lambda: Upstream(endpoint), *server.getsockname(), ssl=tls.dialling if has_tls else None
+        )
+        (_, upstream), far = await asyncio.gather(connecting, asyncio.to_thread(accept))
+        with far, far.makefile("rb") as arriving:
             upstream.exchange(bytes(8_000_000), Mock())
             now_s = upstream.heard_s
             for _ in range(30):
                 await asyncio.to_thread(arriving.read, 250_000)
                 now_s += 1
-                assert upstream.silent_s(now_s) == 0
-            await eventually(lambda: upstream.silent_s(now_s + 1) < upstream.silent_s(now_s + 2))
+                await eventually(lambda at_s=now_s: upstream.silent_s(at_s) == 0)
+            later = count(now_s + 1)
+            await eventually(lambda: upstream.silent_s(next(later)) > 1)
             upstream.abandon()
 
 

@@ -175,6 +175,7 @@ async def test_the_chart_refuses_what_it_could_not_carry_out(tmp_path_factory):
         assert "--data-parallel-size" in await site.helm(VALUES | {"engine": {"args": ["-dp", "2"]}})
         tenants = [{"name": f"tenant-{n}", "key_sha256": [f"{n:064}"]} for n in range(3000)]
         assert "fleet.tenants" in await site.helm(VALUES | {"fleet": {"tenants": tenants}})
+        assert not await site.helm(values | {"tls": None}, "--dry-run=server")  # As `--reuse-values` has it.
         assert not await site.helm(values)
         (frozen,) = [pod.processes["store"] for pod in site.ready("store") if pod.name == "store-0"]
         os.killpg(frozen.pid, signal.SIGSTOP)

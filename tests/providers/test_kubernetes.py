@@ -165,6 +165,14 @@ async def test_a_pod_that_never_started_does_not_hold_up_its_mended_template(rig
     assert leader.listing.endings == {"us-east-pod-0": "boot-failure"}
 
 
+async def test_a_pod_that_never_started_goes_with_its_template(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0))
+    del rig.east.objects[TEMPLATES, NAMESPACE, "pod"]
+    await leader.wait_a_while()
+    assert leader.listing.endings == {"us-east-pod-0": "boot-failure"}
+
+
 async def test_a_model_with_no_template_fails_only_its_own_pods(rig):
     leader = await rig.lead(1)
     rig.places["us-east"].templates["coder"] = "missing"

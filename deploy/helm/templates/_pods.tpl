@@ -46,7 +46,7 @@ env:
   - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
   - { name: LANTERNFALL_STORE, value: {{ include "stores" (list . 0) | quote }} }
   - { name: LANTERNFALL_SECRET_FILE, value: /etc/lanternfall/secret/SECRET }
-  {{- if .Values.tls.enabled }}
+  {{- if (.Values.tls).enabled }}
   - { name: LANTERNFALL_TLS, value: /etc/lanternfall/tls }
   {{- end }}
 {{- end }}
@@ -54,14 +54,14 @@ env:
 {{- define "mounts" -}}
 - { name: state, mountPath: /var/lib/lanternfall }
 - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
-{{- if .Values.tls.enabled }}
+{{- if (.Values.tls).enabled }}
 - { name: tls, mountPath: /etc/lanternfall/tls, readOnly: true }
 {{- end }}
 {{- end }}
 
 {{- define "secretVolume" -}}
 - { name: secret, secret: { secretName: {{ .Values.existingSecret | default "lanternfall" | quote }} } }
-{{- if .Values.tls.enabled }}
+{{- if (.Values.tls).enabled }}
 - name: tls
   secret:
     secretName: {{ .Values.tls.existingSecret | default "lanternfall-tls" | quote }}
@@ -69,7 +69,8 @@ env:
 {{- end }}
 {{- end }}
 
-{{- define "scheme" }}{{ ternary "HTTPS" "HTTP" .Values.tls.enabled }}{{ end }}
+{{/* `--reuse-values` ignores this chart's defaults, so `tls` may be absent. */}}
+{{- define "scheme" }}HTTP{{ if (.Values.tls).enabled }}S{{ end }}{{ end }}
 
 {{- define "modelVolume" -}}
 - {{ merge (dict "name" "models") (.Values.modelVolume | default (dict "persistentVolumeClaim" (dict "claimName" "models" "readOnly" true))) | toJson }}

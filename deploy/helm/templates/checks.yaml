@@ -1,7 +1,7 @@
 {{- /* Refuses an upgrade that the running store could not come through. */}}
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "store" }}
   {{- $hasTls := contains "LANTERNFALL_TLS" (toJson .spec.template) }}
-  {{- if ne $hasTls $.Values.tls.enabled }}
+  {{- if ne $hasTls (eq (include "scheme" $) "HTTPS") }}
     {{- fail (printf "nodes with and without TLS cannot run together. Set `tls.enabled=%t`, or uninstall the release and install it again, which keeps its data" $hasTls) }}
   {{- end }}
   {{- /* A rollout begins with the last node, whatever the state of the others. */}}

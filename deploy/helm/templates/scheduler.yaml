@@ -50,6 +50,6 @@ metadata:
 spec:
   selector: { app: lanternfall, role: scheduler }
   ports:
-    - { name: {{ include "scheme" . | lower }}, port: {{ ternary 443 80 .Values.tls.enabled }}, targetPort: http }
+    - { name: {{ include "scheme" . | lower }}, port: {{ if (.Values.tls).enabled }}443{{ else }}80{{ end }}, targetPort: http }
 ---
 {{ include "budget" "scheduler" }}

@@ -35,6 +35,32 @@ class Sending:
     room_bytes: int = 0  # It would take at least this much without blocking.
 
 
+def sending_of(sock: socket.socket | None) -> Sending | None:
+    """None if the kernel does not say, or the connection has ended."""
+    if sys.platform != "linux" or sock is None:
+        return None
+    if not hasattr(select, "poll"):  # eventlet removes it.
+        return None
+    with suppress(OSError, ValueError, struct.error):
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        state, segment_bytes, in_flight, acked_bytes, unsent_bytes, window_bytes = _TCP_INFO.unpack(info)
+        # Up to half of the buffer goes to the kernel's own bookkeeping.
+        buffer_bytes = sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
+        poll = select.poll()
+        poll.register(sock.fileno(), select.POLLIN | select.POLLOUT)
+        ready = sum(events for _, events in poll.poll(0))
+        if state == _ESTABLISHED and acked_bytes:  # The SYN counts, where anything does.
+            return Sending(
+                acked_bytes,
+                is_all_acked=not (in_flight or unsent_bytes),
+                has_room=bool(ready & select.POLLOUT),
+                is_peer_full=window_bytes < segment_bytes,
+                has_answer=bool(ready & select.POLLIN),
+                room_bytes=max(buffer_bytes - unsent_bytes - in_flight * segment_bytes, 0),
+            )
+    return None
+
+
 @dataclass(slots=True)
 class Wire:
     """The connection of one try, until its status line."""
@@ -47,29 +73,7 @@ class Wire:
         return left_s if left_s < (timeout_s or math.inf) else timeout_s
 
     def sending(self) -> Sending | None:
-        """None if the kernel does not say, or the connection has ended."""
-        if sys.platform != "linux" or self.sock is None:
-            return None
-        if not hasattr(select, "poll"):  # eventlet removes it.
-            return None
-        with suppress(OSError, ValueError, struct.error):
-            info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            state, segment_bytes, in_flight, acked_bytes, unsent_bytes, window_bytes = _TCP_INFO.unpack(info)
-            # Up to half of the buffer goes to the kernel's own bookkeeping.
-            buffer_bytes = self.sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
-            poll = select.poll()
-            poll.register(self.sock.fileno(), select.POLLIN | select.POLLOUT)
-            ready = sum(events for _, events in poll.poll(0))
-            if state == _ESTABLISHED and acked_bytes:  # The SYN counts, where anything does.
-                return Sending(
-                    acked_bytes,
-                    is_all_acked=not (in_flight or unsent_bytes),
-                    has_room=bool(ready & select.POLLOUT),
-                    is_peer_full=window_bytes < segment_bytes,
-                    has_answer=bool(ready & select.POLLIN),
-                    room_bytes=max(buffer_bytes - unsent_bytes - in_flight * segment_bytes, 0),
-                )
-        return None
+        return sending_of(self.sock)
 
 
 _wire: ContextVar[Wire | None] = ContextVar("wire", default=None)

@@ -4,6 +4,7 @@ A reply is dozens of small reads, so they go from the socket to a callback, with
 """
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -16,7 +17,6 @@ from urllib.parse import urlsplit
 import httptools
 import httpx2
 
-from lanternfall.api.http.orphans import unacked_bytes
 from lanternfall.client.endpoints import (
     MAX_RESUMES_IN_FLIGHT,
     PROBE_TIMEOUT_S,
@@ -27,6 +27,7 @@ from lanternfall.client.endpoints import (
     finish_search,
 )
 from lanternfall.client.probes import note_probe, probe_request
+from lanternfall.client.wire import sending_of
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
@@ -50,7 +51,7 @@ class Upstream(asyncio.Protocol):
         # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
         self.shortcut: Callable[[bytes], bool] | None = None
         self._is_between_chunks = False
-        self._unsent_bytes = 0
+        self._acked_bytes = math.inf  # By the peer, or infinity if no upload is watched.
         self._parser = httptools.HttpResponseParser(self)
         self._receiver: Receiver | None = None
         self._headers: dict[bytes, bytes] = {}
@@ -59,7 +60,7 @@ class Upstream(asyncio.Protocol):
     def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
         self.heard_s = monotonic()
-        self._unsent_bytes = len(request) * (len(request) > _FIRST_FLIGHT_BYTES)
+        self._acked_bytes = 0 if len(request) > _FIRST_FLIGHT_BYTES else math.inf
         self.is_reusable = False
         self._receiver = receiver
         self._ended = asyncio.Future[bool]()
@@ -71,10 +72,10 @@ class Upstream(asyncio.Protocol):
 
     def silent_s(self, now_s: float) -> float:
         """An upload that advances is not silence."""
-        if self._unsent_bytes and not (transport := self.transport).is_closing():
-            in_kernel = unacked_bytes(transport.get_extra_info("socket").fileno())
-            if (left_bytes := transport.get_write_buffer_size() + in_kernel) < self._unsent_bytes:
-                self._unsent_bytes, self.heard_s = left_bytes, now_s
+        if self._acked_bytes < math.inf and not self.transport.is_closing():
+            sending = sending_of(self.transport.get_extra_info("socket"))
+            if sending and sending.acked_bytes > self._acked_bytes:
+                self._acked_bytes, self.heard_s = sending.acked_bytes, now_s
         return now_s - self.heard_s
 
     def abandon(self) -> None:

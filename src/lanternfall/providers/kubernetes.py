@@ -347,9 +347,9 @@ class RegionPool:
         if serving == pods.keys() == desired.rentals.keys():
             desired.roll(outdated)
             return
-        for name in outdated:
-            if not desired.rentals[name].booted:  # Its template's fault may be why, and has been mended.
-                desired.end(name, "boot-failure")
+        for order in orders:  # A template's fault may be why, and that has been mended or removed.
+            if not desired.rentals[order.name].booted and digests.get(order.model) != made_from[order.name]:
+                desired.end(order.name, "boot-failure")
 
     async def _update_budget(self, is_settled: bool) -> None:
         """Kubernetes takes `maxUnavailable` only for owners that it can scale, so this keeps `minAvailable`.
