@@ -40,9 +40,6 @@ def test_disabled_thinking_has_the_prompt_that_the_engine_would_give_it(cluster,
     assert ours["usage"]["input_tokens"] == direct["usage"]["input_tokens"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The engine does not say that it closed the call"
-)
 def test_a_call_that_a_stop_string_cut_short_is_not_to_be_run(cluster):
     schema = {"type": "object", "properties": {name: {"type": "string"} for name in ("path", "only")}}
     forced = {"structured_outputs": {"choice": [CALL]}, "tools": [{"name": "delete", "input_schema": schema}]}

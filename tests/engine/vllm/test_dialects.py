@@ -169,7 +169,8 @@ def test_a_run_of_one_text_becomes_one_delta():
 
 
 def messages_encoder(arguments="", mark=""):
-    options = ReplyOptions("req-1", 0, "model", True, True, False, False, "", True, mark, True, b"", "")
+    tools = b'{"weather":{"properties":{"city":{}}}}'
+    options = ReplyOptions("req-1", 0, "model", True, True, False, False, "", True, mark, True, tools, "")
     return MessagesEncoder(options, lambda field: arguments)
 
 
@@ -179,7 +180,12 @@ def parsed(message, finish=None):
 
 @pytest.mark.parametrize(
     ("arguments", "reason"),
-    [('{"city":"Oslo"}', "tool_use"), ('{"city":', "stop_sequence"), ("", "stop_sequence")],
+    [
+        ('{"city":"Oslo"}', "tool_use"),
+        ('{"city":', "stop_sequence"),
+        ("", "stop_sequence"),
+        ("{}", "stop_sequence"),
+    ],
 )
 def test_a_stop_sequence_hides_only_a_call_that_it_cut_short(arguments, reason):
     message, finish, usage = (
@@ -230,3 +236,14 @@ def test_text_that_follows_a_whole_call_is_sent_at_once():
     order = BlockOrder()
     order.parts_of({"index": 0, "delta": call(0, name="a", arguments="{}")})
     assert order.parts_of({"index": 0, "delta": {"content": "Next"}})[-1]["delta"] == {"content": "Next"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine does not say who closed the call")
+def test_a_whole_call_that_omits_an_optional_parameter_is_run_after_a_stop_sequence():
+    choice = {
+        "message": call(0, name="weather", arguments="{}"),
+        "finish_reason": "tool_calls",
+        "stop_reason": "Done",
+    }
+    reply = WholeReply(array("I"), [choice], Finish("tool_calls", "Done"))
+    assert b'"stop_reason":"tool_use"' in messages_encoder().whole(reply, Usage(1, 0, 2))

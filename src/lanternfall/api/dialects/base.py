@@ -24,7 +24,7 @@ Said = Callable[[str], str]
 
 class Translation(NamedTuple):
     fields: Fields
-    echo: bytes = b""  # What the reply must repeat of the request. Only the dialect's own encoder reads it.
+    echo: bytes = b""  # What the reply must know of the request. Only the dialect's own encoder reads it.
     # Whether later system messages join the first, for a chat template that takes no others.
     may_join_system_messages: bool = False
     wants_least_effort: bool = False  # Only the model's chat template says which `reasoning_effort` that is.

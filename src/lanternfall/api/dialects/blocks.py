@@ -62,12 +62,8 @@ class Block(Struct, array_like=True, gc=False):
     end: int | None = None
 
 
-def _is_json(arguments: str) -> bool:
-    """Whether those of one call, or of several in a row, are whole."""
-    try:
-        return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(arguments))
-    except (msgspec.DecodeError, RecursionError):
-        return False
+class _Schema(Struct):
+    properties: dict[str, Any] = {}
 
 
 class BlockEncoder(ABC):
@@ -105,7 +101,8 @@ class BlockEncoder(ABC):
             before, text = self._take_delta(event.message)
             if event.finish and self._may_have_cut_a_call(event.finish):
                 last = self._blocks[-1]
-                self._has_calls = last.end != last.start and _is_json(self._said(Kind.CALL))
+                said = self._said(last.kind)
+                self._has_calls = self._is_whole(last, said[len(said) - (last.end or 0) + last.start :])
         elif event.tokens:
             before, text = [] if self._blocks else self._begin(Block(0, Kind.TEXT)), event.text
         self.tokenless_events += len(before) + (not event.tokens)
@@ -130,7 +127,7 @@ class BlockEncoder(ABC):
             finish = Finish(choice["finish_reason"], choice.get("stop_reason"))
             blocks = self._blocks_of(choice["message"])
             if self._may_have_cut_a_call(finish):
-                self._has_calls = _is_json(blocks[-1][1])
+                self._has_calls = self._is_whole(*blocks[-1])
         body = self._whole_body(blocks, finish, usage)
         if self._options.with_token_ids:
             return b'%b,"token_ids":%b}' % (body[:-1], to_json(reply.tokens.tolist()))
@@ -138,6 +135,20 @@ class BlockEncoder(ABC):
 
     def _may_have_cut_a_call(self, finish: Finish) -> bool:
         return self._has_calls and isinstance(finish.stop_reason, str)
+
+    def _is_whole(self, last: Block, text: str) -> bool:
+        """Some parsers close the JSON of a call that was cut, so only one with every parameter is surely whole."""
+        try:
+            if last.kind is not Kind.CALL:
+                return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(self._said(Kind.CALL)))
+            wanted = msgspec.convert(self._schema_of(last.name), _Schema).properties
+            return msgspec.json.decode(text, type=dict[str, msgspec.Raw]).keys() >= wanted.keys()
+        except (msgspec.DecodeError, RecursionError):
+            return False
+
+    @abstractmethod
+    def _schema_of(self, name: str) -> Fields | None:
+        """Returns that of a tool's parameters."""
 
     def _take_delta(self, message: dict[str, Any]) -> tuple[list[bytes], str]:
         """Returns the events that must come before a delta's text, and that text. It adds to one block at most."""

@@ -3,6 +3,7 @@
 import json
 from typing import Annotated, Any, Literal
 
+import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
@@ -155,8 +156,10 @@ def _translate(fields: Fields) -> Translation:
     elif body.thinking:
         chat["thinking_token_budget"] = body.thinking.budget_tokens
     has_later_system = any(message.role == "system" for message in body.messages)
+    schemas = {tool.name: tool.input_schema for tool in body.tools if body.stop_sequences or "stop" in fields}
     return Translation(
         with_other_fields(chat, fields, OWN_FIELDS),
+        echo=to_json(schemas),
         may_join_system_messages=has_later_system,
         wants_least_effort=is_disabled,
     )
@@ -254,6 +257,9 @@ def _event(name: bytes, members: bytes = b"") -> bytes:
 
 
 class MessagesEncoder(BlockEncoder):
+    def _schema_of(self, name: str) -> Fields | None:
+        return msgspec.json.decode(self._options.echo, type=dict[str, Fields]).get(name)
+
     def _first_event(self, usage: Usage) -> bytes:
         """It leaves out the cache hit, which is not certain before the first token."""
         message = self._message([], _GOES_ON, Usage(usage.prompt_tokens, None, 0))

@@ -445,6 +445,12 @@ class ResponsesEncoder(BlockEncoder):
             call |= {"type": "function_call", "arguments": text or ""}
         return to_json(call | without_nulls({"name": tool.name, "namespace": namespace}))
 
+    def _schema_of(self, name: str) -> Fields | None:
+        _, tool = msgspec.json.decode(self._options.echo, type=_Tools).by_chat_name().get(name, (None, None))
+        if tool is None:
+            return None
+        return _CUSTOM_PARAMETERS if tool.type == "custom" else tool.parameters or {}
+
     def _is_custom(self, block: Block) -> bool:
         return block.kind is Kind.CALL and self._tool_of(block)[1].type == "custom"
 
