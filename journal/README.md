@@ -105,6 +105,9 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [collecting-when-memory-grows](collecting-when-memory-grows.md): seven leaks with one cause, and a guard that honest load never sets off.
 - [room-for-a-quiet-tenant](room-for-a-quiet-tenant.md): a reserve in the store, so that a flood cannot erase another tenant's outcomes.
 - [an-id-for-each-tenant](an-id-for-each-tenant.md): telling apart the tenants that have had one name.
+- [recording-before-telling](recording-before-telling.md): no `200` and no ending before its record is saved, and what that costs.
+- [limits-of-resuming](limits-of-resuming.md): the cases in which no scheduler can serve a resume.
+- [what-a-copy-holds](what-a-copy-holds.md): archives and backups that say what they have, and what they lack.
 - [confirming-a-command](confirming-a-command.md): who must confirm an edit, and keeping a late copy of one from undoing another.
 - [a-record-for-each-tenant](a-record-for-each-tenant.md): adding tenants by command, and records that merge so that no old copy revives a key.
 - [tokens-a-minute](tokens-a-minute.md): a limit for the whole fleet with no central counter.
@@ -254,7 +257,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L15: A second store process opened a live disk](bugs/bug-l15-second-store-process.md)
 - [L16: A store node's port was closed while it read its disk](bugs/bug-l16-port-closed-while-reading.md)
 - [L17: One vanished snapshot stopped the store](bugs/bug-l17-lost-snapshot.md)
-- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md)
+- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md) (**open**)
 - [L19: An old store node opened its port before it had caught up](bugs/bug-l19-answers-before-catching-up.md)
 - [L20: A stream that one node had never seen needed an operator](bugs/bug-l20-stream-that-a-node-never-saw.md)
 
@@ -279,7 +282,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X17: One tenant's costly text got another refused](bugs/bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
 - [X18: Deferred work made nginx refuse everybody](bugs/bug-x18-deferred-work-makes-nginx-refuse-all.md)
 - [X19: Forged block hashes crashed a pod's prefix cache](bugs/bug-x19-forged-hashes-spoil-the-prefix-cache.md)
-- [X20: A small tenant's refusals, open routes, salts and memory limits](bugs/bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
+- [X20: A small tenant's refusals, open routes, salts and memory limits](bugs/bug-x20-small-tenants-rates-salts-and-memory.md)
 
 ### Accepted requests, and limits
 
@@ -314,7 +317,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A29: A token beyond the tokenizer ended its reply](bugs/bug-a29-token-beyond-the-tokenizer.md)
 - [A30: A first token waited out a slowdown that had ended](bugs/bug-a30-first-token-waits-out-a-slowdown.md)
 - [A31: One exception stopped a timer for good](bugs/bug-a31-an-exception-stops-a-timer.md)
-- [A32: A link's share could be exceeded while counts change, or by two nodes of one name](bugs/bug-a32-shares-while-counts-change.md) (**partly fixed**)
+- [A32: A link's share could be exceeded while counts change, or by two nodes of one name](bugs/bug-a32-shares-while-counts-change.md)
 - [A33: Waiting at a frozen scheduler shrank the margin before the deadline](bugs/bug-a33-waiting-shrinks-the-margin.md)
 
 ### Outages
@@ -342,7 +345,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Untrue reports
 
 - [U1: A scheduler's own refusals were not counted](bugs/bug-u1-refusals-for-cpu-are-not-counted.md)
-- [U2: A reply that was resumed after it had been written was counted twice](bugs/bug-u2-resumed-reply-counted-twice.md)
+- [U2: A reply that was resumed after it had been written was counted twice](bugs/bug-u2-resumed-reply-counted-twice.md) (**partly fixed**)
 - [U3: Two alerts were silent in the outage that they name](bugs/bug-u3-alerts-silent-in-their-outage.md)
 - [U4: Some options were accepted and ignored](bugs/bug-u4-openai-options-are-ignored.md)
 - [U5: The shipped client ignored the SDK's `timeout`](bugs/bug-u5-client-ignores-sdk-timeout.md)
@@ -408,7 +411,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The reported latency left out the wait of an ending](bugs/bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bugs/bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bugs/bug-new-lost-floors-hide-a-vanished-file.md)
-- [A call whose `200` was lost became two requests](bugs/bug-new-lost-status-line.md)
+- [A call whose `200` was lost became two requests](bugs/bug-new-lost-status-line.md) (**partly fixed**)
 - [A machine whose fleet file was copied afresh ignored the published tenants](bugs/bug-new-machines-disagree-on-tenants.md)
 - [The shipped nginx started a deadline again](bugs/bug-new-nginx-restarts-a-deadline.md)
 - [One table's long election kept a cut-off region listed](bugs/bug-new-one-election-delays-every-expiry.md)
@@ -426,8 +429,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Nothing restarted a store node's monitor](bugs/bug-new-a-dead-monitor-stayed-dead.md)
 - [A store node's monitor turned an orderly stop into a kill](bugs/bug-new-a-monitor-turned-a-stop-into-a-kill.md)
 - [After a restore of the store, a controller that led again forgot another's starts](bugs/bug-new-a-controller-forgot-another-leaders-starts.md)
-- [A scheduler that stops just after losing its trio drops its last ends](bugs/bug-new-a-stop-drops-the-last-ends.md) (**open**)
-- [`up` does not retire the recorders of an earlier fleet](bugs/bug-new-up-retires-no-trio.md) (**open**)
+- [A scheduler that stops just after losing its trio drops its last ends](bugs/bug-new-a-stop-drops-the-last-ends.md)
+- [`up` does not retire the recorders of an earlier fleet](bugs/bug-new-up-retires-no-trio.md)
 - [A running node whose clock was ahead evicts its replacement](bugs/bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
 - [A restored store listed nodes at their old addresses for good](bugs/bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bugs/bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
@@ -447,10 +450,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bugs/bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bugs/bug-new-two-damaged-store-disks.md)
 - [A mended store node led a stream, and answered no purge](bugs/bug-new-a-mended-store-node-answered-no-purge.md)
-- [A final record had the usage of a reply that no client received](bugs/bug-new-two-completions-of-one-reply.md) (**partly fixed**)
+- [A final record had the usage of a reply that no client received](bugs/bug-new-two-completions-of-one-reply.md)
 - [A stream that moved back to its first pod had a final record with no plan](bugs/bug-new-a-move-back-left-no-plan.md)
 - [The upgrade changed answers that were already final](bugs/bug-new-the-upgrade-changed-final-answers.md)
-- [Two resumes at once reported different cache hits](bugs/bug-new-two-resumes-report-two-hits.md)
+- [Two resumes at once reported different cache hits](bugs/bug-new-two-resumes-report-two-hits.md) (**partly fixed**)
 - [Between far regions, a look-up said that the store was unavailable](bugs/bug-new-a-far-store-was-taken-for-away.md)
 - [A final record lacked a move, and showed a plan that never existed](bugs/bug-new-a-completion-overtook-its-move.md)
 - [A final record lost its move, since a holder logged its copies out of order](bugs/bug-new-a-held-move-was-overtaken.md)
@@ -466,21 +469,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
 - [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md)
 - [After a failover, the rest of a tool call's arguments came as text](bugs/bug-new-arguments-became-text.md)
-- [A request whose verdict a restore lacked was billed again](bugs/bug-new-a-lost-verdict-is-billed-again.md) (**open**)
+- [A request whose verdict a restore lacked was billed again](bugs/bug-new-a-lost-verdict-is-billed-again.md) (**partly fixed**)
 - [A resume whose claim was lost began another reply](bugs/bug-new-a-lost-claim-began-another-reply.md)
 - [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md)
-- [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md) (**open**)
+- [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md)
 - [Two late tries in a partition became the record of a reply that their client never had](bugs/bug-new-two-late-tries.md)
 - [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)
 - [A restarted scheduler reused its connection ids](bugs/bug-new-connection-ids-were-reused.md)
 - [A restarted scheduler overlooked the resume that it had crashed with](bugs/bug-new-a-crashed-resume-was-overlooked.md)
-- [A long resume never learnt the hit of a completion that a short fault had hidden](bugs/bug-new-a-resume-asked-once-for-its-hit.md)
-- [A client that went back to an event before a partition was sent the reply that it had left](bugs/bug-new-going-back-past-a-partition.md)
-- [After a crash, a resume with a call key waited until its deadline](bugs/bug-new-a-call-key-made-resumes-wait.md)
+- [A long resume never learnt the hit of a completion that a short fault had hidden](bugs/bug-new-a-resume-asked-once-for-its-hit.md) (**partly fixed**)
+- [A client that went back to an event before a partition was sent the reply that it had left](bugs/bug-new-going-back-past-a-partition.md) (**partly fixed**)
+- [After a crash, a resume with a call key waited until its deadline](bugs/bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A store node ran on without its keeper](bugs/bug-new-a-store-node-outlives-its-keeper.md)
 - [A misnamed replacement ended the rightful store node of that name](bugs/bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
 - [After the fleet grew, a store node with a smaller disk never came back](bugs/bug-new-a-small-disk-never-came-back.md)
-- [After a restore of the store, one disk from a later backup outvoted the other two](bugs/bug-new-a-later-backup-outvoted-the-store.md) (**partly fixed**)
+- [After a restore of the store, one disk from a later backup outvoted the other two](bugs/bug-new-a-later-backup-outvoted-the-store.md)
 - [A disk of the documented size could not hold a full request log](bugs/bug-new-the-documented-disk-was-too-small.md)
 - [A restart near the end of a give-back lost the newest records](bugs/bug-new-an-interrupted-give-back-lost-the-newest-records.md)
 - [Records that an old disk gave back pushed out all later ones](bugs/bug-new-old-records-pushed-out-new-ones.md)
@@ -546,7 +549,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bugs/bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bugs/bug-new-stalls-were-waited-out-after-they-ended.md)
 - [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md) (**partly fixed**)
-- [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bugs/bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
+- [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bugs/bug-new-an-edit-at-the-upgrade-revives-a-key.md)
 - [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bugs/bug-new-a-new-store-took-another-number-of-shards.md)
 - [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bugs/bug-new-publish-stopped-every-scheduler.md) (**partly fixed**)
 - [After the store was made anew, `publish` took another first tenant](bugs/bug-new-a-new-store-took-another-first-tenant.md)
@@ -585,11 +588,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Tests took a rightful second ask to render for a fault](bugs/bug-new-a-test-counted-second-asks.md)
 - [A node could go on dialling a dead store node](bugs/bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bugs/bug-new-a-traceback-on-python-3-11-2.md)
-- [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**open**)
+- [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**partly fixed**)
 - [A node that lent its vote stalled on a backup with no seal, or deleted it](bugs/bug-new-a-lender-kept-unsealed-data.md)
 - [A resume from the last event lost its count of reasoning tokens](bugs/bug-new-a-resume-lost-its-reasoning-tokens.md)
 - [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md)
-- [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
+- [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md)
 - [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md)
 - [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md)
 - [A scheduler kept a thread and a quota for tenants that had gone](bugs/bug-new-departed-tenants-kept-threads.md)
@@ -600,3 +603,196 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md)
 - [A test took a `503` for a wrong outcome as the store returned](bugs/bug-new-a-look-up-as-the-store-returned.md)
 - [A store node was admitted with a copy of a damaged leader's log](bugs/bug-new-a-copy-of-a-damaged-leader.md)
+
+### Found at 4dbbd817, or while fixing those
+
+- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**open**)
+- [A fact that comes after its time was dropped is not billed](bugs/bug-a-late-fact-expires.md) (**open**)
+- [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
+- [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**open**)
+- [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**partly fixed**)
+- [A13: The store went on from two disks that were rolled back together](bugs/bug-a13-two-rolled-back-disks-and-a-third.md)
+- [A18: No metric showed a failed upload](bugs/bug-a18-no-metric-shows-a-failed-upload.md)
+- [A21: One secret authenticates everything](bugs/bug-a21-one-secret-for-everything.md) (**no bug**)
+- [A23: Some of the store's traffic crosses links unpaced](bugs/bug-a23-unpaced-store-traffic.md) (**open**)
+- [A39: A release that cannot adopt the nodes stops the machine](bugs/bug-a39-the-trial-adopts-no-node.md) (**open**)
+- [A44: A burst at several schedulers takes several buckets](bugs/bug-a44-a-burst-takes-several-buckets.md) (**open**)
+- [Abandoned calls escaped the limit on tokens](bugs/bug-abandoned-calls-escape-the-token-limit.md)
+- [A20: A new tenant inherited a dropped one's bill, records and cache](bugs/bug-added-tenant-inherits-a-dropped-one.md)
+- [Admitted faults of real engines that are no bugs](bugs/bug-admitted-engine-behaviour.md) (**no bug**)
+- [A completion's ending was sent though its record was only in memory](bugs/bug-an-unsaved-completion-was-sent.md)
+- [Anthropic's SDK lost the token ids of a stop sequence](bugs/bug-anthropic-sdk-skips-token-ids.md)
+- [The archive believed one witness, in three places](bugs/bug-archive-believed-one-witness.md)
+- [A backup after a rollback of every disk lacked the new writes](bugs/bug-backup-after-rollback-lacks-writes.md)
+- [A backup hung on one node's stalled disk](bugs/bug-backup-hangs-on-one-stalled-disk.md)
+- [A backup lacked what one archive had dropped](bugs/bug-backup-omits-what-one-archive-dropped.md)
+- [A backup trusted the damaged files at its place](bugs/bug-backup-trusts-its-damaged-files.md)
+- [Backups stopped after about 47 days](bugs/bug-backups-stop-after-some-weeks.md)
+- [A streamed call with several prompts hung after a loss of packets](bugs/bug-batch-hangs-after-a-network-blip.md)
+- [Our client had a call with several prompts billed twice](bugs/bug-batch-is-billed-twice-by-our-client.md)
+- [`cache_domain=null` named a shared cache](bugs/bug-cache-domain-of-no-value-is-shared.md)
+- [The chart could not start data-parallel engines](bugs/bug-chart-cannot-start-data-parallel-engines.md)
+- [The chart failed obscurely on about 2,500 tenants](bugs/bug-chart-fails-on-many-tenants.md)
+- [A chmod of the weights stopped a pod](bugs/bug-chmod-of-the-weights-stops-serving.md)
+- [Several choices shared one window](bugs/bug-choices-share-one-window.md)
+- [Our client cut a long call with several prompts at 600 s](bugs/bug-client-cuts-a-long-batch-at-600-s.md)
+- [Our client dropped a stream with several prompts at a short pause](bugs/bug-client-drops-a-batch-at-a-short-pause.md)
+- [`client_metadata` was refused](bugs/bug-client-metadata-is-refused.md)
+- [Our client replaced its caller's call key](bugs/bug-client-replaces-the-callers-call-key.md)
+- [`usage` and `explain` tried only one region](bugs/bug-commands-try-only-one-region.md)
+- [A crash while a restored store was founded stopped it](bugs/bug-crash-while-founding-stops-store.md)
+- [A stream looked dead while a custom tool's input was made](bugs/bug-custom-tool-input-is-not-streamed.md)
+- [A backup that was cut short restored short bills](bugs/bug-cut-backup-restores-short-bills.md)
+- [Two agents promised more KV cache than their engine had](bugs/bug-cut-off-agent-loses-its-claim.md) (**partly fixed**)
+- [A19: `revoke` overlooked a scheduler that was cut off](bugs/bug-cut-off-scheduler-is-not-named.md)
+- [A tool call that the limit cut passed as complete](bugs/bug-cut-tool-call-passes-as-complete.md)
+- [A node deleted the bucket's good copy of a file that it had found damaged](bugs/bug-damaged-file-is-deleted-from-the-bucket.md)
+- [A flipped bit in an archive's index hid final answers](bugs/bug-damaged-index-hides-final-answers.md)
+- [A lone store with a damaged table reported no usage](bugs/bug-damaged-lone-store-reports-no-usage.md)
+- [A data-parallel engine passed with old weights](bugs/bug-data-parallel-engine-passes-with-old-weights.md)
+- [A dead machine blocked every upgrade of the engines](bugs/bug-dead-machine-blocks-every-engine-upgrade.md)
+- [A dead machine's engine was never replaced](bugs/bug-dead-machines-engine-is-never-replaced.md)
+- [A frozen store node raised no alert under `up`](bugs/bug-dead-store-node-raises-no-alert.md)
+- [The default deadline allowed for one choice](bugs/bug-default-deadline-forgets-choices.md)
+- [A deferred request was never billed](bugs/bug-deferred-request-is-never-billed.md)
+- [Deleting a table's `.damaged` file emptied later backups](bugs/bug-deleted-damaged-file-empties-backups.md)
+- [The chart and the manifests sent prompts and keys in the clear](bugs/bug-deployments-send-prompts-in-the-clear.md)
+- [Disabled thinking got the greatest effort](bugs/bug-disabled-thinking-gets-most-effort.md)
+- [Discovery left data-parallel ranks idle](bugs/bug-discovery-leaves-ranks-idle.md)
+- [The error for a bare name with a point named nothing](bugs/bug-dotted-model-name-error-names-nothing.md)
+- [`drain --within 0` hid the streams that it cut](bugs/bug-drain-at-once-hides-lost-streams.md)
+- [`drain` called a running pod stopped](bugs/bug-drain-calls-a-running-pod-stopped.md)
+- [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
+- [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
+- [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
+- [An engine with another chat template served](bugs/bug-engine-with-another-template-serves.md)
+- [Engines with different parsers served one model](bugs/bug-engine-with-other-parsers-serves.md) (**partly fixed**)
+- [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)
+- [A failed response had no `response.failed`](bugs/bug-failed-response-never-says-failed.md)
+- [Running one scheduler fewer blocked verdicts](bugs/bug-fewer-schedulers-block-verdicts.md)
+- [The fleet file merged its tenant with one that `add` had made](bugs/bug-file-merges-its-tenant-with-an-added-one.md)
+- [A final answer stopped being final](bugs/bug-final-answer-stops-being-final.md)
+- [A prompt that had finished failed its call ten minutes later](bugs/bug-finished-prompt-fails-its-batch.md)
+- [The first chat's tools lifted the model's limit on a reply](bugs/bug-first-chats-tools-lift-the-reply-limit.md)
+- [A new cluster's first edit was told that the store had no majority](bugs/bug-first-edit-denies-the-majority.md)
+- [`--first-wins` restored the older of a place's two stores](bugs/bug-first-wins-restores-the-older-store.md)
+- [New requests were taken for expired](bugs/bug-fresh-facts-are-taken-for-expired.md)
+- [The front broke a stream that it could not resume](bugs/bug-front-breaks-a-stream-at-a-pause.md)
+- [The front did not resume a list of one prompt](bugs/bug-front-does-not-resume-a-list-of-one-prompt.md)
+- [The front failed calls that it could repeat](bugs/bug-front-fails-calls-that-it-could-repeat.md)
+- [The front gave up on a slow upload](bugs/bug-front-gives-up-on-a-slow-upload.md)
+- [The front had a call with several prompts billed twice](bugs/bug-front-has-a-batch-billed-twice.md)
+- [The front was silent while it looked for a scheduler](bugs/bug-front-is-silent-while-it-looks-for-a-scheduler.md)
+- [A full archive never uploaded after a restart](bugs/bug-full-archive-never-uploads-after-a-restart.md)
+- [A trio that was half retired blocked verdicts](bugs/bug-half-retired-trio-blocks-verdicts.md)
+- [Alerts paged for what the fleet does not have](bugs/bug-healthy-fleet-pages-for-a-controller.md)
+- [A reply with hidden reasoning was billed for no tokens](bugs/bug-hidden-reasoning-is-billed-as-nothing.md)
+- [A reply with hidden reasoning was not streamed](bugs/bug-hidden-reasoning-is-not-streamed.md)
+- [An offer of HTTP/2 dropped the query](bugs/bug-http2-offer-drops-the-query.md)
+- [An idle fleet refused a large call however often it was sent](bugs/bug-idle-fleet-refuses-a-batch-for-ever.md)
+- [A JSON fleet file lost the first of two equal keys](bugs/bug-json-fleet-repeated-key-is-dropped.md)
+- [K16: A revoked key worked for a moment during a hand-over](bugs/bug-k16-revoked-key-during-a-hand-over.md)
+- [One tenant's large prompts held up others in the late queue](bugs/bug-large-prompts-block-the-late-queue.md)
+- [Messages could lose a later system message](bugs/bug-later-system-message-is-placed-otherwise.md)
+- [The later of two completed tries can be the one that is billed](bugs/bug-later-try-is-billed-and-first-is-waived.md) (**open**)
+- [A lone store forgot a log whose configuration had a bad byte](bugs/bug-lone-store-with-a-bad-config-byte-forgets-a-log.md)
+- [A lone store whose log had lost its end stopped billing](bugs/bug-lone-store-with-a-short-log-stops-billing.md)
+- [A conversation over the window could not be counted](bugs/bug-long-conversation-cannot-be-counted.md)
+- [A long prompt killed CPU engines that had no prefix cache](bugs/bug-long-prompt-kills-engines-without-a-cache.md)
+- [A long reply could not fail over a narrow link](bugs/bug-long-reply-cannot-fail-over-a-narrow-link.md)
+- [Look-ups expired while two archives had the records](bugs/bug-lookups-expire-while-two-archives-have-them.md)
+- [A machine could not return after a rollout](bugs/bug-machine-cannot-return-after-a-rollout.md) (**partly fixed**)
+- [Messages dropped `is_error`, `input_examples` and `allowed_callers`](bugs/bug-messages-ignores-is-error.md)
+- [The metrics counted each connection of a request as an unfinished request](bugs/bug-metrics-count-each-resume-as-a-failed-request.md)
+- [A missing file of a table emptied later backups](bugs/bug-missing-table-file-empties-backups.md)
+- [Mistral's settings escaped the digests](bugs/bug-mistral-settings-escape-the-digests.md)
+- [A limit on a model lapsed in its rollout](bugs/bug-model-limit-lapses-in-a-rollout.md)
+- [A name or a hash could end with a line break](bugs/bug-name-with-a-newline-cannot-be-removed.md)
+- [New: A node could read half of a new pair of certificate files](bugs/bug-new-certificates-read-in-two-halves.md)
+- [R6: A node on an IPv6 address crashed](bugs/bug-node-on-ipv6-crashes.md)
+- [Null counts broke typed clients of Responses](bugs/bug-null-cached-tokens-break-responses.md)
+- [One bad file stopped every backup of a lone store](bugs/bug-one-bad-file-stops-backups-of-a-lone-store.md)
+- [One call key bought many samples](bugs/bug-one-call-key-buys-free-samples.md) (**partly fixed**)
+- [One crash of a data-parallel server failed a stream](bugs/bug-one-crash-of-two-ranks-fails-a-stream.md)
+- [One hang-up stopped the archive from dropping anything](bugs/bug-one-hang-up-stops-the-archive-dropping.md)
+- [One large file stopped uploads for good (R10)](bugs/bug-one-large-file-stops-uploads-for-good.md)
+- [One server under two addresses got two pods](bugs/bug-one-server-gets-two-pods.md)
+- [One setting crashed every scheduler at every start](bugs/bug-one-setting-kills-every-scheduler.md)
+- [One tenant filled the queue of a model with no pod](bugs/bug-one-tenant-fills-a-cold-models-queue.md)
+- [One tenant's grammars could take an engine's whole compiler](bugs/bug-one-tenants-grammars-take-the-compiler.md)
+- [One unanswered upload stopped all others for an hour](bugs/bug-one-unanswered-upload-stops-all-for-an-hour.md)
+- [An open stream got no pod for its model](bugs/bug-open-stream-gets-no-pod-for-its-model.md)
+- [The operator was told that a request did not exist](bugs/bug-operator-is-told-a-request-does-not-exist.md)
+- [The refusal of a server's tool did not name it](bugs/bug-optional-web-search-refuses-every-turn.md)
+- [Edits that overlapped were told that the store had no majority (R18)](bugs/bug-overlapping-edits-deny-the-majority.md)
+- [An adapter was served after its files were overwritten](bugs/bug-overwritten-adapter-is-served.md)
+- [A paused or lost aggregator refilled token buckets](bugs/bug-paused-scheduler-refills-token-limits.md)
+- [A settler that woke counted verdicts twice in its metrics](bugs/bug-paused-settler-counts-verdicts-twice.md)
+- [Pods took keys that a command had revoked](bugs/bug-pod-doors-take-revoked-keys.md)
+- [A rise in spot prices retired a model's last pod](bugs/bug-price-change-retires-a-models-last-pod.md)
+- [A prompt that no pod read was billed](bugs/bug-prompt-that-no-pod-read-is-billed.md)
+- [`publish` forgot the options of `up`](bugs/bug-publish-turns-shedding-back-on.md)
+- [Pods ignored a published limit on their memory](bugs/bug-published-memory-limit-is-ignored.md)
+- [Quick replies missed their deadlines from 17 streams on](bugs/bug-quick-replies-miss-deadlines-from-17-streams.md)
+- [One machine or one drain could take two recorders](bugs/bug-recorders-share-a-fate.md)
+- [The metrics counted a prompt at its grant, before its call was accepted](bugs/bug-refused-prompts-are-counted-as-accepted.md)
+- [A bucket that refused uploads kept the archive from dropping anything (R2)](bugs/bug-refusing-bucket-fills-the-disk.md)
+- [A region without pods hid a reply that could not fit](bugs/bug-region-without-pods-hides-a-reply-that-cannot-fit.md)
+- [Going back to an earlier trio made outcomes unknown](bugs/bug-regrouping-back-makes-outcomes-unknown.md)
+- [A rejected request was quoted in a pod's log](bugs/bug-rejected-request-is-quoted-in-the-log.md)
+- [The chart did not give a removed model its hour](bugs/bug-removed-model-is-not-given-its-hour.md)
+- [A repeated backup crawled after four weeks](bugs/bug-repeated-backup-crawls-after-weeks.md)
+- [A repeated call was billed twice in a partition](bugs/bug-repeated-call-billed-twice-in-partition.md)
+- [Replacing the store's disks in turn destroyed the archive](bugs/bug-replacing-disks-in-turn-loses-archive.md)
+- [A call that its engine rejected was billed](bugs/bug-request-that-got-400-is-billed.md)
+- [Requests after a restore onto a small disk were not billed](bugs/bug-requests-after-restore-are-not-billed.md)
+- [A second `migrate` billed old requests again](bugs/bug-rerun-of-migrate-bills-twice.md)
+- [Responses answered a part that had no text](bugs/bug-responses-answers-a-part-with-no-text.md)
+- [Responses dropped a message's `tool_calls`](bugs/bug-responses-drops-a-messages-tool-calls.md)
+- [Responses dropped a tool's fields, and one of two tools of one name](bugs/bug-responses-ignores-allowed-callers.md)
+- [A restart beside a dead recorder blocked verdicts, unseen](bugs/bug-restart-beside-a-dead-recorder-blocks-verdicts.md)
+- [A restore can give a new tenant an old one's id](bugs/bug-restore-gives-a-new-tenant-the-old-ones-id.md) (**open**)
+- [A restore hid the keys that a disk had lost](bugs/bug-restore-hides-keys-that-a-disk-lost.md)
+- [A restore skipped an archive behind a link](bugs/bug-restore-skips-a-linked-archive.md)
+- [`up` did not migrate old disks that were restored](bugs/bug-restored-old-disks-are-not-migrated.md)
+- [A resume without its call key had the call billed twice](bugs/bug-resume-forgets-its-call-key.md)
+- [The resume of a removed model's stream never ended](bugs/bug-resume-of-a-removed-model-never-ends.md)
+- [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
+- [A reply that was resumed before its first token lost its cache hit](bugs/bug-resumed-reply-loses-its-cache-hit.md)
+- [A removed model's files were needed for ever](bugs/bug-retired-models-files-block-roll.md)
+- [A region that returned made outcomes unknown](bugs/bug-returning-region-makes-outcomes-unknown.md)
+- [An upgrade with `--reuse-values` failed on the new `tls` setting](bugs/bug-reused-values-lack-tls.md)
+- [`revoke --all` left a key working](bugs/bug-revoke-all-leaves-a-key.md)
+- [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
+- [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
+- [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
+- [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
+- [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
+- [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)
+- [A pod that could not start kept its GPU after its model was rolled back](bugs/bug-rolled-back-models-pod-keeps-its-gpu.md)
+- [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)
+- [A second `roll` ended every node](bugs/bug-second-roll-kills-the-cluster.md)
+- [A second `up` gave the cluster's key to another tenant](bugs/bug-second-up-gives-first-key-to-another-tenant.md)
+- [A second upgrade was not migrated](bugs/bug-second-upgrade-is-not-migrated.md)
+- [`set` gave a key that outlived its tenant](bugs/bug-set-gives-a-key-that-outlives-its-tenant.md)
+- [Nobody settled when a settler and its stand-in lost the store](bugs/bug-settler-and-its-stand-in-lose-the-store.md)
+- [A failover to a smaller window cut a reply short](bugs/bug-smaller-window-cuts-a-reply-short.md)
+- [A leader whose disk stalled stopped billing](bugs/bug-stalled-leader-stops-usage.md)
+- [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md)
+- [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md) (**partly fixed**)
+- [Stopping every node at once lost the last scheduler's records](bugs/bug-stopping-every-node-loses-completions.md)
+- [Killing the store crashed a scheduler](bugs/bug-store-kill-crashes-a-scheduler.md)
+- [A limit of `90.000` was 90](bugs/bug-thousands-point-cuts-tenants-limit.md)
+- [Clients did not recognise our error for a long prompt](bugs/bug-too-long-prompt-is-not-recognised.md)
+- [`tool_choice` with no tools was refused](bugs/bug-tool-choice-without-tools-is-refused.md)
+- [Totals could stand still with no sign](bugs/bug-totals-stand-still-in-silence.md)
+- [Our transport spoiled a gzipped stream](bugs/bug-transport-spoils-a-gzipped-stream.md)
+- [`truncate_prompt_tokens: -1` cut a prompt that fitted](bugs/bug-truncation-cuts-a-prompt-that-fits.md)
+- [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**open**)
+- [Tries that never complete are each billed](bugs/bug-unfinished-tries-are-each-billed.md) (**not a bug**)
+- [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)
+- [An upgrade beside a dead store node stopped the store](bugs/bug-upgrade-beside-a-dead-store-node-stops-writes.md)
+- [An upgraded settler waived a call's only try](bugs/bug-upgraded-settler-waives-a-sole-try.md)
+- [`usage` left a short CSV](bugs/bug-usage-csv-stops-at-a-name.md)
+- [A waiver vanished after the final answer](bugs/bug-waiver-vanishes-after-final-answer.md)
+- [A scheduler that woke undid a confirmed setting](bugs/bug-woken-scheduler-undoes-a-confirmed-setting.md)

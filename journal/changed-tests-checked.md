@@ -360,3 +360,23 @@ Three changes of the product were also tried with throwaway scripts, and a fourt
 | Settling, on 177 seeds with kills, lost replies, repeated facts and settlers of 5dd928bc alongside | The count of requests was always exact. Lost entries were not tried |
 | Three nodes found a store at once, 4 times | Each time, one id on all three disks |
 | Ranking a region in fewer passes | **One bug, now fixed:** the ablation `no-decode-pool` listed no server as a light or next decoder |
+
+## The bug fixes after 4dbbd817
+
+Models that had written none of the changes read them, each for one part of the code. Files that only gained lines are left out.
+
+| Change | Verdict |
+|---|---|
+| `api/test_request_cost.py` allows 0.85 to 1.0 syncs a request, and not 0.32 to 0.36. It also allows more messages and twice the room | **Looser.** It is the cost of [recording before telling](recording-before-telling.md) |
+| `records/test_recorder.py`: the first ending after a cut may take 0.75 s, and not 0.25 s | It follows from trying every region first. The rest is stricter |
+| `api/test_record_safety.py`: two tests that required an unsaved completion are a saved and an unsaved case | Stricter, but only the unsaved case tries the timer |
+| `api/test_true_outcomes.py` takes the store away before one request, and not during it | Narrower. It follows from the new rule |
+| `api/test_two_completions.py` and `records/test_settler.py`: a silent trio is waited for until it is retired | They follow the new rule. Two expected failures now pass |
+| `api/test_outcomes.py`, `test_cache_hits.py` and `test_across_regions.py` | They follow the new bills and truncation. A stream's `null` hit is an expected failure |
+| `records/test_lost_verdicts.py` | An expected failure now passes. It accepts that one request counts as both billed and waived, which is a known issue |
+| The campaign's `checks.py`, `faults.py` and `run.py`, and the audit's `bills.py` | Stricter: the excuse for unsaved ends is gone, and a final answer must stay identical. A waived request must have no token, and a refused one may have no record |
+| `store/test_other_histories.py` takes an operator's step where the store mended itself | The same assertions. The changelog states the cost |
+| The archive's rig and mock bucket | As strict |
+| The tests of tenants, publishing and `up` | Stricter, or as strict |
+| The tests of the chart and manifests run over TLS | As strict. The rig does not check that the certificate names the Service |
+| `alerts_test.yml` lost the cases of `RequestLogLosingRecords` | They went with their alert, since no fact is dropped |

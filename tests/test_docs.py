@@ -155,6 +155,11 @@ def test_all_that_the_docs_name_exists(check: Callable[[Path], Iterator[str]], p
     assert not problems, "\n".join(problems)
 
 
+def test_the_readme_names_every_known_issue_in_order() -> None:
+    listed = re.findall(r"^### (.*)", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    assert listed == re.findall(r"- \[(.*)\]\(docs/known-issues.md#", (ROOT / "README.md").read_text())
+
+
 def test_each_kind_of_mistake_is_found(tmp_path: Path) -> None:
     page = tmp_path / "page.md"
     page.write_text(
