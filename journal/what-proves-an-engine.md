@@ -43,3 +43,5 @@ to join an engine with a long queue, where a test allows 60.
 
 I also left `--dtype` and the flags that name files to the probes. A model that tested the change then had float16 pass for bfloat16, and a template pass that differs only when thinking is off.
 The precision is now compared, and such a file is digested. A flag that names a folder, or a file that the pod cannot read, leaves the engine unproven.
+
+And I forgot that the chart rolls out any change of `engine.args`. With a new parser, it ended the only engine and started one that was refused. The chart now refuses that upgrade while the model has a ready pod.

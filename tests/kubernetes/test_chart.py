@@ -106,6 +106,9 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
         async with site.under_load("lull"):
             await until(lambda: len(site.ready("pod")) == 1)
 
+        parsing = values["engine"] | {"args": [*values["engine"]["args"], "--reasoning-parser=qwen3"]}
+        assert "a new name" in await site.helm(values | {"engine": parsing})
+
         engine = {"resources": {"limits": {"nvidia.com/gpu": 2}}}
         values["models"].append({"name": "Org/Other", "folder": "tiny", "engine": engine})
         assert not await site.helm(values)

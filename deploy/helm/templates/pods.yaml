@@ -5,6 +5,8 @@
 {{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
 {{- end }}
+{{- $flagsDigest := include "flagsDigest" $engine.args }}
+{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "digest" $flagsDigest) }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1
@@ -17,6 +19,7 @@ template:
     annotations:
       lanternfall/model: {{ quote .name }}
       lanternfall/fleet-digest: {{ include "fleetDigest" $ }}
+      lanternfall/flags-digest: {{ quote $flagsDigest }}
   spec:
     {{- include "pod" $ | nindent 4 }}
     automountServiceAccountToken: false

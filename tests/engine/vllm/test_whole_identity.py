@@ -111,6 +111,11 @@ def test_a_precision_is_the_same_whether_a_flag_or_the_model_sets_it(tmp_path):
     assert unset == same != other
 
 
+def test_the_chart_guards_each_flag_that_an_engine_would_be_refused_for():
+    guarded = (Path(__file__).parents[3] / "deploy/helm/templates/_engine_flags.tpl").read_text().split()
+    assert {name.removeprefix("--") for name in launch.flags_among([])} <= set(guarded)
+
+
 def launch_of(*words: str) -> Launch:
     """Runs a process that has those arguments, and only listens."""
     code = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
