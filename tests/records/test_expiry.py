@@ -6,7 +6,10 @@ import pytest
 
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
 from lanternfall.records.log import History
+from lanternfall.records.lookups import Expired
+from lanternfall.records.outcome import outcome
 from lanternfall.records.usage import Query, export_usage
+from lanternfall.records.verdicts import append_verdicts, verdict_of
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
 
 OLD = ended(request(0, arrived_ms=NOON_MS + 5000))
@@ -75,6 +78,15 @@ async def test_drops_restarts_and_repeated_facts_change_no_bill(rig, seed):
     await rig.ship(*map(ended, unended))
     assert await requests_billed(rig) == 60
     assert rig.store.dropped_through[0] > rig.store.end(0) / 2
+
+
+async def test_a_migrated_request_whose_verdict_was_dropped_has_expired():
+    rig = Rig()
+    await append_verdicts(rig.log, 0, [verdict_of(outcome([OLD]))])
+    await rig.settle()
+    rig.drop_released()
+    with pytest.raises(Expired):
+        await rig.look_up(OLD.request)
 
 
 def test_horizons_stay_few_and_are_never_early():

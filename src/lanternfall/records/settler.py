@@ -410,7 +410,8 @@ class Settler:
     def _note_horizon(self) -> None:
         if self.through > self._horizons[-1].through:
             # The marks bound it, so that one scheduler's wrong clock cannot make later requests seem expired.
-            latest = Horizon(self.through, min(self._begun_ms, self.now_ms + _MARKS_LAG_MS))
+            bound_ms = self.now_ms + _MARKS_LAG_MS if self.now_ms else FOREVER_MS
+            latest = Horizon(self.through, min(self._begun_ms, bound_ms))
             self._horizons = thinned([*self._horizons, latest])
 
     def _drop(self, number: int) -> None:
@@ -497,6 +498,7 @@ class Settler:
                     freed += _FACT_SIZE * len(pending.facts)
                 else:
                     page.last_arrival_ms = max(page.last_arrival_ms, verdict.arrived_ms)
+                    self._begun_ms = max(self._begun_ms, verdict.arrived_ms)
         self._resize(page, len(firsts) - freed)
         return firsts
 
