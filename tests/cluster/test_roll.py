@@ -99,12 +99,13 @@ def test_a_release_that_cannot_adopt_the_nodes_leaves_them_running(tmp_path):
             source.write("\ndel Supervisor.adopt\n")
         builds.install("later")
         up = psutil.Process(scheduler.pid).parent()
-        with subprocess.Popen([builds.command, "roll", "--force", f"--state={cluster.state}"]) as rolling:
+        command = [builds.command, "roll", "--force", f"--state={cluster.state}"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as rolling:
             eventually(
                 lambda: rolling.poll() is not None or up.status() == psutil.STATUS_ZOMBIE, within_s=240
             )
             rolling.kill()
-        assert up.status() != psutil.STATUS_ZOMBIE
+            assert up.status() != psutil.STATUS_ZOMBIE and b"adopt" in rolling.stderr.read()
 
 
 def test_a_model_with_one_pod_is_found_before_any_node_is_restarted(start_cluster):
