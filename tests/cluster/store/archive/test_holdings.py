@@ -18,8 +18,9 @@ from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.backup import back_up
-from lanternfall.cluster.store.lone_disk import require_whole_streams
+from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
 from lanternfall.cluster.store.restore import restore
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
@@ -283,6 +284,22 @@ async def test_nor_does_it_run_on_a_log_that_has_lost_its_configuration(rig, fau
     fault(rig.disk / "jetstream/$G/streams/records-0")
     with pytest.raises(InputError, match="has lost part of `records-0`"):
         require_whole_streams(rig.disk)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No checkpoint or archive has seen them.")
+async def test_a_lone_node_that_has_lost_only_its_newest_messages_uses_no_number_again(rig):
+    await rig.create(stream_configs()[0])
+    seqs = [(await rig.connection.ask("records-0.f.0", b""))["seq"] for _ in range(2)]
+    rig.server.kill()
+    rig.server.wait()
+    (block,) = rig.disk.glob("jetstream/*/streams/records-0/msgs/*.blk")
+    os.truncate(block, block.stat().st_size // 2)
+    block.with_name("index.db").unlink(missing_ok=True)
+    await asyncio.to_thread(
+        skip_lost_ends, StoreSite("a", 0, "a", "a", "127.0.0.1", 0, 0, rig.disk, b"secret")
+    )
+    await rig.start_server()
+    assert (await rig.connection.ask("records-0.f.0", b""))["seq"] not in seqs
 
 
 @pytest.mark.parametrize("is_cut_short", [False, True])
