@@ -161,7 +161,10 @@ async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, wes
     await asyncio.sleep(0.5)
     answer = (await east.look_up(first.id)).json()
     assert not answer["final"]
+    # The leap makes the completion look a minute old, so no settler would wait for a receipt that came apart.
+    rig.is_store_away = True
     await finish(west, resumed, 60)
+    await recorded(west)
     assert await settled(rig, east, first, 60) == ("completed", 60, False)
 
 
