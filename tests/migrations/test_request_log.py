@@ -228,3 +228,15 @@ def test_up_migrates_a_store_that_was_restored_into_its_state_directory(tmp_path
         run_for_up(lambda: None, b"", tmp_path)
         assert not is_pending(tmp_path)
         shutil.rmtree(tmp_path / "disks/store-0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A finished migration reads no watermarks.")
+async def test_a_scheduler_that_is_killed_after_a_migration_is_waited_for(tmp_path, no_waiting):
+    async with old_store("5f4403d7", tmp_path) as store:
+        await store.migrate(store.disks)
+        table = Table(store.connection, watermarks.TABLE)
+        entry = msgspec.msgpack.decode((await table.get("home-scheduler-0")).value)
+        entry[0] += 60_000  # It has run again.
+        await table.put("home-scheduler-0", msgspec.msgpack.encode(entry))
+        awaited = (await store.migrate(None)).awaited
+    assert awaited == ["home-scheduler-0"]

@@ -3,9 +3,11 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from lanternfall.records.facts import decode_facts
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
-from lanternfall.records.log import History
+from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.lookups import Expired
 from lanternfall.records.outcome import outcome
 from lanternfall.records.usage import Query, export_usage
@@ -89,6 +91,19 @@ async def test_a_migrated_request_whose_verdict_was_dropped_has_expired():
         await rig.look_up(OLD.request)
 
 
+@pytest.mark.parametrize("lost", [["checkpoint.0"], ["checkpoint.0", "settled.0"]])
+async def test_a_recount_from_the_start_bills_no_dropped_request_again(rig, lost):
+    await rig.ship(OLD)
+    await rig.settle()
+    rig.drop_released()
+    rig.store.partitions[0][:] = [Entry(rig.store.end(0), Kind.GAP, 0, b"")]
+    for key in lost:
+        del rig.store.table[key]
+    await rig.settle()
+    await rig.ship(OLD)
+    assert await requests_billed(rig) == 1
+
+
 def test_horizons_stay_few_and_are_never_early():
     horizons = [Horizon(0, 0)]
     for number in range(1, 5001):
@@ -123,3 +138,12 @@ async def test_a_fact_that_comes_after_its_time_was_dropped_is_billed(rig):
     rig.drop_released()
     await rig.ship(ended(request(1, page=4)))
     assert await requests_billed(rig) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 does not read `carried_through`.")
+async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch):
+    def decode_as_before(body):
+        return [replace(fact, carried_through=0) for fact in decode_facts(body)]
+
+    monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
+    await test_a_request_that_waits_is_carried_so_that_the_rest_can_be_dropped(rig)

@@ -167,9 +167,10 @@ class Settler:
         self._skipped = start.skipped.copy()
         first = Horizon(start.through, self.now_ms + _MARKS_LAG_MS if start.through else 0)
         self._horizons = start.horizons or [first]
-        self._begun_ms = self._horizons[
-            -1
-        ].begun_ms  # Of the last request to begin, of those that it has read.
+        # Of the last request to begin, of those that it has read.
+        self._begun_ms = max(
+            (each.begun_ms for each in self._horizons if each.begun_ms < FOREVER_MS), default=0
+        )
         self._carrying: dict[
             int, tuple[int, Horizon]
         ] = {}  # By page: where its copies end, and what they replace.
@@ -296,12 +297,16 @@ class Settler:
             else:
                 for pending in (each for page in self._pages.values() for each in page.pending.values()):
                     pending.may_be_counted = True
+            if not self.through:  # Its checkpoint was lost, so only the store's dates say what was dropped.
+                self._horizons = [Horizon(entry.sequence, FOREVER_MS)]
             self.through = entry.sequence
             self._note_horizon()
             self._unheld_until_ms = FOREVER_MS
         elif entry.kind is Kind.MARKS:
             mark = decode_mark(entry.body)
             self.coverage.add(mark)
+            if not self.now_ms and self._horizons[0].begun_ms == FOREVER_MS:
+                self._begun_ms = max(self._begun_ms, mark.through_ms + _MARKS_LAG_MS)
             if mark.through_ms > self.now_ms + _LONG_OUTAGE_MS:
                 self._patient_until_ms = mark.through_ms + _CATCH_UP_MS
             if self._unheld_until_ms == FOREVER_MS and mark.through_ms > self.now_ms:
