@@ -69,7 +69,7 @@ class DemandReporter:
             models={
                 name: _demand_for(pool, open_requests[pool])
                 for name, pool in self._pools.items()
-                if pool.offered or open_requests[pool]
+                if pool.offered or open_requests[pool] or pool.unserved
             },
             cells=self._digest.summarise(self._io.now_s()),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),

@@ -10,7 +10,7 @@ from lanternfall.engine.vllm.wire import check_counted, checked_answer
 from lanternfall_lab.emulation.fake_vllm import ending_after, reply_to
 from lanternfall_lab.fuzz.api.world import World, fleet_of_engines
 from tests.api.rig import completion, eventually, tenant
-from tests.engine.vllm.agents import added_up
+from tests.engine.vllm.agents import TOOLS, added_up
 from tests.engine.vllm.test_passthrough import AGENT
 from tests.engine.vllm.test_real_engine_paths import cached_tokens
 from tests.engine.vllm.test_real_engine_paths import rig as rig
@@ -59,11 +59,14 @@ async def test_an_unstreamed_tool_call_that_the_limit_cut_says_so(rig, is_cut, e
     assert (await site.look_up(whole.id)).json()["finish_reason"] == ending
 
 
-@pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}])
+@pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tools": TOOLS}])
 @pytest.mark.parametrize("stream", [True, False])
 async def test_hidden_reasoning_is_counted_and_stays_hidden_through_a_failover(rig, stream, grammar):
     rig.set_all(parses_reasoning=True)
-    site, body = await rig.start(), AGENT | grammar | {"include_reasoning": False, "temperature": 0}
+    site, body = (
+        await rig.start(),
+        AGENT | {"tools": TOOLS[:1]} | grammar | {"include_reasoning": False, "temperature": 0},
+    )
     shown = added_up((await site.run(body | {"include_reasoning": True})).events)[0]
     rig.set_all(breaks_after=30)
     if stream:
@@ -79,7 +82,7 @@ async def test_hidden_reasoning_is_counted_and_stays_hidden_through_a_failover(r
 async def test_a_reply_with_hidden_reasoning_is_streamed(rig):
     rig.set_all(parses_reasoning=True, token_s=0.02)
     site = await rig.start()
-    heard = await site.open(AGENT | {"include_reasoning": False, "max_tokens": 1000})
+    heard = await site.open(AGENT | {"include_reasoning": False, "max_tokens": 1000, "tools": TOOLS[:1]})
     await heard.until(lambda heard: "call 0 arguments" in added_up(heard.events).get(0, ()))
     assert any(engine.running_blocks for engine in rig.engines)
 
@@ -145,10 +148,11 @@ async def test_an_unstreamed_passthrough_that_is_abandoned_counts_against_the_to
     assert (await site.open(completion(1))).response.status_code == 429
 
 
-async def test_a_reply_that_a_stop_string_ends_has_its_cache_hit(rig):
+@pytest.mark.parametrize("tokens", [1, 5])
+async def test_a_reply_that_a_stop_string_ends_has_its_cache_hit(rig, tokens):
     del rig.engines[1]
-    site, body = await rig.start(), completion(1000, prompt=[5] * 300, temperature=0) | WITH_USAGE
-    text = added_up((await site.run(body | {"max_tokens": 5})).events)[0]["text"]
+    site, body = await rig.start(), completion(1000, prompt=[6] * 300, temperature=0) | WITH_USAGE
+    text = added_up((await site.run(body | {"max_tokens": tokens})).events)[0]["text"]
     rig.set_all(token_s=0.02)
     heard = await site.run(body | {"stop": text})
     assert (added_up(heard.events)[0]["finish_reason"], cached_tokens(heard)) == ("stop", 256)

@@ -412,8 +412,10 @@ class RemoteEngine(Engine[RemoteSequence]):
         def send_first() -> None:
             if sequence in self._decoding:
                 # A last token must not leave without its ending, or a failover would carry on past it. So it waits
-                # for `poll`, which reports the cache hit first. Passthrough deltas wait too.
-                waits = sequence.end != GOES_ON or sequence.deltas
+                # for `poll`, which reports the cache hit first. Passthrough deltas wait too, as does a token
+                # at which a scheduler may find a stop string.
+                may_stop = sequence.knows_hit and sequence.offer.reply and sequence.offer.reply.has_stops
+                waits = sequence.end != GOES_ON or sequence.deltas or may_stop
                 on_first_token(sequence, b"" if waits else sequence.take_rows(GOES_ON), GOES_ON)
 
         sequence.owner, self._decoding[sequence] = owner, None

@@ -55,4 +55,5 @@ def _has_grammar(fields: dict[str, Any]) -> bool:
         fields.get("response_format") not in (None, {"type": "text"})
         or fields.get("tool_choice") not in (None, "none", "auto")
         or bool(fields.get("structured_outputs"))
+        or any(tool.get("function", {}).get("strict") for tool in fields.get("tools") or ())
     )
