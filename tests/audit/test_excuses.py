@@ -387,3 +387,12 @@ with site.running(Path({str(tmp_path)!r}), []):
         while cluster.status() != psutil.STATUS_ZOMBIE:
             assert time.monotonic() < give_up_s
             time.sleep(0.01)
+
+
+@pytest.mark.parametrize(("after_s", "is_excused"), [(0.01, True), (2, False)])
+def test_a_completion_is_in_doubt_only_if_its_scheduler_died_as_it_ended(after_s, is_excused):
+    record, exchange = alone("plain")
+    amend(record, usage_in_doubt=True)
+    killed_s = exchange.attempts[0].closed_s + after_s
+    record.faults.append(Fault("SIGKILL scheduler", killed_s, killed_s + 5, ["a"]))
+    assert any("in doubt" in line for line in outcomes.is_true(record, exchange)) != is_excused

@@ -5,7 +5,8 @@ import pytest
 from lanternfall.cluster.store.disk import store_id
 from tests.migrations.frozen_state import NAMES, WITH_BACKUP, FrozenState
 
-pytestmark = pytest.mark.live
+# Tests of one state take turns, so one may wait through three runs of a cluster. Each step has its own limit.
+pytestmark = [pytest.mark.live, pytest.mark.timeout(900)]
 
 
 @pytest.mark.parametrize("name", NAMES)

@@ -14,6 +14,7 @@ RECOVERY_S = 10  # For a store to elect its leader once the fault has ended.
 # Before the deadline, from when a lost ending may be beyond fetching: always, and if nodes are held up.
 LAST_FETCH_S, LAST_FETCH_IN_TROUBLE_S = 0.6, 1.5
 CLOCKS_AGREE_S = 0.5
+RECEIPT_S = 1.0  # For a scheduler to save the fact that it has written an ending.
 _KILLS = ("SIGKILL", "kill", "wipe")
 
 
@@ -66,6 +67,21 @@ def lost_connections(record: Record, exchange: Exchange) -> list[Attempt]:
         and never_calm(record, _ended_by_s(exchange, made), stop.from_s)
         and not was_orderly(record, stop)
     ]
+
+
+def _lost_its_receipt(record: Record, exchange: Exchange) -> bool:
+    """Whether one of its schedulers was killed before it could record that the ending was written."""
+    return any(
+        kill.what.startswith(_KILLS)
+        and made.scheduler in kill.victims
+        and kill.from_s >= made.sent_s
+        and (
+            kill.from_s < made.closed_s + RECEIPT_S
+            or hindered(record, made.scheduler, made.closed_s, made.closed_s + RECEIPT_S)
+        )
+        for made in exchange.attempts
+        for kill in record.faults
+    )
 
 
 def _ended_by_s(exchange: Exchange, made: Attempt) -> float:
@@ -181,7 +197,8 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         yield f"it is {status} ({outcome['error']}), not {possible}"
     counts = outcome["usage"]["prompt_tokens"], outcome["usage"]["completion_tokens"]
     lost = lost_connections(record, exchange) if outcome.get("usage_in_doubt") else []
-    if outcome.get("usage_in_doubt") and not lost:
+    lacks_receipt = status == "completed" and _lost_its_receipt(record, exchange)
+    if outcome.get("usage_in_doubt") and not (lost or lacks_receipt):
         yield "its usage is in doubt, though no connection's end was lost"
     received = max(
         (
