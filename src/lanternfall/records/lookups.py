@@ -59,7 +59,7 @@ class Lookups:
         view: Callable[[RequestRef], Awaitable[View]],
         clock: Clock,
         retry_s: float = 0.2,
-        await_verdict_s: float = 4.5,
+        await_verdict_s: float = 6.5,
     ) -> None:
         """`await_verdict_s` counts from a reply's end. A verdict takes up to two thirds of it, in a busy fleet."""
         self._retry_s = retry_s
