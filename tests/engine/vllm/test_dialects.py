@@ -16,6 +16,7 @@ from pydantic import TypeAdapter
 from lanternfall.api.dialects import messages, responses
 from lanternfall.api.dialects.base import ReplyOptions
 from lanternfall.api.dialects.messages import MessagesEncoder
+from lanternfall.api.dialects.responses import ResponsesEncoder
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.deltas import BlockOrder
 from lanternfall.api.reply.transcript import DeltaSource, Transcript
@@ -247,3 +248,23 @@ def test_a_whole_call_that_omits_an_optional_parameter_is_run_after_a_stop_seque
     }
     reply = WholeReply(array("I"), [choice], Finish("tool_calls", "Done"))
     assert b'"stop_reason":"tool_use"' in messages_encoder().whole(reply, Usage(1, 0, 2))
+
+
+@pytest.mark.parametrize(
+    "is_resumable",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No smaller event can carry its id"
+            ),
+        ),
+    ],
+)
+def test_a_hidden_token_does_not_repeat_the_request(is_resumable):
+    echo = b'{"instructions":"Be brief"}'
+    options = ReplyOptions(
+        "req-1", 0, "model", True, False, False, False, "", True, "", is_resumable, echo, ""
+    )
+    assert b"Be brief" not in ResponsesEncoder(options, str).event(parsed({}), Usage(1, 0, 1)).pattern
