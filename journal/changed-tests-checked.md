@@ -380,3 +380,4 @@ Models that had written none of the changes read them, each for one part of the 
 | The tests of tenants, publishing and `up` | Stricter, or as strict |
 | The tests of the chart and manifests run over TLS | As strict. The rig does not check that the certificate names the Service |
 | `alerts_test.yml` lost the cases of `RequestLogLosingRecords` | They went with their alert, since no fact is dropped |
+| `api/test_true_outcomes.py` lets one reply end 4 s into a cut, and not at once | **Looser.** An earlier end may have a verdict, so it now gets `503`, which `records/test_bills.py` checks |

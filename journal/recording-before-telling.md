@@ -56,3 +56,17 @@ needs 160 (simulated). Its `200` already waits for the completion, so it no long
 Two things were seen in time. An engine's error can come while the open is being saved, and would have been a status on a
 slow disk and an event on a quick one, so it waits for the `200`. And a resume must still find a reply whose completion was
 withdrawn for a broken connection, so the rules for resumes skip such withdrawals.
+
+## Measured live
+
+This is `make bench` with `--warmup 15 --seconds 40`, on 32 AMD cores, three times each and alternately. It includes every other fix of that
+time. The host was busy in the first three of the six runs, and neither commit's first run was held. No reply was wrong or lost.
+
+| | `4dbbd817` | `93fc7a16` |
+|---|---|---|
+| A scheduler's CPU ms a request | 7.49, 7.26, 6.50 | 8.58, 8.07, 7.68 |
+| The cluster's cores | 13.4, 12.6, 11.6 | 14.9, 13.7, 12.9 |
+| Good, of 35,233 requests | 99.87%, 99.98%, 99.97% | 98.94%, 99.99%, 99.73% |
+| Refused | 0, 0, 0 | 225, 0, 44 |
+
+The refusals are new, and were not traced.

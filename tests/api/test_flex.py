@@ -32,7 +32,7 @@ def prompt_of(tokens, seed):
     return Random(seed).choices(range(1000, 50_000), k=tokens)
 
 
-async def ask(client, prompt, deadline_s):
+async def ask(client, prompt, deadline_s, on_accepted=lambda at_s: None):
     """Checks the reply. Returns its last chunk, and when the `200` came."""
     stream = await client.completions.create(
         model="lanternfall",
@@ -43,7 +43,7 @@ async def ask(client, prompt, deadline_s):
         extra_body={"service_tier": "flex", "ignore_eos": True},
         extra_headers={"X-Deadline-Ms": str(1000 * deadline_s)},
     )
-    accepted_s = time.monotonic()
+    on_accepted(accepted_s := time.monotonic())
     *chunks, last = [chunk async for chunk in stream]
     assert "".join(chunk.choices[0].text for chunk in chunks) == TOKENIZER.decode(expected(prompt, 5))
     return last, accepted_s
@@ -65,9 +65,12 @@ async def test_it_waits_for_idle_lanes_before_its_200_and_its_usage_and_record_a
     prompt = prompt_of(1100, seed=0)
     async with connect(cluster) as client:
         await ask(client, prompt, 600)
-        began_s = time.monotonic()
-        blockers = asyncio.gather(*[ask(client, prompt_of(10_000, seed), 600) for seed in (1, 2, 3)])
-        await asyncio.sleep(4)
+        began_s, accepted = time.monotonic(), []
+        blockers = asyncio.gather(
+            *[ask(client, prompt_of(10_000, seed), 600, accepted.append) for seed in (1, 2, 3)]
+        )
+        await asyncio.to_thread(eventually, lambda: len(accepted) == 3)
+        await asyncio.sleep(4)  # Idleness is averaged over time, and no route shows it.
         waiting = asyncio.create_task(ask(client, prompt, 3600))
         await asyncio.to_thread(eventually, lambda: metric(cluster, "lanternfall_scheduler_flex_waiting"))
         last, accepted_s = await waiting
