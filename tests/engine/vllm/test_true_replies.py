@@ -59,13 +59,16 @@ async def test_an_unstreamed_tool_call_that_the_limit_cut_says_so(rig, is_cut, e
     assert (await site.look_up(whole.id)).json()["finish_reason"] == ending
 
 
-@pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tools": TOOLS}])
+@pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tool_choice": "auto"}])
 @pytest.mark.parametrize("stream", [True, False])
 async def test_hidden_reasoning_is_counted_and_stays_hidden_through_a_failover(rig, stream, grammar):
     rig.set_all(parses_reasoning=True)
     site, body = (
         await rig.start(),
-        AGENT | {"tools": TOOLS[:1]} | grammar | {"include_reasoning": False, "temperature": 0},
+        AGENT
+        | {"tools": TOOLS[:1], "tool_choice": "none"}
+        | grammar
+        | {"include_reasoning": False, "temperature": 0},
     )
     shown = added_up((await site.run(body | {"include_reasoning": True})).events)[0]
     rig.set_all(breaks_after=30)

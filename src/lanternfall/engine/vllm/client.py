@@ -411,6 +411,8 @@ class VllmClient(EngineClient):
                 or (generation.may_be_cut and cold_tokens > self.block_tokens)
             ):
                 warmed = await self._one_token(prompt, salt, model)
+            elif generation.may_be_cut and not generation.handoff:
+                warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()
             # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
             held, is_fetching = list[Output](), generation.handoff is not None

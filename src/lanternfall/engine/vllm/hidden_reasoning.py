@@ -53,7 +53,7 @@ class ReasoningFilter:
 def _has_grammar(fields: dict[str, Any]) -> bool:
     return (
         fields.get("response_format") not in (None, {"type": "text"})
-        or fields.get("tool_choice") not in (None, "none", "auto")
+        # Some parsers and flags give even an optional tool a grammar.
+        or bool(fields.get("tools") and fields.get("tool_choice") != "none")
         or bool(fields.get("structured_outputs"))
-        or any(tool.get("function", {}).get("strict") for tool in fields.get("tools") or ())
     )
