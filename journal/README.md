@@ -664,6 +664,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`drain` called a running pod stopped](bugs/bug-drain-calls-a-running-pod-stopped.md)
 - [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
+- [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
 - [An engine with another chat template served](bugs/bug-engine-with-another-template-serves.md)
 - [Engines with different parsers served one model](bugs/bug-engine-with-other-parsers-serves.md) (**partly fixed**)
@@ -688,6 +689,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Alerts paged for what the fleet does not have](bugs/bug-healthy-fleet-pages-for-a-controller.md)
 - [A reply with hidden reasoning was billed for no tokens](bugs/bug-hidden-reasoning-is-billed-as-nothing.md)
 - [A reply with hidden reasoning was not streamed](bugs/bug-hidden-reasoning-is-not-streamed.md)
+- [A Responses stream repeated its request for each hidden token](bugs/bug-hidden-reasoning-repeats-the-request.md) (**partly fixed**)
 - [An offer of HTTP/2 dropped the query](bugs/bug-http2-offer-drops-the-query.md)
 - [An idle fleet refused a large call however often it was sent](bugs/bug-idle-fleet-refuses-a-batch-for-ever.md)
 - [A JSON fleet file lost the first of two equal keys](bugs/bug-json-fleet-repeated-key-is-dropped.md)
@@ -735,6 +737,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Pods ignored a published limit on their memory](bugs/bug-published-memory-limit-is-ignored.md)
 - [Quick replies missed their deadlines from 17 streams on](bugs/bug-quick-replies-miss-deadlines-from-17-streams.md)
 - [One machine or one drain could take two recorders](bugs/bug-recorders-share-a-fate.md)
+- [A recount after a restore billed expired facts again](bugs/bug-recount-after-restore-bills-expired-facts.md)
 - [The metrics counted a prompt at its grant, before its call was accepted](bugs/bug-refused-prompts-are-counted-as-accepted.md)
 - [A bucket that refused uploads kept the archive from dropping anything (R2)](bugs/bug-refusing-bucket-fills-the-disk.md)
 - [A region without pods hid a reply that could not fit](bugs/bug-region-without-pods-hides-a-reply-that-cannot-fit.md)
@@ -760,17 +763,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
 - [A reply that was resumed before its first token lost its cache hit](bugs/bug-resumed-reply-loses-its-cache-hit.md)
 - [A removed model's files were needed for ever](bugs/bug-retired-models-files-block-roll.md)
+- [An archive that returned had requests billed twice](bugs/bug-returning-archive-bills-twice.md)
 - [A region that returned made outcomes unknown](bugs/bug-returning-region-makes-outcomes-unknown.md)
 - [An upgrade with `--reuse-values` failed on the new `tls` setting](bugs/bug-reused-values-lack-tls.md)
 - [`revoke --all` left a key working](bugs/bug-revoke-all-leaves-a-key.md)
 - [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
+- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**open**)
+- [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**open**)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
 - [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)
 - [A pod that could not start kept its GPU after its model was rolled back](bugs/bug-rolled-back-models-pod-keeps-its-gpu.md)
 - [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)
+- [A second upgrade overlooks a killed scheduler](bugs/bug-second-migrate-overlooks-a-killed-scheduler.md) (**open**)
 - [A second `roll` ended every node](bugs/bug-second-roll-kills-the-cluster.md)
 - [A second `up` gave the cluster's key to another tenant](bugs/bug-second-up-gives-first-key-to-another-tenant.md)
 - [A second upgrade was not migrated](bugs/bug-second-upgrade-is-not-migrated.md)
