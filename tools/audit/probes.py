@@ -15,7 +15,6 @@ from tools.audit.streams import EXCUSED
 from tools.audit.traffic import Traffic
 from tools.audit.watch import leftovers
 
-FINAL_WITHIN_S = 30  # As for any other request. One look-up waits only a few seconds for a verdict.
 PATH = "/v1/completions"
 
 
@@ -107,9 +106,6 @@ async def lost_endings(traffic: Traffic) -> str | None:
         await asyncio.sleep(first.sent_s + wait_s - monotonic())
         await client.attempt(traffic.site, exchange, traffic.pick(set()), client.bookmarks(first)[-1], None)
         await traffic.look_up(exchange)
-        while not exchange.lookups[-1].final and monotonic() < first.sent_s + FINAL_WITHIN_S:
-            await asyncio.sleep(PULSE_GAP_S)
-            await traffic.look_up(exchange)
         if not (exchange.ending and exchange.lookups[-1].final):
             return [f"a resume after {wait_s} s got no ending, or no final outcome"]
         await asyncio.sleep(PULSE_GAP_S)  # For the watcher to say whether the machine held anything up.
