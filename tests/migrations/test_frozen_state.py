@@ -5,7 +5,7 @@ import pytest
 from lanternfall.cluster.store.disk import store_id
 from tests.migrations.frozen_state import NAMES, WITH_BACKUP, FrozenState
 
-# Tests of one state take turns, so one may wait through three runs of a cluster. Each step has its own limit.
+# A run of a cluster takes a minute, and may first wait for another run of the tests. Each step has its own limit.
 pytestmark = [pytest.mark.live, pytest.mark.timeout(900)]
 
 

@@ -147,3 +147,21 @@ async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(
 
     monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
     await test_a_request_that_waits_is_carried_so_that_the_rest_can_be_dropped(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="With no checkpoint, the store's dates decide.")
+async def test_a_new_request_is_billed_just_after_a_recount_began(rig):
+    await test_a_recount_from_the_start_bills_no_dropped_request_again(rig, ["checkpoint.0"])
+    await rig.ship(FRESH["a new request"])
+    assert await requests_billed(rig) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A void in the marks is waited on for six hours."
+)
+async def test_a_hang_up_from_before_a_restore_settles_soon_after_its_deadline(rig):
+    await rig.ship(ended(request(), ending="cancelled"))
+    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
+    for at_ms in NOON_MS + 60_000, DEADLINE_MS + 60_000:
+        await rig.mark(at_ms)
+    assert await requests_billed(rig) == 1
