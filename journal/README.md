@@ -665,6 +665,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
+- [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md) (**partly fixed**)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
 - [An engine with another chat template served](bugs/bug-engine-with-another-template-serves.md)
 - [Engines with different parsers served one model](bugs/bug-engine-with-other-parsers-serves.md) (**partly fixed**)

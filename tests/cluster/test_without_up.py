@@ -1,5 +1,6 @@
 """An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
 
+import signal
 import socket
 import sys
 import time
@@ -237,3 +238,25 @@ def test_a_scheduler_that_may_not_run_on_gives_its_streams_an_ending_and_records
     assert older.wait(60) == 2
     path = f"/v1/requests/{stream.response.headers['X-Request-Id']}"
     eventually(lambda: bare.get(name, path).json().get("status") == "cancelled", within_s=90)
+
+
+@pytest.fixture
+def with_a_pod_door(tmp_path):
+    with closing(BareCluster(tmp_path)) as cluster:
+        cluster.publish(replace(fleet_of(1), pod_doors=True))
+        for role, name in ("scheduler", FIRST), ("scheduler", SECOND), ("decode", "own-name"):
+            cluster.node(role, name, "us-east")
+        cluster.until_healthy(*cluster.urls)
+        yield cluster
+
+
+def test_an_edit_waits_for_no_pod_door_that_never_ran(with_a_pod_door):
+    with_a_pod_door.run("tenants", "revoke", "leaver", "--all")
+    eventually(lambda: with_a_pod_door.get("own-name", "/v1/models", "leaver").status_code == 401)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A scheduler lists only schedulers")
+def test_a_revocation_through_a_scheduler_names_a_silent_pod_door(with_a_pod_door):
+    with_a_pod_door.processes["own-name"].send_signal(signal.SIGSTOP)
+    through = f"--scheduler={with_a_pod_door.urls[FIRST]}"
+    assert "own-name" in with_a_pod_door.run("tenants", "revoke", "leaver", "--all", through, status=1)

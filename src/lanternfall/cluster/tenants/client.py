@@ -252,6 +252,7 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
             yield client
         return
     expected: dict[str, str]
+    left = set[str]()
     if isinstance(where, Path):
         manifest, expected = read_users_manifest(where), {}
     else:
@@ -260,6 +261,7 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
                 "; if the store is down, give `revoke` or `remove` a --scheduler"
             )
         expected = expected_schedulers(manifest.fleet, discovery.records)
+        left = {record.member.name for record in discovery.records if record.state == "left"}
     async with aclosing(AdminClient(manifest)) as admin:
         nodes = [node for node in manifest.nodes if node.running or manifest.is_supervised]
         client = TenantClient(
@@ -268,6 +270,7 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
         client.expect(expected)
         if manifest.fleet.pod_doors:
             client.kind_of_nodes = "schedulers and pods"
-            client.expect({node.name: node.url for node in manifest.nodes if node.role in POD_ROLES})
+            pods = [node for node in manifest.nodes if node.role in POD_ROLES and node.url]
+            client.expect({pod.name: pod.url for pod in pods if pod.running or pod.name not in left})
         await client.find_quickest()
         yield client
