@@ -381,3 +381,10 @@ Models that had written none of the changes read them, each for one part of the 
 | The tests of the chart and manifests run over TLS | As strict. The rig does not check that the certificate names the Service |
 | `alerts_test.yml` lost the cases of `RequestLogLosingRecords` | They went with their alert, since no fact is dropped |
 | `api/test_true_outcomes.py` lets one reply end 4 s into a cut, and not at once | **Looser.** An earlier end may have a verdict, so it now gets `503`, which `records/test_bills.py` checks |
+| The audit accepts `usage_in_doubt` on a completion whose scheduler was killed before it saved its receipt | The old rule forbade what the new records must say. The reader showed that the first version also excused a kill of another scheduler, or a much later one. Both are now refused, with tests. No wrong status or count can pass |
+| The audit's `bills.py`, read again | It accepted a waiver for a client that hung up on an open stream. It now refuses that, with a test |
+| The audit's probe of lost endings asked again for 30 s, after a verdict was late on a crowded machine | Undone. A look-up now waits 6.5 s for a verdict, and not 4.5 s. Why that verdict was late was not traced |
+| `migrations/test_frozen_state.py` has 900 s, and not 300 | **A higher limit.** Its tests wait for each other's lock. The assertions and each step's limits are the same |
+| `api/test_two_completions.py` holds the store away while one resume ends | The same assertions. It no longer covers a receipt that arrives apart from its completion |
+| `api/test_flex.py` waits until its blockers are accepted | As strict. It had failed once on a crowded machine, which could not be repeated |
+| The tests under `engine/vllm/` | Stricter, or as strict. The test of equal rendering times checks the padding, and no attack |

@@ -396,3 +396,30 @@ def test_a_completion_is_in_doubt_only_if_its_scheduler_died_as_it_ended(after_s
     killed_s = exchange.attempts[0].closed_s + after_s
     record.faults.append(Fault("SIGKILL scheduler", killed_s, killed_s + 5, ["a"]))
     assert any("in doubt" in line for line in outcomes.is_true(record, exchange)) != is_excused
+
+
+def test_a_kill_excuses_no_doubt_about_a_completion_at_another_scheduler():
+    record = honest()
+    amend(record, usage_in_doubt=True)
+    killed_s = record.exchanges[0].attempts[0].closed_s
+    record.faults = [Fault("SIGKILL scheduler", killed_s, killed_s + 5, ["a"])]
+    assert any("in doubt" in line for line in outcomes.is_true(record, record.exchanges[0]))
+
+
+def test_nor_does_one_that_comes_long_after_a_pause():
+    record, exchange = alone("plain")
+    amend(record, usage_in_doubt=True)
+    ended_s = exchange.attempts[0].closed_s
+    record.faults = [
+        Fault("SIGSTOP scheduler", ended_s, ended_s + 2, ["a"]),
+        Fault("SIGKILL scheduler", 300, 305, ["a"]),
+    ]
+    assert any("in doubt" in line for line in outcomes.is_true(record, exchange))
+
+
+@pytest.mark.parametrize(("status", "is_named"), [("failed", False), ("cancelled", True)])
+def test_a_prompt_is_not_waived_for_a_hang_up(status, is_named):
+    record, _ = alone("quitting")
+    amend(record, status=status, waived=True, id="req-1", usage={"completion_tokens": 0})
+    record.billed = {}
+    assert any(judge.totals_add_up(record)) == is_named

@@ -251,8 +251,8 @@ def with_a_pod_door(tmp_path):
 
 
 def test_an_edit_waits_for_no_pod_door_that_never_ran(with_a_pod_door):
-    with_a_pod_door.run("tenants", "revoke", "leaver", "--all")
-    eventually(lambda: with_a_pod_door.get("own-name", "/v1/models", "leaver").status_code == 401)
+    with_a_pod_door.run("tenants", "revoke", "leaver", "--all", status=0)
+    assert with_a_pod_door.get(FIRST, "/v1/models", "leaver").status_code == 401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A scheduler lists only schedulers")

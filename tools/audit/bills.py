@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 from time import monotonic
 
+from tools.audit.causes import hindered
 from tools.audit.outcomes import final_outcome
 from tools.audit.record import Exchange, Record
 from tools.audit.streams import EXCUSED
@@ -64,6 +65,8 @@ def totals_add_up(record: Record) -> Iterator[str]:
             if outcome.get("waived"):
                 if usage["completion_tokens"] or outcome["status"] == "completed":
                     yield f"{outcome['id']} is waived, though it repeats no call and its tokens were written"
+                elif outcome["status"] == "cancelled" and _left_an_open_stream(record, exchange):
+                    yield f"{outcome['id']} is waived, though its client hung up while it ran"
                 continue
             cached_tokens = usage["prompt_tokens_details"]["cached_tokens"] or 0
             counts = 1, usage["prompt_tokens"], cached_tokens, usage["completion_tokens"]
@@ -74,6 +77,13 @@ def totals_add_up(record: Record) -> Iterator[str]:
     for name in _TOTALS:
         if not final[name] <= (billed := record.billed.get(name, 0)) <= final[name] + unseen[name]:
             yield f"it has {billed} {name}, for {final[name]} in outcomes and up to {unseen[name]} unanswered"
+
+
+def _left_an_open_stream(record: Record, exchange: Exchange) -> bool:
+    return all(
+        made.status == 200 and not hindered(record, made.scheduler, made.sent_s, made.closed_s)
+        for made in exchange.attempts
+    )
 
 
 def _sent(record: Record) -> list[Exchange]:

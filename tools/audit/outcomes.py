@@ -77,9 +77,12 @@ def _lost_its_receipt(record: Record, exchange: Exchange) -> bool:
         and kill.from_s >= made.sent_s
         and (
             kill.from_s < made.closed_s + RECEIPT_S
-            or hindered(record, made.scheduler, made.closed_s, made.closed_s + RECEIPT_S)
+            or (
+                hindered(record, made.scheduler, made.closed_s, made.closed_s + RECEIPT_S)
+                and never_calm(record, made.closed_s, kill.from_s)
+            )
         )
-        for made in exchange.attempts
+        for made in [each for each in exchange.attempts if each.completed] or exchange.attempts
         for kill in record.faults
     )
 
