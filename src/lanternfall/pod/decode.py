@@ -17,10 +17,11 @@ from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.frames import EarlyFrames, OwningSchedulers
 from lanternfall.pod.kv_replication import Replicas
 from lanternfall.pod.moves import ask_for_moves
-from lanternfall.pod.replay import ReplayBuffer, ReplaySender, StoppedReply, replay_of
+from lanternfall.pod.replay import ReplayBuffer, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Message
+from lanternfall.protocol.pieces import PieceSender
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import (
     Attach,
@@ -71,7 +72,7 @@ class DecodeStreams:
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, DecodeStream] = {}
         self.replay_buffer = ReplayBuffer()
-        self._replays = ReplaySender(pod)
+        self._replays = PieceSender(pod)
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
         self.owners = OwningSchedulers(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
@@ -371,8 +372,9 @@ class DecodeStreams:
     def attach(self, scheduler: str, attach: Attach) -> None:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
         stream = self.by_attempt.get(attach.attempt) or self._by_name.get(attach.name)
+        region = self._pod.region_of(scheduler)
         if stream is None:
-            self._replays.send(scheduler, attach.attempt, self.replay_buffer.replay(attach))
+            self._replays.send(scheduler, region, attach.attempt, self.replay_buffer.replay(attach))
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             resumed_s = self._io.now_s() - self._pod.delay_to_s(scheduler) - attach.age_s
@@ -385,7 +387,7 @@ class DecodeStreams:
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self.owners.number_of(scheduler))
-        self._replays.send(scheduler, attach.attempt, self._replay_running(stream, attach))
+        self._replays.send(scheduler, region, attach.attempt, self._replay_running(stream, attach))
 
     def _replay_running(self, stream: DecodeStream, attach: Attach) -> Iterator[Message]:
         """The reply may grow or end while its pieces wait for a link, so this goes on until it has caught up."""

@@ -1,22 +1,26 @@
-"""Carries an offer that is too large for one message on a link between regions.
+"""Carries what is too large for one message on a link between regions.
 
 A sender's quota on a link guarantees room for one prompt of `DEFAULT_CONTEXT_TOKENS` at an instant. A longer one
 is sent in pieces, which the quota spreads over time. If any piece is lost, so is the offer.
 """
 
+from collections.abc import Iterator
 from typing import Annotated
 
-import msgspec
-from msgspec import Meta
+from msgspec import Meta, msgpack
 
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.message import Id, Message
+from lanternfall.protocol.node import Node
 from lanternfall.protocol.serving import Offer
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _PIECE_BYTES = 2**18
 _MAX_PIECES = 64
 _MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
+_QUEUED_S = 0.5  # The most of the link's queue that pieces fill.
+_QUOTA_SHARE = 0.8
 
 
 class OfferPiece(Message, tag="OfferPiece"):
@@ -31,7 +35,7 @@ def for_a_link(offer: Offer) -> list[Message]:
     so_far_tokens = len(offer.reply.so_far) // TOKEN_BYTES if offer.reply else 0  # It carries those twice.
     if offer.context_tokens + so_far_tokens <= DEFAULT_CONTEXT_TOKENS:
         return [offer]
-    content = msgspec.msgpack.encode(offer)
+    content = msgpack.encode(offer)
     starts = range(0, len(content), _PIECE_BYTES)
     return [
         OfferPiece(offer.attempt, index, len(starts), content[start : start + _PIECE_BYTES])
@@ -54,6 +58,58 @@ class OfferAssembler:
             return None
         del self._unfinished[key]
         try:
-            return msgspec.msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer)
+            return msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer)
         except ValueError:
             return None
+
+
+class PieceSender:
+    """Sends an attempt's offer or replay in pieces, no faster than a link on the way will take them.
+
+    A link's pacer queues two seconds of a node's quota and drops the rest, and either can be many times that.
+    So pieces are made only as they can go, which also leaves room on the link for the node's other streams.
+    """
+
+    def __init__(self, node: Node) -> None:
+        self.unfinished: dict[int, Iterator[Message]] = {}  # By attempt.
+        self._node, self._io = node, node.io
+        # By region: when the link will have carried what it was given.
+        self._sent_by_s: dict[str, float] = {}
+
+    def send(self, to: str, region: str, attempt: int, pieces: Iterator[Message]) -> None:
+        """The first piece goes at once, so a short reply never waits for a long one."""
+        if attempt not in self.unfinished:
+            self.unfinished[attempt] = pieces
+            self._go_on(to, region, attempt, pieces, next(pieces))
+
+    def cancel(self, attempt: int) -> None:
+        self.unfinished.pop(attempt, None)
+
+    def _go_on(
+        self, to: str, region: str, attempt: int, pieces: Iterator[Message], piece: Message | None
+    ) -> None:
+        if self.unfinished.get(attempt) is not pieces:
+            return
+        del self.unfinished[attempt]  # First, so that an exception does not leave it there for good.
+        now_s = self._io.now_s()
+        bytes_per_s = self._bytes_per_s(region)
+        while piece is not None:
+            self._io.send(to, piece)
+            sent_by_s = now_s
+            if bytes_per_s:
+                sent_by_s = max(self._sent_by_s.get(region, now_s), now_s)
+                sent_by_s = self._sent_by_s[region] = sent_by_s + len(msgpack.encode(piece)) / bytes_per_s
+            piece = next(pieces, None)
+            if piece is not None and sent_by_s > now_s + _QUEUED_S:
+                self.unfinished[attempt] = pieces
+                self._io.call_at(sent_by_s - _QUEUED_S, self._go_on, to, region, attempt, pieces, piece)
+                return
+
+    def _bytes_per_s(self, region: str) -> float:
+        """Zero if there is no link on the way. A core does not know whether it sends as a guest."""
+        fleet = self._node.config.fleet
+        if not (link := fleet.link_between.get((self._io.me.region, region))):
+            return 0.0
+        quotas = [LinkQuotas(fleet, link).sender_quota(role) for role in (self._io.me.role, "guest")]
+        rates = [quota.bytes_per_s - 2 * quota.burst_bytes for quota in quotas if quota.bytes_per_s]
+        return _QUOTA_SHARE * min(rates, default=0.0)

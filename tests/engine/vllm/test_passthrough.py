@@ -211,8 +211,8 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
 
 
 def slow_down_replays(monkeypatch: pytest.MonkeyPatch, bytes_per_s: float) -> None:
-    monkeypatch.setattr("lanternfall.pod.replay.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
-    monkeypatch.setattr("lanternfall.pod.replay._QUEUED_S", 0.0)
+    monkeypatch.setattr("lanternfall.protocol.pieces.PieceSender._bytes_per_s", lambda *_: bytes_per_s)
+    monkeypatch.setattr("lanternfall.protocol.pieces._QUEUED_S", 0.0)
     monkeypatch.setattr("lanternfall.protocol.serving._DELTAS_PER_MESSAGE", 2)
     monkeypatch.setattr(
         "lanternfall.engine.remote.sequence.joined", list

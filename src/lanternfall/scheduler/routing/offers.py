@@ -1,8 +1,10 @@
 """Makes one offer in three steps: the stream's constraints, a plan that meets them, and the message to its pods."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from math import inf
 
-from lanternfall.protocol.pieces import for_a_link
+from lanternfall.protocol.message import Message
+from lanternfall.protocol.pieces import PieceSender, for_a_link
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
     Offer,
@@ -18,6 +20,7 @@ from lanternfall.scheduler.admission.shares import SHORT_PROMPT_TOKENS
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import Context, routing_for
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S, Plan, RoutingRequest
+from lanternfall.scheduler.state.pods import PodState
 from lanternfall.scheduler.streams.lifecycle import ANSWER_S
 from lanternfall.scheduler.streams.stream import PendingOffer, Stream
 
@@ -33,6 +36,7 @@ class Offers:
         self._counters = shared.counters
         self._lag = shared.lag
         self._hasher = PrefixHasher(shared.node.config.secret)
+        self._pieces = PieceSender(shared.node)
 
     def make(
         self, stream: Stream, urgency: Urgency, due_s: float, now_s: float, plans: Plans | None = None
@@ -91,8 +95,34 @@ class Offers:
         if stream.accepted:
             self._add_rival(offer, stream, routing)
         self._counters.offers += 1
-        for message in (offer,) if region.is_local else for_a_link(offer):
-            self._io.send(route[0].name, message)
+        if region.is_local or len(pieces := for_a_link(offer)) == 1:
+            self._io.send(route[0].name, offer)
+            self._await_answer(stream, pending, offer, route, now_s)
+            return
+        if not stream.live:
+            self._sequencer.expect_by(stream, inf if stream.accepted else pending.due_s)
+        wanted = self._while_pending(stream, pending, offer, route, pieces)
+        self._pieces.send(route[0].name, region.spec.name, pending.attempt, wanted)
+
+    def _while_pending(
+        self,
+        stream: Stream,
+        pending: PendingOffer,
+        offer: Offer,
+        route: list[PodState],
+        pieces: list[Message],
+    ) -> Iterator[Message]:
+        """The time for an answer counts from the last piece, which may leave seconds after the first."""
+        for piece in pieces:
+            yield piece
+            if stream.pending is not pending:
+                return
+        self._await_answer(stream, pending, offer, route, self._io.now_s())
+
+    def _await_answer(
+        self, stream: Stream, pending: PendingOffer, offer: Offer, route: list[PodState], now_s: float
+    ) -> None:
+        cluster_state, region = stream.pool.cluster_state, route[0].region
         if region is not cluster_state.local:
             answer_s = cluster_state.answer_s(route) + self._lag.seconds
             sent_tokens = len(offer.tokens) // TOKEN_BYTES
