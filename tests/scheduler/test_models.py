@@ -124,16 +124,17 @@ def test_a_request_that_is_abandoned_after_its_slo_while_it_waits_for_a_pod_coun
         assert scheduler.counters.refused == refused
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The pacer drops the offer's last pieces")
-def test_a_very_long_context_fails_over_across_a_narrow_link():
+@pytest.mark.parametrize("streams", [1, 3])
+def test_a_very_long_context_fails_over_across_a_narrow_link(streams):
     model = Model(name="a", max_context_tokens=2**20)
     quick = {"kv_bytes_per_token": 70_000, "prefill_b_ms": 0.002, "prefill_c_ms": 1e-9}
     rig = Rig(models=(model,), regions=2, decode=1, schedulers=4, gbps=1, **quick)
-    client = ask(rig, "a", 900_000, 400, deadline_s=75)
+    clients = [ask(rig, "a", 900_000, 400, deadline_s=75, scheduler="r0-scheduler-0") for _ in range(streams)]
     rig.run_for(6)
-    rig.cluster.kill(pod_of(client))
-    rig.run_for(70)
-    assert client.outcome == "length"
+    assert set(map(pod_of, clients)) == {"r0-pod-0"}
+    rig.cluster.kill("r0-pod-0")
+    rig.finish()
+    assert [client.outcome for client in clients] == ["length"] * streams
 
 
 def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch):
@@ -150,15 +151,32 @@ def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch)
     assert [client.outcome for client in many + few] == ["length"] * 15 + ["no_pods"] * 5 + ["length"] * 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A region counts though the model has no pod there"
-)
-def test_a_prompt_that_none_of_its_models_pods_could_hold_is_not_told_to_try_again():
-    fleet = Rig(models=MODELS[:2], regions=2, decode=1).cluster.config.fleet
+def with_small_pods_in_r1(models):
+    fleet = Rig(models=models, regions=2, decode=1).cluster.config.fleet
     regions = fleet.regions[0], replace(fleet.regions[1], decode_profile="small")
     profiles = fleet.profiles | {"small": Profile(memory_bytes=memory_of(100))}
-    stage = Stage(fleet := replace(fleet, regions=regions, profiles=profiles), Cores(), 0)
-    stage.run_for(2.5)
-    client = stage.clients.send(Ask(0.0, "r0", "large", text(20_000), 5, model=fleet.model_named["b"]))
+    return Stage(replace(fleet, regions=regions, profiles=profiles), Cores(), 0)
+
+
+def outcome_of_a_long_prompt(stage, region, model):
+    spec = stage.cluster.config.fleet.model_named[model]
+    client = stage.clients.send(Ask(0.0, region, "large", text(20_000), 5, model=spec))
     stage.run_for(20)
-    assert client.outcome in ("length", "context_length_exceeded")
+    return client.outcome
+
+
+@pytest.mark.parametrize("region", ["r0", "r1"])
+def test_a_prompt_that_none_of_its_models_pods_could_hold_is_not_told_to_try_again(region):
+    stage = with_small_pods_in_r1(MODELS[:2])
+    stage.run_for(2.5)
+    assert outcome_of_a_long_prompt(stage, region, "b") == "context_length_exceeded"
+    assert outcome_of_a_long_prompt(stage, region, "a") == "length"
+
+
+@pytest.mark.parametrize("seen_for_s", [0, 2.5])
+def test_but_it_is_while_a_larger_pod_is_only_away(seen_for_s):
+    stage = with_small_pods_in_r1(MODELS[:1])
+    stage.run_for(seen_for_s)
+    stage.cluster.kill("r0-pod-0")
+    stage.run_for(60)
+    assert outcome_of_a_long_prompt(stage, "r1", "a") == "busy"

@@ -27,9 +27,9 @@ def test_a_region_with_a_sound_pod_serves_every_model(is_cut_off):
     assert [bool(client.deliveries_s) for client in clients] == [True, True]
 
 
-@pytest.mark.parametrize("per_s", [2, known_to_fail(30, "no room is kept from tenants within their shares")])
-def test_a_light_tenant_is_not_refused_beside_ten_equal_ones(per_s):
-    rig, rng, light = Rig(decode=2, engine="server", lanes=1), Random(0), []
+@pytest.mark.parametrize(("servers", "per_s"), [(2, 2), (2, 30), (4, 60)])
+def test_a_light_tenant_is_not_refused_beside_ten_equal_ones(servers, per_s):
+    rig, rng, light = Rig(decode=servers, engine="server", lanes=1), Random(0), []
     for tick in range(600):
         rig.ask(2000, 20, tenant=f"team-{rng.randrange(10)}")
         rig.run_for(0.5 / per_s)

@@ -92,6 +92,15 @@ def deadline_margin_s(allowed_s: float, *, can_resume: bool = True) -> float:
 
 
 @dataclass(slots=True, eq=False)
+class PromptGroup:
+    """The prompts of one call. They compete for the same pods, and to refuse one is to refuse them all."""
+
+    prompts: int
+    tokens: int
+    has_begun: bool = False  # A pod has taken one of them.
+
+
+@dataclass(slots=True, eq=False)
 class Request:
     id: str
     tenant: str
@@ -128,9 +137,7 @@ class Request:
     worked_s: float = (
         -inf
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
-    # The earlier prompts of its call. It may wait for admission for as long again as their prefills could take.
-    prompts_ahead: int = 0
-    tokens_ahead: int = 0
+    group: PromptGroup | None = None
 
     @property
     def is_passthrough(self) -> bool:

@@ -99,7 +99,9 @@ class Dispatcher:
 
     def fails_for_its_size(self, stream: Stream) -> bool:
         """Ends a request that even an empty pod has no memory for."""
-        if failure := size_failure(stream, self._sequencer.position(stream)):
+        if failure := size_failure(
+            stream, self._sequencer.position(stream), stream.pool.largest_memory_blocks
+        ):
             self._lifecycle.fail(stream, failure)
         return failure is not None
 

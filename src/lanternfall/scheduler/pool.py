@@ -5,6 +5,7 @@ Every stream names its pool. What all models have in common is in `Shared`.
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from math import inf
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
@@ -30,6 +31,8 @@ from lanternfall.scheduler.streams.lifecycle import Lifecycle
 from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
+
+_REPLACED_WITHIN_S = 600.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,6 +88,14 @@ class Pool:
         declared = [each.name for each in fleet.regions if each.quota_pods and not fleet.has_real_engines]
         self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
+        self._fleet_state = shared.fleet_state
+        self._had_pods_s = dict.fromkeys(declared, -inf)  # When each region last had a pod of this model.
+
+    def own_memory_blocks(self) -> int:
+        """The largest pod of those regions that run this model, have lately done so, or are out of sight."""
+        since_s, regions = self._io.now_s() - _REPLACED_WITHIN_S, self._fleet_state.regions
+        names = [name for name, at_s in self._had_pods_s.items() if at_s > since_s or not regions[name].pods]
+        return max([self.memory_blocks[name] for name in names], default=0)
 
     def reconfigure(self, fleet: Fleet) -> None:
         self.model = fleet.model_named.get(self.model.name, self.model)
@@ -94,6 +105,9 @@ class Pool:
 
     def review(self) -> None:
         """Called each second."""
+        for name in self._had_pods_s:
+            if self.cluster_state.regions[name].pods:
+                self._had_pods_s[name] = self._io.now_s()
         self.fairness.review()
         self.shedder.review()
         if server := self.planner.server_to_vacate():

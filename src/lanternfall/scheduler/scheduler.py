@@ -238,8 +238,6 @@ class Scheduler(Node):
         objectives = self.tenants.objectives_of(request.tenant)
         limit_s = request.arrived_s + objectives.ttft_s(pool.profile, len(request.tokens) // TOKEN_BYTES)
         wait_s = fleet.admission_wait_s(objectives)
-        if ahead := request.prompts_ahead:
-            wait_s += ahead * pool.profile.prefill_s(request.tokens_ahead // ahead)
         stream = Stream(request, pool, limit_s, Waiting(request.arrived_s + wait_s))
         self.watch.add(stream)
         if request.resume:

@@ -25,7 +25,7 @@ from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ResponseStream, StreamOwner
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.protocol.reply import Usage, WholeReply
-from lanternfall.protocol.request import Request
+from lanternfall.protocol.request import PromptGroup, Request
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 MAX_PROMPTS = 128
@@ -79,10 +79,9 @@ class Batch:
         self._error: ApiError | None = None
         self._body = b""
         sampling = requests[0].request.sampling
-        tokens_ahead = 0
+        group = PromptGroup(len(requests), sum(len(each.request.tokens) for each in requests) // TOKEN_BYTES)
         for number, parsed in enumerate(requests):
-            parsed.request.prompts_ahead, parsed.request.tokens_ahead = number, tokens_ahead
-            tokens_ahead += len(parsed.request.tokens) // TOKEN_BYTES
+            parsed.request.group = group
             first_choice = number * (sampling.choices if sampling else 1)
             parsed.reply_options = parsed.reply_options._replace(batch_id=self.id, first_choice=first_choice)
 

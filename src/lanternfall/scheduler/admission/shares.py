@@ -51,6 +51,7 @@ class Fairness:
         self._served = 1.0  # As a share of requests.
         self._throttled = 0.0  # As a share of all tokens asked for.
         self._odds: dict[str, float] = {}
+        self._is_flooded = False  # By those tenants together.
 
     def note_asked(self, tenant: str, tokens: int) -> bool:
         """Counts a new request. True if its tenant is over its share, so that it may be throttled."""
@@ -72,8 +73,8 @@ class Fairness:
         return tenant != self._heaviest and self.is_flooding(self._heaviest)
 
     def is_beside_a_flood(self, tenant: str) -> bool:
-        """Whether it asks for little, while another is being throttled for asking for most of the fleet."""
-        return tenant not in self._odds and self._heaviest in self._odds and self.is_flooding(self._heaviest)
+        """Whether it asks for little, while others are being throttled for asking for most of the fleet."""
+        return tenant not in self._odds and self._is_flooded
 
     def throttles(self, tenant: str, cold_tokens: int) -> bool:
         """Picks a tenant's costliest first. Refusing a cached follow-up frees little, and it comes back cold."""
@@ -101,6 +102,8 @@ class Fairness:
         if self._throttled and len(self._asked_tokens) > 1:
             weights = {tenant: self._tenants.weight_of(tenant) for tenant in self._asked_tokens}
             self._odds = shortfalls(self._asked_tokens, weights, 1 - self._throttled, self._served)
+        over_share_tokens = sum([self._asked_tokens[tenant] for tenant in self._odds])
+        self._is_flooded = over_share_tokens > _FLOOD_SHARE * self._all_asked_tokens
         self._asked_tokens = defaultdict(
             float, {t: n * _FAIRNESS_DECAY for t, n in self._asked_tokens.items() if n > 1}
         )

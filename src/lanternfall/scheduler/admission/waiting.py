@@ -20,6 +20,7 @@ from lanternfall.protocol.tokens import (
 )
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.policy import REFUSALS, Verdict
+from lanternfall.scheduler.routing.constraints import size_failure
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.streams.stream import Stream, Wait, Waiting
 
@@ -36,6 +37,7 @@ _LEAST_SPARE_S = 1.0
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES = 8
 _LATE_RETRY_S = 0.03
+_LATE_STRETCH = 2.0  # Late prompts cannot queue on a pod, so its lanes stand idle between them.
 _AWAIT_ADAPTER_S = 8.0  # How long a new request waits while every pod with its adapter is out of service.
 _AWAIT_NEW_SERVER_S = 60.0  # How long those that waited for a server may then queue for room on it.
 _ADAPTER_AWAY = EngineFailure(502, "engine_error", "Every engine that has that adapter is out of service.")
@@ -242,6 +244,9 @@ class WaitingRoom:
         if is_first_time and not request.flex and self._pool.fairness.is_beside_a_flood(request.tenant):
             # The flood will leave a gap soon.
             stream.waiting.until_s = max(stream.waiting.until_s, stream.limit_s)
+        if (group := request.group) and group.has_begun:  # All the rest of its call may go before it.
+            prefills_s = group.prompts * self._pool.profile.prefill_s(group.tokens // group.prompts)
+            stream.waiting.until_s = max(stream.waiting.until_s, stream.limit_s + _LATE_STRETCH * prefills_s)
         if is_first_time and not self._admission.is_in_debt(stream):
             stream.avoid.clear()
             self._place(stream)
@@ -254,6 +259,10 @@ class WaitingRoom:
 
     def _refuse_for_want_of_room(self, stream: Stream) -> None:
         request = stream.request
+        failure = size_failure(stream, 0, self._pool.own_memory_blocks())
+        if failure and self._pool.availability.has_pods():
+            self._lifecycle.fail(stream, failure)
+            return
         if stream in self._late_queue:
             self._expired_s = self._io.now_s()
         self._admission.retry_debt.note_no_room(request.tenant)

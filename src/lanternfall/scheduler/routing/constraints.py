@@ -94,10 +94,10 @@ def _room_tokens(
     return cluster_state.room_tokens(urgency, now_s) | dict.fromkeys(closed, _NO_ROOM)
 
 
-def size_failure(stream: Stream, made_tokens: int) -> EngineFailure | None:
-    """The error for a request that even an empty pod has no memory for."""
+def size_failure(stream: Stream, made_tokens: int, blocks: int) -> EngineFailure | None:
+    """The error for a request that even an empty pod of that many blocks has no memory for."""
     request = stream.request
-    if not (blocks := stream.pool.largest_memory_blocks):
+    if not blocks:
         return None
     room_tokens = room_tokens_in(blocks, Urgency.RECOVERY if stream.accepted else Urgency.NEW)
     prompt_tokens = len(request.tokens) // TOKEN_BYTES

@@ -39,6 +39,8 @@ class Lifecycle:
 
     def accept(self, stream: Stream) -> None:
         stream.phase = Running()
+        if group := stream.request.group:
+            group.has_begun = True
 
     def offer(
         self, stream: Stream, plan: Plan, urgency: Urgency, context_tokens: int, due_s: float
