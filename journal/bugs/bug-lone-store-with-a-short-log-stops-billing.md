@@ -8,9 +8,11 @@
 
 **Cause.** NATS used the lost numbers again, and the settlers read only past their checkpoints.
 
-**Fix.** At its start, a lone node compares each log with its archive and its settler's checkpoint. A log that is short is
-archived, and goes on from a much later number, as after a restore. No number is used twice.
+**Fix.** At its start, a lone node compares each log with its archive, its settler's checkpoint, and the last number that each running node wrote or read. A log that is short is
+archived, and goes on from a much later number, as after a restore. No number is used twice. While the node runs, its keeper reads its files, and restarts it if they lose anything.
 
-**Test.** `test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again` in `tests/cluster/store/test_failing_nodes.py`.
+The first fix asked no running node, and so missed a loss of the last seconds, which leaves no sign on the disk (rule 4). Skipping numbers at every start was rejected, since each plain restart would then put open requests in doubt.
 
-**Cost.** A loss of only what came after the last checkpoint leaves no sign on the disk, and is not noticed.
+**Test.** `test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again` and the test after it, in `tests/cluster/store/test_failing_nodes.py`.
+
+**Cost.** A lone node has one more process, and a listed node that does not answer delays its start by 2 s. What only that disk had is still lost.

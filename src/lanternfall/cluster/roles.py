@@ -225,7 +225,11 @@ def _follow_settings(
 
 
 def _offer_operations(
-    server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping, drain_s: float
+    server: ApiServer | AdminServer,
+    runtime: NodeRuntime,
+    settings: SettingsFollower,
+    stopping: Stopping,
+    drain_s: float,
 ) -> None:
     def drain(within_s: float | None) -> asyncio.Future[int] | None:
         """As on SIGTERM. A scheduler answers at the end, with the number of streams that it lost."""
@@ -241,6 +245,7 @@ def _offer_operations(
             leaving_until_s = monotonic() + for_s
         return stopping.done() or monotonic() < leaving_until_s
 
+    server.offer("reached", lambda: runtime.connection.reached)
     server.offer("settings", settings.status)
     server.offer("published", settings.content)
     server.offer("publish", settings.hear, bytes)
@@ -290,7 +295,7 @@ async def _run_scheduler(
     records = live_records(scheduler, connection, site.disk)
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
-    _offer_operations(server, settings, stopping, setup.drain_s)
+    _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     tenants = follower_for(setup, scheduler, scheduler.tenants, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants, settings).offer_on(server.offer)
     members = Table(runtime.connection, MEMBERS_TABLE)
@@ -415,7 +420,7 @@ async def _run_behind_admin_server(
 
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
-    _offer_operations(server, settings, stopping, setup.drain_s)
+    _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (
         runtime.running(node, has_recorder=records.has_recorder),

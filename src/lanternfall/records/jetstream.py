@@ -146,7 +146,11 @@ class StoreLog:
         entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
         whole_since_ms = batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0
         return History(
-            entries, whole_since_ms, tuple(first for first, _ in batch.lost), batch.dropped_through
+            entries,
+            whole_since_ms,
+            tuple(first for first, _ in batch.lost),
+            batch.dropped_through,
+            batch.may_be_kept,
         )
 
     async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:

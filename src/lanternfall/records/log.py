@@ -46,6 +46,7 @@ class History(NamedTuple):
     whole_since_ms: int = 0
     lost_from: tuple[int, ...] = ()  # The first number of each stretch of the partition that has been lost.
     dropped_through: int = 0  # The last number that has been dropped to make room, if the store says.
+    may_be_kept: bool = False  # An archive that is away may have what the others have dropped.
 
 
 class Log(Protocol):

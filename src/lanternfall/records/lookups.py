@@ -83,6 +83,7 @@ class Lookups:
             if whole_since_ms is None:
                 raise StoreAway
         if not (is_whole(request, view.facts, whole_since_ms) or _has_first_open(view.facts)):
+            self._pages.require_dropped_everywhere(request.page)
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts:
             found = _outcome_of(view, running)

@@ -55,6 +55,7 @@ class _Refresher:
 class _Page:
     entries: list[Entry] = field(default_factory=list)
     whole_since_ms: int = 0
+    may_be_kept: bool = False
     lost_from: tuple[int, ...] = ()
     size_bytes: int = 0
     used_s: float = 0.0
@@ -107,11 +108,21 @@ class PageCache:
             history = await self._log.read_page(kind, number, after)
             if not after:
                 page.whole_since_ms = await self._whole_since_ms(partition_of(number), history)
+                page.may_be_kept = history.may_be_kept
             page.lost_from = tuple({*page.lost_from, *history.lost_from})
             self._extend(key, page, history.entries)
 
         await page.refresher.refresh(read_on)
         return History(page.entries, page.whole_since_ms, page.lost_from)
+
+    def require_dropped_everywhere(self, number: int) -> None:
+        """Raises `StoreAway` if an archive was away when the page was read, and has it read afresh."""
+        page = self._pages.get(_Key(Kind.VERDICTS, number))
+        if page and not page.may_be_kept:
+            return
+        for kind in (Kind.VERDICTS, Kind.FACTS):
+            self._size_bytes -= self._pages.pop(_Key(kind, number), _Page()).size_bytes
+        raise StoreAway
 
     async def _whole_since_ms(self, partition: int, history: History) -> int:
         known = self._horizons[partition]

@@ -62,6 +62,7 @@ class Batch(Struct):
     dropped: bool = False  # The oldest of them had been released, and have made room.
     kept_since_ms: int = 0  # With `dropped`: the date of the oldest message that is still kept.
     dropped_through: int = 0  # With `dropped`: the last number that was, or 0 if the archive did not say.
+    may_be_kept: bool = False  # With `dropped`: an archive did not answer, and may have them still.
 
 
 class ArchiveQuery(Struct, frozen=True):
@@ -242,6 +243,8 @@ class LogReader:
         if batch.through >= through:
             batch.messages = [message for message in batch.messages if message.seq <= through]
             batch.through, batch.is_at_end = through, True
+        if batch.messages:
+            self._connection.note_reached(self._stream, batch.messages[-1].seq)
         return batch
 
     async def read_all(self, subject: str | None = None, after: int = 0, through: int = NO_LIMIT) -> Batch:
@@ -252,6 +255,7 @@ class LogReader:
             whole.messages += batch.messages
             whole.lost += batch.lost
             whole.dropped |= batch.dropped
+            whole.may_be_kept |= batch.may_be_kept
             whole.dropped_through = max(whole.dropped_through, batch.dropped_through)
             whole.kept_since_ms = max(whole.kept_since_ms, batch.kept_since_ms)
             whole.through, whole.is_at_end = batch.through, batch.is_at_end
@@ -312,7 +316,9 @@ class LogReader:
             if whole := next(filter(_needs_no_other, batches), None):
                 return whole
             if batches and 2 * len(answers) > len(ranks):
-                return _least_absence(batches, min(answer.next_held for answer in answers) - 1)
+                batch = _least_absence(batches, min(answer.next_held for answer in answers) - 1)
+                batch.may_be_kept = batch.dropped and len(answers) < len(ranks)
+                return batch
         self._state = None
         raise StoreAway
 

@@ -103,6 +103,7 @@ class StoreConnection:
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
         self._commits: dict[str, _Commit] = {}  # By stream: the latest that has not failed.
+        self.reached: dict[str, int] = {}  # By stream: the highest number that was confirmed or read.
 
     @property
     def is_up(self) -> bool:
@@ -145,7 +146,13 @@ class StoreConnection:
             raise StoreAway from None
         finally:
             stop_if_cancelled()  # Otherwise its caller would go on to the next write.
-        return msgspec.json.decode(reply.data, type=dict[str, Any])
+        answer = msgspec.json.decode(reply.data, type=dict[str, Any])
+        if answer.get("seq"):
+            self.note_reached(answer["stream"], answer["seq"])
+        return answer
+
+    def note_reached(self, stream: str, seq: int) -> None:
+        self.reached[stream] = max(self.reached.get(stream, 0), seq)
 
     async def confirm_leader(self, stream: str) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
@@ -324,6 +331,7 @@ class RelayedConnection(StoreConnection):
         """`relays` maps the address of each far store node to its relay's."""
         super().__init__((), secret, direct.replicas, tls)
         self._direct = direct
+        self.reached = direct.reached
         self._relays = relays
         self._greeting = greeting
         self._direct_count = 0

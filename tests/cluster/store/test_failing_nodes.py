@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import zlib
+from contextlib import nullcontext
 from unittest.mock import AsyncMock
 
 import pytest
@@ -16,7 +17,7 @@ from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.server import StoreSite, behind_our_pacer
-from lanternfall.runtime.archive import LiveLog, LogReader
+from lanternfall.runtime.archive import LEAP, LiveLog, LogReader
 from lanternfall.runtime.store import StoreAway, Table
 from tests.cluster.live import eventually, fetch, named, small_fleet
 from tests.cluster.store import test_last_copies
@@ -39,9 +40,29 @@ async def test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again(start
     with store.stopped(signal.SIGKILL, 0):
         os.truncate(disk.blocks_in(store.disks[0] / "jetstream/$G/streams/records-0")[-1], 500)
     async with store.at(0) as connection:
+        connection.replicas = 1  # Or it would wait for two more archives to agree that a mark is lost.
         assert (await patiently(LiveLog(connection, "records-0").state)).last >= before[-1].seq
         after = (await patiently(LogReader(connection, "records-0").read_all)).messages
     assert after[: len(before)] == before
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_nor_does_one_that_has_lost_only_what_no_checkpoint_or_archive_has(start_cluster, is_running):
+    async def last_after(seq):
+        async with store.at(0) as connection, asyncio.timeout(90):
+            while (last := (await patiently(LiveLog(connection, "records-0").state)).last) <= seq:
+                await asyncio.sleep(0.1)
+        return last
+
+    store = Store(start_cluster(replace(small_fleet(regions=1), stores=1)))
+    kept = await last_after(await last_after(0))
+    (block,) = disk.blocks_in(store.disks[0] / "jetstream/$G/streams/records-0")
+    kept_bytes = block.stat().st_size
+    await last_after(kept + 3)  # The recorders' marks.
+    with nullcontext() if is_running else store.stopped(signal.SIGKILL, 0):
+        os.truncate(block, kept_bytes)
+    await last_after(kept + LEAP)
 
 
 async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch):

@@ -2,8 +2,8 @@
 
 NATS takes a message that it cannot read for one that does not exist, often with no word in its log. So a process
 beside it reads the files every second, and compares each replica with what it was a moment ago, and with the
-peers'. It condemns nothing: the node starts again, its checksums are verified, and `rejoin` decides. It also
-describes the replicas to the peers, through the server, which only those who hold the secret can reach.
+peers'. It condemns nothing: the node starts again, its checksums are verified, and `rejoin` or `lone_disk` decides.
+It also describes the replicas to the peers, through the server, which only those who hold the secret can reach.
 """
 
 import asyncio
@@ -120,6 +120,12 @@ class Keeper:
     async def _keep(self, may_be_behind: bool) -> None:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
             await rest(_POLL_S)  # A client that is refused waits two seconds.
+        if not self._site.peers:
+            self._reader.read()  # NATS has just cut off any write that a crash left unfinished.
+            self._spoiled_at_start = self._reader.spoiled_files()
+            async with self._connection.kept():
+                await self._keep_looking()
+            return
         async with self._connection.kept(), asyncio.TaskGroup() as group:
             chores = (
                 self._keep_exchanging,

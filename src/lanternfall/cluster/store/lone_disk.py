@@ -4,16 +4,20 @@ NATS would deny whatever the disk has lost, and use the lost numbers again. Read
 would skip its new messages, so that log is archived, and goes on from a later number, as after a restore. A table
 that has lost keys would give wrong totals, or take revoked keys, so the node does not run until it is restored.
 Nor does it if a stream has lost its configuration.
+
+The loss of a log's last seconds leaves no sign on the disk. So the running nodes are asked how far they got.
 """
 
 import asyncio
 import logging
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 
 import msgspec
 
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manifest, unpack
 from lanternfall.cluster.store.archive.ranges import without
@@ -25,10 +29,12 @@ from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.streams import stream_configs
 from lanternfall.cluster.store.survey import POLL_S, first_of
 from lanternfall.config.errors import InputError
+from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import LEAP, is_table, origin_of
+from lanternfall.runtime.members import record_in
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest
 from lanternfall.runtime.store import StoreAway
@@ -69,11 +75,12 @@ def skip_lost_ends(site: StoreSite) -> None:
     """If this is interrupted, the next start does it again."""
     folders = {folder.name: folder for folder in disk.streams_in(site.disk)}
     settled = _settled(folders[USAGE_TABLE]) if USAGE_TABLE in folders else {}
+    witnessed = asyncio.run(_ask_members(site, folders[MEMBERS_TABLE])) if MEMBERS_TABLE in folders else []
     next_seqs = {}
     for name in folders.keys() & map(stream_name, range(PARTITIONS)):
         archived = site.disk / FOLDER / disk.store_id(site.disk) / name
         spans = filter(None, (Span.named(path.name) for path in archived.glob("*")))
-        reached = max(settled.get(name, 0), max((span.last for span in spans), default=0))
+        reached = max([each.get(name, 0) for each in (settled, *witnessed)] + [span.last for span in spans])
         if (last := _last_in(folders[name])) < reached:
             facts = {"stream": name, "first": last + 1, "last": reached}
             log.error("the disk has lost this log's end, so it goes on from a later number", extra=facts)
@@ -82,6 +89,21 @@ def skip_lost_ends(site: StoreSite) -> None:
             next_seqs[name] = reached + LEAP
     if next_seqs:
         asyncio.run(_go_on_from(site, next_seqs))
+
+
+async def _ask_members(site: StoreSite, members: Path) -> list[dict[str, int]]:
+    """Returns, for each node that answers, the last number of each stream that it has written or read."""
+
+    async def ask(url: str) -> dict[str, int]:
+        with suppress(Unreachable, msgspec.DecodeError):
+            return dict(await client.call(url, "reached", None, dict[str, int]))
+        return {}
+
+    values = {each.subject: each.body for each in disk.records_of(members, past_damage=True)}
+    records = filter(None, (record_in(StoreEntry(bytes(value), 0)) for value in values.values()))
+    urls = {record.member.url for record in records if record.state != "left"} - {""}
+    async with aclosing(AdminClient(StoreAccess((), site.secret, site.tls))) as client:
+        return await asyncio.gather(*map(ask, urls))
 
 
 def _last_in(stream: Path) -> int:

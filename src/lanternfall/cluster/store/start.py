@@ -69,13 +69,9 @@ def become_store(site: StoreSite) -> NoReturn:
     if site.peers:
         reached_seqs = sum(replica.last_seq for replica in admission.reader.read().values())
         site = replace(site, admitted_at=(reached_seqs, time.time_ns()))
-        keeper.start(
-            site,
-            admission.reader,
-            may_be_behind=admission.may_be_behind,
-            unheard=unheard,
-            replays=replays,
-        )
+    keeper.start(
+        site, admission.reader, may_be_behind=admission.may_be_behind, unheard=unheard, replays=replays
+    )
     become_server(site, may_be_behind=admission.may_be_behind)
 
 

@@ -4,7 +4,6 @@ import asyncio
 import os
 import shutil
 import zlib
-from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -18,16 +17,15 @@ from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.backup import back_up
-from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
+from lanternfall.cluster.store.lone_disk import require_whole_streams
 from lanternfall.cluster.store.restore import restore
-from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
-from lanternfall.runtime.store import StoreAway, Table, table_config
+from lanternfall.runtime.store import Table, table_config
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
 
@@ -187,18 +185,16 @@ async def test_what_any_archive_has_is_read_and_backed_up(rig, tmp_path):
         assert results(tmp_path, tmp_path / f"backup-{n}")["log"] == (len(rig.written), [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Reads of new pages cross that range, and cannot wait."
-)
-async def test_nothing_is_called_dropped_while_the_archive_that_has_it_is_away(rig):
+async def test_a_read_says_whether_an_archive_that_is_away_may_have_what_was_dropped(rig):
     await rig.overflow()
     await drop_at(rig, 0, 1)
     await rig.stop(2)
-    for _ in range(
-        20
-    ):  # To wait for that archive would be right, but a crowded machine must not pass for it.
-        with suppress(StoreAway):
-            assert not (await LogReader(rig.connection, "log").read_all("log.f.1")).dropped
+    assert (await LogReader(rig.connection, "log").read_all("log.f.1")).may_be_kept
+    await drop_at(rig, 2)
+    async with asyncio.timeout(60):  # On a crowded machine, an archive may be slow to answer.
+        while (batch := await LogReader(rig.connection, "log").read_all("log.f.1")).may_be_kept:
+            pass
+    assert batch.dropped
 
 
 async def test_what_every_archive_has_dropped_is_named_by_the_backup_and_the_restore(rig, tmp_path):
@@ -284,22 +280,6 @@ async def test_nor_does_it_run_on_a_log_that_has_lost_its_configuration(rig, fau
     fault(rig.disk / "jetstream/$G/streams/records-0")
     with pytest.raises(InputError, match="has lost part of `records-0`"):
         require_whole_streams(rig.disk)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No checkpoint or archive has seen them.")
-async def test_a_lone_node_that_has_lost_only_its_newest_messages_uses_no_number_again(rig):
-    await rig.create(stream_configs()[0])
-    seqs = [(await rig.connection.ask("records-0.f.0", b""))["seq"] for _ in range(2)]
-    rig.server.kill()
-    rig.server.wait()
-    (block,) = rig.disk.glob("jetstream/*/streams/records-0/msgs/*.blk")
-    os.truncate(block, block.stat().st_size // 2)
-    block.with_name("index.db").unlink(missing_ok=True)
-    await asyncio.to_thread(
-        skip_lost_ends, StoreSite("a", 0, "a", "a", "127.0.0.1", 0, 0, rig.disk, b"secret")
-    )
-    await rig.start_server()
-    assert (await rig.connection.ask("records-0.f.0", b""))["seq"] not in seqs
 
 
 @pytest.mark.parametrize("is_cut_short", [False, True])
