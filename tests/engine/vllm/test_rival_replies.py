@@ -18,13 +18,11 @@ from lanternfall.records.shipping import Shipper
 from lanternfall.records.writer import Wait
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.fuzz.api import checks
-from lanternfall_lab.fuzz.api.checks import Trouble
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
 
 CLIENTS, DEADLINE_S, FAULTS_S, TOKEN_S = 24, 50, 20, 0.2
 BODY = {"max_tokens": 80, "stream": True, "return_token_ids": True}
-AFTER_PARTITIONS = Trouble(calm_from_s=1.0)
 HABITS = [Habit.OURS, Habit.OURS, Habit.LATEST, Habit.SILENT, Habit.REWINDS, Habit.CARELESS]
 
 
@@ -97,13 +95,12 @@ def judged(seed, faults):
         over = asyncio.ensure_future(asyncio.sleep(FAULTS_S / 2 + DEADLINE_S + 10))
         running = asyncio.gather(*(client.run(rng.uniform(0, FAULTS_S / 2)) for client in clients))
         await cause_faults(world, clients, FAULTS[faults], told)
-        trouble = Trouble(time.monotonic() * (faults != "none"), faults in ("kills", "wipes"))
         await asyncio.gather(running, over)
         # A client whose first tries were lost has a later deadline.
         await asyncio.sleep(max(client.deadline_s for client in clients if client.id) + 10 - time.monotonic())
         await asyncio.gather(*map(Client.look_up, clients))
         for client in clients:
-            breaches = checks.judge(client, trouble)
+            breaches = checks.judge(client)
             assert not breaches, "\n".join([*breaches, *sorted(told), checks.account_of(client)])
         return clients
 
@@ -230,7 +227,7 @@ def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(
         return client
 
     client = run_in_virtual_time(0, story)
-    assert (client.ending, checks.judge(client, AFTER_PARTITIONS)) == ("completed", [])
+    assert (client.ending, checks.judge(client)) == ("completed", [])
 
 
 @pytest.mark.parametrize("tries_before", [0, 1])
@@ -258,7 +255,7 @@ def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(
         return client
 
     client = run_in_virtual_time(0, story)
-    assert (client.ending, client.answers[-1]["final"], checks.judge(client, AFTER_PARTITIONS)) == (
+    assert (client.ending, client.answers[-1]["final"], checks.judge(client)) == (
         "completed",
         True,
         [],
@@ -449,7 +446,7 @@ def test_a_completion_is_in_doubt_if_a_later_resume_was_told_of_an_error():
         await read_from(client, third, 0, 30, is_latest=False)
         await world.restart(one)
         await last_answer(client)
-        assert not checks.judge(client, Trouble(calm_from_s=1.0, has_lost_facts=True))
+        assert not checks.judge(client)
 
     run_in_virtual_time(0, story)
 

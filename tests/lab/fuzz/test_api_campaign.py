@@ -19,6 +19,7 @@ from lanternfall.scheduler.streams import recovery
 from lanternfall_lab.fuzz.api.run import (
     CALM_EVERY,
     ENGINES,
+    FIRST_MIXED_SEED,
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_MOVES,
     SEEDS_OF_OVERLOAD,
@@ -54,6 +55,14 @@ def test_every_promise_is_kept_while_streams_move_off_draining_pods():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_MOVES[:6]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
     assert sum(report.seen["moves"] for report in reports)
+
+
+def test_every_bill_is_true_for_other_kinds_of_calls_and_while_trios_change():
+    reports = [run_api_seed(FIRST_MIXED_SEED + number) for number in range(6)]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    seen = sum((report.seen for report in reports), Counter())
+    kinds = "several prompts", "hidden reasoning", "deferred", "changes of trios", "deadline_exceeded"
+    assert [kind for kind in kinds if not seen[kind]] == []
 
 
 def test_a_client_that_goes_back_after_its_latest_event_is_sent_its_completed_reply_again():

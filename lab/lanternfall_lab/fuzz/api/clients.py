@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 
 from lanternfall_lab.fuzz.api.dialects import OutOfOrder, Reader, body_for
 from lanternfall_lab.fuzz.api.pipes import Exchange
+from lanternfall_lab.fuzz.api.witness import Run
 from lanternfall_lab.fuzz.api.world import World
 
 SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
@@ -51,6 +52,19 @@ class LookUp(NamedTuple):
     status: int
     answer: dict[str, Any]
     answered_s: float
+    scheduler: str
+
+
+@dataclass
+class Connection:
+    scheduler: str
+    sent_s: float
+    start: int  # The position of the event that it resumes from.
+    is_resume: bool
+    is_latest: bool
+    event_age_s: float
+    received: int = 0  # The position that its client read it to.
+    call: Exchange | None = None
 
 
 @dataclass
@@ -71,16 +85,23 @@ class Client:
     ending: str = ""  # `completed`, an error's code, `left`, `refused`, or `lost` if it waited in vain.
     usage: dict[str, Any] | None = None
     look_ups: list[LookUp] = field(default_factory=list)
+    connections: list[Connection] = field(default_factory=list)
+    silences: list[tuple[str, float]] = field(
+        default_factory=list
+    )  # Each silent scheduler, and when it was left.
     wrongs: list[str] = field(default_factory=list)
     story: list[str] = field(default_factory=list)
     deadline_s: float = 0.0
     tried_s: float = 0.0  # When its last try began.
+    accepted_s: float = 0.0  # When it first heard its id. A paused scheduler starts the deadline that late.
     ended_s: float = 0.0
     tries: int = 0
     model: str = ""  # As its reply names it.
     longest_absence_s: float = 0.0  # Between a connection and its resume.
     has_gone_back: bool = False  # After it had said that an event was its latest.
+    lied_at: int | None = None  # The lowest position that it has falsely called its latest.
     _has_said_latest: bool = False
+    _token_times_s: list[float] = field(default_factory=list)
     _readers: dict[str, Reader] = field(default_factory=dict)  # By event id.
     _reading: tuple[str, asyncio.Timeout] | None = None
 
@@ -88,6 +109,10 @@ class Client:
     def name(self) -> str:
         """Its name in a partition."""
         return self.text.partition(" ")[0] or str(self.body["prompt"][0])
+
+    @property
+    def runs(self) -> list[Run]:
+        return self.world.witness.runs[self.body["prompt"][0]]
 
     @property
     def answers(self) -> list[dict[str, Any]]:
@@ -122,6 +147,8 @@ class Client:
         headers: dict[str, Any] = {"X-Deadline-Ms": round(1000 * self.allowed_s)}
         if self.habit.resumes:
             headers |= {"X-Resumable": 1, "X-Sent-Before": tries}
+        if "service_tier" in self.body:
+            headers["X-May-Defer"] = 1
         if self.habit is Habit.OURS:
             headers["X-Call-Key"] = self.name
         if event:
@@ -142,6 +169,8 @@ class Client:
         headers = self.headers(event, is_latest=is_latest, tries=self.tries * habit.counts)
         self.has_gone_back |= self._has_said_latest and rewinds
         self._has_said_latest |= bool(event) and is_latest
+        if is_latest and position < len(self.tokens):
+            self.lied_at = position if self.lied_at is None else min(position, self.lied_at)
         self.tries += 1
         self.tried_s = time.monotonic()
         if event:
@@ -152,7 +181,16 @@ class Client:
         scheduler = rng.choice(in_reach or self.world.schedulers)
         body = body_for(self.dialect, self.text, self.body) if self.dialect else self.body
         target = f"POST {self.dialect or '/v1/completions'}"
-        send = partial(self.world.call, scheduler, target, headers, body, self.tenant)
+        event_s = self._token_times_s[position - 1] if position else self.deadline_s - self.allowed_s
+        connection = Connection(
+            scheduler, self.tried_s, position, bool(event), is_latest, self.tried_s - event_s
+        )
+        self.connections.append(connection)
+
+        def send() -> Exchange:
+            connection.call = self.world.call(scheduler, target, headers, body, self.tenant)
+            return connection.call
+
         self._note(f"asks {scheduler} from {position}, {is_latest=}")
         may_go_unread = bool(event) or habit is Habit.OURS
         if may_break and may_go_unread and rng.random() < 0.08:
@@ -173,15 +211,25 @@ class Client:
                     )
                     await read(call, position, loses_the_end=how == "at the end")
             self._reading = None
-            if how != "soon" and not self.ending and time.monotonic() >= self.tried_s + patience_s:
+            is_overdue = how == "never" and self.id and self.tried_s < self.deadline_s < time.monotonic()
+            if not self.ending and (
+                is_overdue or (how != "soon" and time.monotonic() >= self.tried_s + patience_s)
+            ):
                 self.ending = "lost"
         is_noticed = rng.random() < 0.6 and self.world.can_reach(self.name, scheduler)
         self._note(f"has {len(self.tokens)}, {self.ending or how}, {'closes' if is_noticed else 'goes'}")
         if is_noticed:
-            call.close()
+            call.hang_up()
 
     async def read(self, call: Exchange, position: int, *, loses_the_end: bool = False) -> None:
         """Reads until the response ends, or a stream falls silent."""
+        if not self._reading:  # A story made this connection itself.
+            is_resume, is_latest = (
+                bool(call.sent_headers.get(name)) for name in ("Last-Event-ID", "X-Is-Latest")
+            )
+            self.connections.append(
+                Connection(call.scheduler, time.monotonic(), position, is_resume, is_latest, 0.0)
+            )
         event_id = ""
         while (line := await self._next_line(call)) is not None:
             name, _, value = line.decode().partition(": ")
@@ -234,6 +282,8 @@ class Client:
         with suppress(TimeoutError):
             async with asyncio.timeout(SILENCE_S if call.status == 200 or self.events else None):
                 return await call.lines.get()
+        if self._reading and call.status == 200:
+            self.silences.append((self._reading[0], time.monotonic()))
         return None
 
     def _read_whole(self, call: Exchange, response: dict[str, Any]) -> None:
@@ -250,23 +300,32 @@ class Client:
         if "error" in event:
             code = event["error"]["code"]
             self.ending = "" if code == "scheduler_draining" else code
+            self.ended_s = time.monotonic()
             return position
         if self.id not in ("", event["id"]):
             self.wrongs.append("a resume came under another id")
-        self.id = event["id"]
+        self.id, self.accepted_s = event["id"], self.accepted_s or time.monotonic()
         if self.model not in ("", event["model"]):
             self.wrongs.append("a resume came from another model")
         self.model = event["model"]
         self.usage = event.get("usage") or self.usage
         tokens = [token for choice in event["choices"] for token in choice.get("token_ids") or ()]
-        if self.tokens[position : position + len(tokens)] != tokens[: len(self.tokens) - position]:
+        pairs = enumerate(zip(self.tokens[position:], tokens, strict=False), position)
+        if any(had != got and self._is_owed(place) for place, (had, got) in pairs):
             self.wrongs.append("a token was changed")
         self.tokens += tokens[len(self.tokens) - position :]
+        self._token_times_s += [time.monotonic()] * (len(self.tokens) - len(self._token_times_s))
+        if self._reading and tokens:
+            self.connections[-1].received = position + len(tokens)
         return position + len(tokens)
+
+    def _is_owed(self, position: int) -> bool:
+        """Whether its token there must stay. A liar asks an engine that does not repeat itself for others."""
+        return self.world.repeats or self.lied_at is None or position < self.lied_at
 
     def _complete(self, position: int, *, is_heard: bool) -> None:
         self.ending = "completed" if is_heard else ""
-        if position != len(self.tokens):
+        if position != len(self.tokens) and self._is_owed(position):
             self.wrongs.append("a reply ended before tokens that were received")
 
     def _note(self, what: str) -> None:
@@ -284,10 +343,10 @@ class Client:
 
 async def look_up(world: World, rng: Random, request_id: str, tenant: str) -> LookUp | None:
     """Asks any scheduler, and returns `None` if it does not answer."""
-    asked_s = time.monotonic()
-    call = world.call(rng.choice(world.schedulers), f"GET /v1/requests/{request_id}", {}, key=tenant)
+    asked_s, scheduler = time.monotonic(), rng.choice(world.schedulers)
+    call = world.call(scheduler, f"GET /v1/requests/{request_id}", {}, key=tenant)
     with suppress(TimeoutError):
         async with asyncio.timeout(_LOOK_UP_S):
             if answer := await call.json():
-                return LookUp(asked_s, call.status, answer, time.monotonic())
+                return LookUp(asked_s, call.status, answer, time.monotonic(), scheduler)
     return None

@@ -13,13 +13,13 @@ from lanternfall.protocol.node import scheduler_names
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.emulation.fake_vllm import UNBOUNDED
-from lanternfall_lab.fuzz.api.checks import Trouble
 from lanternfall_lab.fuzz.api.clients import Client
 from lanternfall_lab.fuzz.api.world import STORE, World
 from lanternfall_lab.sim.network import Mischief
 
 _MAX_LATE_S = 3.0
 _DRAIN_S = 3.0  # Beyond the time that streams are given.
+_HEALS_S = 8.0  # For recorders to ship what they hold.
 _RESTART_S = 3.0  # From the end of a fault to its node serving again.
 
 Fault = Callable[[float], Awaitable[None]]  # Given how long it lasts.
@@ -28,7 +28,7 @@ Fault = Callable[[float], Awaitable[None]]  # Given how long it lasts.
 class Faults:
     def __init__(self, world: World, clients: Sequence[Client], rng: Random) -> None:
         self.log: list[str] = []
-        self.trouble = Trouble()
+        self.calm_from_s = 0.0  # No fault lasts beyond this.
         self._world = world
         self._clients = clients
         self._rng = rng
@@ -53,7 +53,7 @@ class Faults:
         rng = self._rng
         kinds = self.kinds()
         kinds = rng.sample(kinds, rng.randint(1, len(kinds)))  # With fewer kinds, each gets to run deep.
-        self.trouble = Trouble(time.monotonic() + seconds + _RESTART_S)
+        self.calm_from_s = time.monotonic() + seconds + _RESTART_S
         async with asyncio.TaskGroup() as group:
             for _ in range(rng.choice((2, 4, 8))):
                 at_s = rng.uniform(0, seconds - 1)
@@ -107,11 +107,18 @@ class Faults:
         event = Partition(regions=(region,), for_s=for_s, one_way=self._rng.random() < 0.4)
         self._note(f"partitions {region}, one_way={event.one_way}", for_s)
         self._world.faults.apply(event)
+        hosts = self._world.cluster.hosts
+
+        def parts(*names: str) -> bool:
+            return len({hosts[name].me.region if name in hosts else STORE for name in names}) > 1
+
+        self._world.witness.strike(parts, for_s)
 
     async def _cut(self, for_s: float) -> None:
         one, other = self._rng.sample(self._world.named("scheduler", "link", "controller", "decode"), 2)
         self._note(f"loses all from {one} to {other}", for_s)
         self._world.faults.cut(one, other, for_s)
+        self._world.witness.strike(lambda *names: set(names) == {one, other}, for_s)
 
     async def _garble(self, for_s: float) -> None:
         rng, network = self._rng, self._world.cluster.network
@@ -119,6 +126,8 @@ class Faults:
         max_late_s = min(rng.choice((0.01, 0.3, _MAX_LATE_S)), for_s)
         self._note(f"messages are {lost=} {late=} {repeated=} {max_late_s=}", for_s)
         network.mischief = Mischief(Random(rng.random()), lost, late, repeated, max_late_s)
+        if lost or late:
+            self._world.witness.strike(lambda one, other: other not in (one, STORE), for_s + max_late_s)
         await asyncio.sleep(for_s)
         network.mischief = None
 
@@ -134,8 +143,7 @@ class Faults:
             [*schedulers_by_cell(alive, rng.choice(world.fleet.regions).name).values()] or [[]]
         )
         if rng.random() < 0.5:
-            self._note(f"pauses {names}", for_s)
-            world.faults.pause(names, for_s)
+            self._freeze(names, for_s)
             return
         for name in names:
             self._kill(name, for_s)
@@ -143,27 +151,14 @@ class Faults:
     def _kill(self, name: str, for_s: float) -> None:
         self._note(f"kills {name}", for_s)
         self._killed.add(name)
-        if name in self._world.schedulers:
-            self._note_losses(name)
         self._note_restart(name)
         self._world.faults.strike(name, Kill(for_s=for_s))
-
-    def _note_losses(self, scheduler: str) -> None:
-        """Notes what only a scheduler that stops had: the replies that it kept."""
-        world = self._world
-        others = [server.kept for name, server in world.servers.items() if name != scheduler]
-        kept = world.kept[scheduler]
-        unkept = {
-            client.id
-            for client in self._clients
-            if kept.recall(client.id) and not any(other.recall(client.id) for other in others)
-        }
-        self.trouble = self.trouble._replace(has_lost_facts=True, unkept=self.trouble.unkept | unkept)
 
     def _note_restart(self, name: str) -> None:
         if name in self._doubtful_disks:
             self._restarted_on_doubtful_disks.add(name)
-        self.trouble = self.trouble._replace(has_gap=len(self._restarted_on_doubtful_disks) > 1)
+            if len(self._restarted_on_doubtful_disks) > 1:
+                self._world.witness.gaps_s.append(self.calm_from_s)
 
     async def _lose_disk(self, for_s: float) -> None:
         """Only one recorder's disk goes bad in a run, and never a lone recorder's: that is all that is promised."""
@@ -182,6 +177,9 @@ class Faults:
         name, state = self._rng.choice(self._recorders), self._rng.choice(("is_full", "is_stalled"))
         self._note(f"the disk of {name} {state}", for_s)
         self._doubtful_disks.add(name)
+        self._world.witness.strike(
+            lambda one, other: other not in (one, STORE) and name in (one, other), for_s
+        )
         setattr(self._world.disks[name], state, True)
         await asyncio.sleep(for_s)
         setattr(self._world.disks[name], state, False)
@@ -208,16 +206,35 @@ class Faults:
                 await asyncio.sleep(0.05)
             await self._stop_in_order(leaving, for_s, restarts=leaving == name)
 
+    async def regroup(self, after_s: float, for_s: float) -> None:
+        """A region gains or loses a scheduler, and the nodes restart in turn, so its recorders form other trios."""
+        await asyncio.sleep(after_s)
+        world, old = self._world, self._world.fleet
+        region = self._rng.choice(old.regions)
+        count = {1: 2, 3: 2}.get(region.schedulers) or self._rng.choice((1, 3))
+        regions = [replace(each, schedulers=count) if each is region else each for each in old.regions]
+        self._note(f"gives {region.name} {count} schedulers", 0)
+        world.replan(new := replace(old, regions=tuple(regions)))
+        before, after = (set(scheduler_names(fleet, region.name)) for fleet in (old, new))
+        recorders = {name for fleet in (old, new) for trio in planned_trios(fleet) for name in trio.recorders}
+        for name in sorted(after - before):
+            world.emulation.boot(name, "scheduler", region.name)
+        for name in [*sorted({*recorders, *world.schedulers} - (before ^ after)), *sorted(before - after)]:
+            while name in before - after and time.monotonic() < self.calm_from_s + _HEALS_S:
+                await asyncio.sleep(0.05)  # Its disk goes with it, so an operator waits for a healthy fleet.
+            while not (name in world.servers if name in world.schedulers else world.host(name).alive):
+                await asyncio.sleep(0.05)
+            self._killed.discard(name)
+            await self._stop_in_order(name, for_s, restarts=name not in before - after)
+
     async def _stop_in_order(self, name: str, for_s: float, *, restarts: bool = True) -> None:
         world = self._world
         self._note(f"drains {name}", for_s)
-        self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
         host = world.host(name)
         await world.drain(name, self._rng.uniform(0, for_s - _DRAIN_S))
-        self._note_losses(name)
         self._note_restart(name)
         if not restarts and name not in self._killed:
-            world.retired.add(name)
+            world.retire(name)
         elif world.host(name) is host:
             await world.restart(name)
 
@@ -227,17 +244,22 @@ class Faults:
         for name in self._pick("decode")[:1]:
             engine.can_fetch, engine.caches_replies = (self._rng.random() < 0.8 for _ in range(2))
             self._note(f"drains {name}; {engine.can_fetch=}, {engine.caches_replies=}", for_s)
+            world.witness.stop([name], for_s)
             if await world.stop_pod(name, for_s):
                 await world.restart(name)
             engine.can_fetch = engine.caches_replies = True
 
     async def _pause(self, for_s: float) -> None:
-        names = self._pick("scheduler", "link", "controller", "decode")
+        self._freeze(self._pick("scheduler", "link", "controller", "decode"), for_s)
+
+    def _freeze(self, names: list[str], for_s: float) -> None:
         self._note(f"pauses {names}", for_s)
         self._world.faults.pause(names, for_s)
+        self._world.witness.stop(names, for_s)
 
     async def _stop_store(self, for_s: float) -> None:
         self._note("stops the store", for_s)
+        self._world.witness.stop([STORE], for_s)
         for name in self._world.cluster.store.regions:
             self._world.faults.strike(name, Pause(for_s=for_s))
 
@@ -261,6 +283,7 @@ class Faults:
             engine = rng.choice(world.engines)
             engine.max_queued, engine.is_draining = rng.choice([(0, False), (2, False), (UNBOUNDED, True)])
             self._note(f"an engine turns requests away: {engine.max_queued=}, {engine.is_draining=}", for_s)
+            world.witness.stop([engine.pod], for_s)
             await asyncio.sleep(for_s)
             engine.max_queued, engine.is_draining = UNBOUNDED, False
         elif draw < 0.6:

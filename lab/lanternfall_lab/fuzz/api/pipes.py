@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any
@@ -24,6 +25,7 @@ class Pipe(asyncio.Transport):
         self._host = host
         self._protocol = protocol
         self._is_closing = False
+        self.written: list[bytes] = []
 
     @staticmethod
     def join(near_host: LoopHost, client: Any, far_host: LoopHost, accept: Callable[[], Any]) -> "Pipe":
@@ -42,7 +44,8 @@ class Pipe(asyncio.Transport):
 
     def write(self, data: Any) -> None:
         if not self._is_closing:
-            self.other._host.loop.call_soon(self.other._receive, bytes(data))
+            self.written.append(data := bytes(data))
+            self.other._host.loop.call_soon(self.other._receive, data)
 
     def _receive(self, data: bytes) -> None:
         if not self._is_closing:
@@ -85,7 +88,11 @@ class Exchange(asyncio.Protocol):
         body: Any = None,
     ) -> None:
         self.lines = asyncio.Queue[bytes | None]()
+        self.sent_headers = headers
+        self.scheduler = ""
         self.status = 0
+        self.has_hung_up = False
+        self.was_cut = False  # Its server died with it open.
         self.request_id = ""
         self.headers: dict[str, str] = {}
         self._rest = b""
@@ -99,6 +106,17 @@ class Exchange(asyncio.Protocol):
             self._pipe.write(f"{target} HTTP/1.1\r\n{head}\r\n".encode() + data)
         else:
             self.lines.put_nowait(None)
+
+    @property
+    def written(self) -> bytes:
+        """All that the server wrote while it took the connection to be open, whether or not that was read."""
+        return b"".join(self._pipe.other.written) if self._pipe else b""
+
+    @property
+    def written_id(self) -> str:
+        """The request's id, if a `200` was written."""
+        found = re.match(rb"HTTP/1.1 200.*?x-request-id: (\S+)", self.written, re.DOTALL | re.IGNORECASE)
+        return found[1].decode() if found else ""
 
     async def json(self) -> Any:
         """Returns the whole body, decoded, or `None` if the connection was lost first."""
@@ -127,6 +145,13 @@ class Exchange(asyncio.Protocol):
 
     def connection_lost(self, _: Exception | None) -> None:
         self.lines.put_nowait(None)
+
+    def note_death_of_server(self) -> None:
+        self.was_cut = bool(self._pipe and not self._pipe.other.is_closing())
+
+    def hang_up(self) -> None:
+        self.has_hung_up |= bool(self._pipe and not self._pipe.is_closing())
+        self.close()
 
     def close(self) -> None:
         if self._pipe:

@@ -19,7 +19,8 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
 from lanternfall_lab.emulation.fake_vllm import prompt_for
-from lanternfall_lab.fuzz.api import checks
+from lanternfall_lab.fuzz.api import bills, checks
+from lanternfall_lab.fuzz.api.callers import Caller, draw_caller
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
@@ -37,6 +38,9 @@ _SHORT_OF_A_BLOCK = 104  # Added to those seeds' prompts, so that each reply fil
 SEEDS_OF_DIALECTS = range(8_000_000, 9_000_000)  # Their clients call Messages and Responses.
 _TOOL = {"name": "weather", "type": "custom", "input_schema": {}}
 SEEDS_OF_HANDOVERS = range(14_000_000, 15_000_000)  # An interim relieves a scheduler, among the other faults.
+# These also draw several prompts, hidden reasoning, deferred work, short deadlines and changes of trios.
+FIRST_MIXED_SEED = 200_000_000
+_CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
@@ -139,6 +143,19 @@ def give_dialect(client: Client) -> None:
         body["prompt"] = memoryview(tokens).cast("I").tolist()
 
 
+def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Caller]:
+    """Defers some clients and hurries others. Returns more kinds of calls to go beside them."""
+
+    def draw_allowed_s() -> float:
+        return rng.uniform(2, 14) if rng.random() < 0.2 else pace.allowed_s
+
+    for client in clients:
+        client.allowed_s = draw_allowed_s()
+        if rng.random() < 0.2:
+            client.body["service_tier"] = "flex"
+    return [draw_caller(world, rng, number, draw_allowed_s()) for number in range(_CALLERS)]
+
+
 def run_api_seed(seed: int) -> SeedReport:
     engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES)]
     fleet = draw_fleet(
@@ -169,6 +186,8 @@ async def _story(report: SeedReport, world: World) -> None:
     clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
     for client in clients if report.seed in SEEDS_OF_DIALECTS else ():
         give_dialect(client)
+    is_mixed = report.seed >= FIRST_MIXED_SEED
+    callers = mix(world, rng, clients, pace) if is_mixed else []
     faults = Faults(world, clients, Random(f"faults {report.seed}"))
     faults.log = report.faults
     loop = asyncio.get_running_loop()
@@ -182,9 +201,13 @@ async def _story(report: SeedReport, world: World) -> None:
             group.create_task(
                 flood(world, Random(f"flood {number} {report.seed}"), pace.faults_s, faults.log)
             )
-        for client in clients:
-            group.create_task(client.run(rng.uniform(0, pace.faults_s / 2)))
-    await asyncio.sleep(faults.trouble.calm_from_s - time.monotonic())
+        if is_mixed and not is_calm and rng.random() < 0.25:
+            report.seen["changes of trios"] += 1
+            group.create_task(faults.regroup(rng.uniform(0, pace.faults_s / 2), rng.uniform(3, 6)))
+        everyone: list[Client | Caller] = [*clients, *callers]
+        for each in everyone:
+            group.create_task(each.run(rng.uniform(0, pace.faults_s / 2)))
+    await asyncio.sleep(faults.calm_from_s - time.monotonic())
     report.breaches += await _check_service(world, rng)
     await asyncio.sleep(_SHIPPED_WITHIN_S)
     await _settle(world, clients)
@@ -194,8 +217,17 @@ async def _story(report: SeedReport, world: World) -> None:
     finals = await _read_all_finals(world, rng)
     await asyncio.gather(*(client.look_up() for client in clients))
     for client in clients:
-        _note(report, client, checks.judge(client, faults.trouble, is_late=client in late))
-    report.breaches += [*await _check_usage(world, finals), *checks.calls(clients, finals, faults.trouble)]
+        _note(report, client, checks.judge(client, is_late=client in late))
+    purchases = [checks.purchase_of(client) for client in clients]
+    for caller in callers:
+        report.seen["hidden reasoning" if caller.is_hidden else "several prompts"] += bool(
+            caller.tries[-1].usage
+        )
+        report.breaches += caller.judge()
+        purchases += caller.purchases()
+    lost = {request_id for request_id, losses in world.witness.losses.items() if losses}
+    report.breaches += [breach for purchase in purchases for breach in bills.judge(purchase, finals, lost)]
+    report.breaches += await _check_usage(world, finals)
     if report.seed in SEEDS_OF_MOVES:
         reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
@@ -208,7 +240,9 @@ async def _story(report: SeedReport, world: World) -> None:
 
 async def _settle(world: World, clients: list[Client]) -> None:
     """Waits until each client has a final answer, or should have."""
-    until_s = max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S
+    until_s = (
+        max(max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients) + _SETTLES_WITHIN_S
+    )
     while True:
         is_last_try = time.monotonic() >= until_s
         await asyncio.gather(*(client.look_up() for client in clients if not client.is_final))
@@ -229,9 +263,9 @@ async def _check_service(world: World, rng: Random) -> list[str]:
     return [f"stuck: the healed fleet answers a new request with {client.ending or 'nothing'}"]
 
 
-async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
+async def _read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
     """Lets hours pass if it must. It returns every request's answer, since a client never hears of some tries."""
-    answers: dict[str, checks.Answer] = {}
+    answers: dict[str, bills.Answer] = {}
     for skip_s in (0, *_SKIPS_S):
         if skip_s:
             world.skip_time(skip_s)
@@ -248,11 +282,11 @@ async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
     raise AssertionError(f"unsettled: {sorted(tenants.keys() - answers.keys())} never became final")
 
 
-async def _check_usage(world: World, finals: list[checks.Answer]) -> list[str]:
+async def _check_usage(world: World, finals: list[bills.Answer]) -> list[str]:
     for _ in range(_COUNTED_WITHIN_S):
         calls = [world.call(world.schedulers[0], "GET /v1/usage", {}, key=tenant.name) for tenant in TENANTS]
         rows = [row for call in calls for row in (await call.json())["data"]]
-        if not (breaches := list(checks.usage(rows, finals))):
+        if not (breaches := list(bills.usage(rows, finals))):
             break
         await asyncio.sleep(1)
     return breaches
@@ -262,6 +296,8 @@ def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:
     report.seen.update(
         {"requests": 1, "tries": client.tries, "look-ups": len(client.look_ups), client.ending: 1}
     )
+    if "service_tier" in client.body and client.ending == "completed":
+        report.seen["deferred"] += 1
     last = client.answers[-1] if client.answers else {}
     if last.get("final"):
         report.seen[f"final {last['status']}" + " in doubt" * bool(last.get("usage_in_doubt"))] += 1

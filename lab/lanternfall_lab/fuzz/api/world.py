@@ -38,11 +38,11 @@ from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation import fake_vllm
-from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 from lanternfall_lab.fuzz.api.machine import virtual_machine
 from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe
+from lanternfall_lab.fuzz.api.witness import Loss, Strike, WatchedVllm, Witness
 from lanternfall_lab.fuzz.stage import off_the_wire
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.emulation import VirtualEmulation
@@ -90,11 +90,14 @@ class World:
         self.cluster = VirtualCluster(ClusterConfig(fleet, b"secret", self.alphabet), seed, LoopHost)
         self.clock = self.cluster.clock
         self.outside = LoopHost(Member("outside", "world", "", 0), self.clock, self._send, random.Random(0))
-        self.far_side: set[str] = set()  # The nodes, and perhaps the store, that are cut off from the rest.
+        self.witness = Witness(lambda: self.clock.now_s + self.outside.skew_s)
+        self._far_side: set[str] = set()
+        self._split = self.witness.stop((), 0)
+        self._deaths: dict[str, Strike] = {}
         self.wall_errors_s: dict[str, float] = {}  # By node. They outlast a restart.
         self.store_delay_s = 0.0  # Each way, on top of the links'.
         self.servers: dict[str, ApiServer] = {}
-        self.engines = [FakeVllm() for _ in engine_urls(fleet)]
+        self.engines = [WatchedVllm(pod, self.witness) for pod in engine_urls(fleet)]
         # Each prompt with the whole reply that an engine set out to make, by its first token.
         self.texts: dict[int, list[list[int]]] = defaultdict(list)
         self.model_of_text: dict[tuple[int, ...], str] = {}
@@ -109,6 +112,8 @@ class World:
         self.kept: dict[str, CompletedReplies] = {}
         self.disks = defaultdict[str, Platter](Platter)
         self._seed = seed
+        self._calls: list[Exchange] = []
+        self._calls_at = defaultdict[str, list[Exchange]](list)  # Since that scheduler last stopped.
         self._hosts = [self.outside]  # Dead ones too.
         self._pipes = defaultdict[str, list[Pipe]](list)
         self._carry = self.cluster.network.send
@@ -120,6 +125,21 @@ class World:
             engine.repeats_itself = repeats
             engine.reply_to = self._reply
             engine.has_connector = fleet.regions[0].engines_hand_off
+
+    @property
+    def far_side(self) -> set[str]:
+        """The nodes, and perhaps the store, that are cut off from the rest."""
+        return self._far_side
+
+    @far_side.setter
+    def far_side(self, names: set[str]) -> None:
+        self._far_side = names
+        self._split.until_s = self.witness.now_s()
+        self._split = self.witness.strike(lambda one, other: (one in names) != (other in names))
+
+    @property
+    def everyone(self) -> list[str]:
+        return [*self.cluster.hosts, STORE]
 
     @property
     def nodes(self) -> dict[str, Any]:
@@ -160,7 +180,7 @@ class World:
             while not (task.done() or self.errors):
                 self.clock.run_until(self.clock.now_s + 0.25)
             if self.errors:
-                raise AssertionError(self.errors[0])
+                raise RuntimeError(self.errors[0])
             return task.result()
 
     def _close(self, handler: logging.Handler) -> None:
@@ -195,6 +215,8 @@ class World:
 
         def start() -> None:
             start_core()
+            if role != "scheduler":
+                self._note_return(host.me.name)
             for job in jobs:
                 host.loop.create_task(job()).add_done_callback(asyncio.Task.result)
 
@@ -214,13 +236,33 @@ class World:
                 raise StoreAway
             await asyncio.sleep(self.store_delay_s + round_trip_s * host.rng.uniform(0.5, 0.7))
 
-        disk = MemoryDisk(self.disks[host.me.name], lambda: host.alive)
-        return Records(node, MemoryLog(self.store, trip), MemoryTable(self.store, trip), lambda _: disk)
+        platter = self.disks[host.me.name]
+        open_disk = partial(MemoryDisk, platter, lambda: host.alive)
+        return Records(
+            node, MemoryLog(self.store, trip), MemoryTable(self.store, trip), open_disk, platter.folders
+        )
 
     async def _serve(self, host: LoopHost, server: ApiServer) -> None:
         await server.wait_until_connected()
         await server.start("", 0)
         self.servers[host.me.name] = server
+        self._note_return(host.me.name)
+
+    def _note_return(self, name: str) -> None:
+        if death := self._deaths.pop(name, None):
+            death.until_s = self.witness.now_s()
+
+    def _note_losses(self, scheduler: str) -> None:
+        """Notes what only a scheduler that stops had: its connections, its unsaved facts and its kept replies."""
+        calls = self._calls_at.pop(scheduler, [])
+        for call in calls:
+            call.note_death_of_server()
+        unsaved = {fact.request_id for fact in self.records[scheduler].writer.unsaved()}
+        for request_id in unsaved | {call.written_id for call in calls if call.was_cut}:
+            self.witness.losses[request_id].append(Loss(scheduler, self.witness.now_s()))
+        others = [server.kept for name, server in self.servers.items() if name != scheduler]
+        kept = filter(self.kept[scheduler].recall, {call.request_id for call in self._calls})
+        self.witness.unkept |= {each for each in kept if not any(other.recall(each) for other in others)}
 
     def _reply(self, body: dict[str, Any], quirk: int = 0) -> list[int]:
         has_moved = "is_a_replys_own" in body.get("kv_transfer_params", ())
@@ -276,6 +318,11 @@ class World:
             host = self.host(scheduler)
             host.loop.create_task(take_up(server, host.node)).add_done_callback(asyncio.Task.result)
 
+    def replan(self, fleet: Fleet) -> None:
+        """Nodes that start from now on read this fleet file."""
+        self.fleet = fleet
+        self.cluster.config = replace(self.cluster.config, fleet=fleet)
+
     def set_token_s(self, token_s: float) -> None:
         self.token_s = token_s
         for engine in self.engines:
@@ -286,10 +333,19 @@ class World:
         self.host(name).wall_error_s = error_s
 
     def kill(self, name: str, *, silently: bool = False) -> None:
+        if name in self.schedulers and self.host(name).alive:
+            self._note_losses(name)
+        if name not in self._deaths:
+            self._deaths[name] = self.witness.stop([name])
         self._kill(name, silently=silently)
         self.servers.pop(name, None)
         for pipe in self._pipes.pop(name, []):
             pipe.abort()
+
+    def retire(self, name: str) -> None:
+        """A node that has stopped in order, for good, is missed by nobody."""
+        self.retired.add(name)
+        self._note_return(name)
 
     def wipe(self, name: str) -> None:
         self.disks[name].files = {}
@@ -301,15 +357,16 @@ class World:
             self.host(name).wall_error_s += seconds
 
     async def drain(self, name: str, within_s: float) -> None:
-        """Stops a scheduler as SIGTERM does. It returns once the process has ended, in that way or another."""
+        """Stops a node as SIGTERM does. It returns once the process has ended, in that way or another."""
 
-        async def stop(server: ApiServer, records: Records) -> None:
-            await server.drain(within_s)
+        async def stop(server: ApiServer | None, records: Records) -> None:
+            if server:
+                await server.drain(within_s)
             await records.drain(_DRAIN_RECORDS_S)
             self.kill(name)
 
         host = self.host(name)
-        stopping = host.loop.create_task(stop(self.servers.pop(name), self.records[name]))
+        stopping = host.loop.create_task(stop(self.servers.pop(name, None), self.records[name]))
         stopping.add_done_callback(asyncio.Task.result)
         while host.alive and not stopping.done():
             await asyncio.sleep(0.05)
@@ -345,7 +402,12 @@ class World:
                 self.outside, client, self.host(scheduler), partial(HttpConnection, server.listener)
             )
 
-        return Exchange(connect, target, {"Authorization": f"Bearer {key}", **headers}, body)
+        call = Exchange(connect, target, {"Authorization": f"Bearer {key}", **headers}, body)
+        call.scheduler = scheduler
+        if body:
+            self._calls.append(call)
+            self._calls_at[scheduler].append(call)
+        return call
 
 
 class _ExceptionLog(logging.Handler):

@@ -1,0 +1,116 @@
+"""Holds each bill against what its client was sent, and the exported totals against the bills."""
+
+import json
+from collections import Counter
+from collections.abc import Collection, Iterator
+from datetime import datetime
+from typing import Any, NamedTuple
+
+from lanternfall_lab.fuzz.api.pipes import Exchange
+
+Answer = dict[str, Any]
+
+_TOTALS = (
+    "requests",
+    "prompt_tokens",
+    "cached_tokens",
+    "completion_tokens",
+    "requests_in_doubt",
+    "waived_requests",
+)
+
+
+class Delivery(NamedTuple):
+    """How far the connections of one request got, in tokens."""
+
+    received: int = 0
+    written: int = 0
+    is_whole: bool = False  # Its client heard it complete.
+
+
+class Purchase(NamedTuple):
+    """One prompt of one call, with all its tries. No two have prompts of one length."""
+
+    tenant: str
+    prompt_tokens: int
+    deliveries: dict[str, Delivery]  # By request id.
+    calls: list[Exchange]
+    may_branch: bool  # Its client may have left tokens that were written for another version of the reply.
+    account: str
+
+
+def events_in(response: bytes) -> list[Answer]:
+    """Returns the events of a stream, or the body of another response."""
+    lines = (line.removeprefix(b"data: ") for line in response.splitlines())
+    return [json.loads(line) for line in lines if line.startswith(b"{")]
+
+
+def tokens_in(response: bytes, index: int = 0) -> list[int]:
+    """Returns the tokens of one choice. Only a completion's events have choices."""
+    parts = (each for event in events_in(response) for each in event.get("choices", [event | {"index": 0}]))
+    return [token for part in parts if part["index"] == index for token in part.get("token_ids") or ()]
+
+
+def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
+    """The exported totals are the sums of the final answers, by hour of arrival, tenant and model."""
+    expected: Counter[tuple[float, str, str, str]] = Counter()
+    for final in finals:
+        counts = {"waived_requests": 1}
+        if not final.get("waived"):
+            counts = {name: final["usage"][name] for name in ("prompt_tokens", "completion_tokens")}
+            counts["cached_tokens"] = final["usage"]["prompt_tokens_details"]["cached_tokens"] or 0
+            counts |= {"requests": 1, "requests_in_doubt": bool(final.get("usage_in_doubt"))}
+        hour_s = final["created"] // 3600 * 3600
+        expected.update({(hour_s, final["tenant"], final["model"], name): counts[name] for name in counts})
+    exported: Counter[tuple[float, str, str, str]] = Counter()
+    for row in rows:
+        hour_s = datetime.fromisoformat(row["hour"]).timestamp()
+        exported.update({(hour_s, row["tenant"], row["model"], name): row[name] for name in _TOTALS})
+    for key in sorted((exported - expected) + (expected - exported)):
+        yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
+
+
+def judge(purchase: Purchase, finals: list[Answer], lost: Collection[str]) -> list[str]:
+    """`lost` has the requests that a scheduler stopped with."""
+    tries = [final for final in finals if final["usage"]["prompt_tokens"] == purchase.prompt_tokens]
+    problems = list(_one_bill(purchase, tries))
+    for final in tries:
+        told = {name: final.get(name) for name in ("id", "status", "error", "usage_in_doubt", "usage")}
+        is_lost = final["id"] in lost or any(call.was_cut for call in purchase.calls)
+        problems += [f"{each}: {told}" for each in _bill(purchase, final, is_lost=is_lost)]
+    return [f"billed: {problem}\n{purchase.account}" for problem in problems]
+
+
+def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
+    completed = [final for final in tries if final["status"] == "completed"]
+    billed = [final["id"] for final in completed if not final.get("waived")]
+    if len(billed) != min(len(completed), 1):
+        yield f"of {len(completed)} completed tries of one call, these are billed: {billed}"
+    # A completion earns the waiver even if the client then went on with another branch of that request.
+    steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
+    has_earned_waivers = billed or (purchase.may_branch and "completed" in steps)
+    if not has_earned_waivers and any(
+        each.get("waived") and each["usage"]["completion_tokens"] for each in tries
+    ):
+        yield "a try with tokens is waived, and no billed one completed"
+    for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
+        yield f"a request that was accepted is on no record: {request_id}"
+
+
+def _bill(purchase: Purchase, final: Answer, *, is_lost: bool) -> Iterator[str]:
+    delivery, tokens = purchase.deliveries.get(final["id"], Delivery()), final["usage"]["completion_tokens"]
+    is_completed, is_in_doubt = final["status"] == "completed", final.get("usage_in_doubt")
+    if final["tenant"] != purchase.tenant:
+        yield "it is on another tenant's bill"
+    if delivery.is_whole and not is_completed:
+        yield "it was received whole"
+    # A completion is saved before its ending is written, and a reply that is not streamed is all ending.
+    if tokens > delivery.written and not (is_completed and is_in_doubt and is_lost):
+        yield f"only {delivery.written} tokens were written"
+    if tokens < delivery.received and not (
+        is_in_doubt and (purchase.may_branch or (is_lost and not is_completed))
+    ):
+        yield f"all of {delivery.received} tokens were received"
+    has_hung_up = any(call.has_hung_up for call in purchase.calls)
+    if not (tokens or is_completed or final.get("waived") or has_hung_up or delivery.written):
+        yield "it got no token, and its client did not hang up"
