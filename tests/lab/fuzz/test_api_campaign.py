@@ -1,6 +1,5 @@
 """A few seeds of the campaign through the API pass, and each of its checks notices a bug that is planted for it."""
 
-import os
 from collections import Counter
 
 import pytest
@@ -127,7 +126,7 @@ SUBTLE = {
     ),
     "a resume is served unsaved": ("untrue", SIMULATED, Writer, "save", pretend_to_save),
 }
-BUGS = PLANTED | (SUBTLE if os.environ.get("THOROUGH") else {})
+BUGS = PLANTED | SUBTLE
 
 
 @pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), BUGS.values(), ids=BUGS)

@@ -127,7 +127,7 @@ def _look_ups(client: Client) -> Iterator[str]:
     yield from _after_final(client)
     is_whole = client.ending == "completed"
     for each in client.look_ups:
-        if each.status != 200 and not excuses.may_be_put_off(client.world, each):
+        if each.status != 200 and not excuses.may_be_put_off(client, each):
             yield f"untrue: a look-up at {each.scheduler} got {each.status}, {each.answer['error']['code']}"
         elif (
             is_whole

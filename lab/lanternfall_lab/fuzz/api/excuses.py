@@ -9,6 +9,7 @@ _FAILURES_FOR_AN_ERROR = 2
 _RECOVERY_S = 6.0  # From the end of a fault until its victims are trusted with work again.
 _MARGIN_S = 2.5  # For admission, and for the error that is sent before a deadline.
 _STORE_RETURNS_S = 3.0
+_DEBT_S = 20.0  # For a tenant to pay off the CPU time that its flood took.
 
 
 def may_fail_in_engines(client: Client) -> bool:
@@ -26,7 +27,7 @@ def may_mismatch(client: Client) -> bool:
         return False
     if client.lied_at is not None or was_overtaken(client) or client.id in client.world.witness.unkept:
         return True
-    can_go_on = not client.body.keys() & {"seed", "temperature", "logprobs", "tools"}
+    can_go_on = not (client.dialect or client.body.keys() & {"seed", "temperature", "logprobs"})
     if can_go_on and not is_checked(client.connections[-1]):
         return False
     return _lost_an_attempt(client) or (not can_go_on and client.longest_absence_s > _RUNS_ON_S)
@@ -87,8 +88,11 @@ def may_be_silent(world: World, scheduler: str, from_s: float, until_s: float) -
     return bool(world.witness.between([scheduler], [scheduler], from_s, until_s))
 
 
-def may_be_put_off(world: World, look_up: LookUp) -> bool:
-    """A scheduler that is itself in trouble may say `429`, and one that cannot reach the store `503`."""
-    needs = {429: [look_up.scheduler], 503: [STORE]}.get(look_up.status, [])
+def may_be_put_off(client: Client, look_up: LookUp) -> bool:
+    """A scheduler may say `429` to the tenant that floods it, and `503` while it cannot reach the store."""
+    witness = client.world.witness
+    if look_up.status == 429:
+        floods = witness.floods[client.tenant, look_up.scheduler]
+        return any(each.from_s <= look_up.answered_s <= each.until_s + _DEBT_S for each in floods)
     during = look_up.asked_s - _STORE_RETURNS_S, look_up.answered_s
-    return bool(world.witness.between([look_up.scheduler], needs, *during))
+    return look_up.status == 503 and bool(witness.between([look_up.scheduler], [STORE], *during))

@@ -28,7 +28,7 @@ async def flood(world: World, rng: Random, within_s: float, log: list[str]) -> N
     await asyncio.sleep(rng.uniform(0, within_s - for_s))
     scheduler, tenant, times = rng.choice(world.schedulers), rng.choice(TENANTS).name, rng.choice((2, 4, 10))
     log.append(f"{world.clock.now_s:7.3f} s  {tenant} overloads {scheduler} {times} times, for {for_s:.2f} s")
-    world.witness.stop([scheduler], for_s)
+    world.witness.floods[tenant, scheduler].append(world.witness.stop([scheduler], for_s))
     until_s = time.monotonic() + for_s
     with short_of_cpu(world.host(scheduler)):
         while time.monotonic() < until_s:

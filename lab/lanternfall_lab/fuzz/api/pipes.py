@@ -55,10 +55,14 @@ class Pipe(asyncio.Transport):
     def close(self) -> None:
         if not self._is_closing:
             self._is_closing = True
-            self._host.loop.call_soon(lambda: self._protocol.connection_lost(None))
+            self._host.loop.call_soon(self._lose)
             self.other._host.loop.call_soon(self.other.close)
 
     abort = close
+
+    def _lose(self) -> None:
+        protocol, self._protocol = self._protocol, None
+        protocol.connection_lost(None)
 
     def is_closing(self) -> bool:
         return self._is_closing

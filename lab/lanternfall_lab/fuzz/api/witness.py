@@ -51,6 +51,7 @@ class Witness:
         )  # The completed replies whose last copy was in a scheduler that stopped.
         # When a recorder restarted on a disk that cannot be believed, after another of its trio had.
         self.gaps_s: list[float] = []
+        self.floods = defaultdict[tuple[str, str], list[Strike]](list)  # By tenant and scheduler.
         self.now_s = now_s
 
     def strike(self, parts: Parts, for_s: float = inf) -> Strike:
