@@ -6,7 +6,6 @@ import pytest
 from typer.testing import CliRunner
 
 from lanternfall.api.reply.stream import ResponseStream
-from lanternfall.api.resume import rules
 from lanternfall.cli.main import app
 from lanternfall.records import lookups, settler
 from lanternfall.records.answers import answer_of
@@ -27,7 +26,6 @@ from lanternfall_lab.fuzz.api.run import (
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
-NOT_REPEATING = [seed for seed in range(800) if ENGINES[seed % len(ENGINES)] == ENGINES[-1]]
 SIMULATED = range(0, 400, len(ENGINES))
 CALM = range(0, 400, len(ENGINES) * CALM_EVERY)
 
@@ -89,10 +87,6 @@ async def never_save(self, fact, not_after_ms):
     return False
 
 
-async def pretend_to_save(self, fact, not_after_ms):
-    return True
-
-
 def spoil_resumes(self, tokens, end, take=ResponseStream.take):
     take(self, [token + bool(self.parsed.resume_token) for token in tokens], end)
 
@@ -115,21 +109,9 @@ PLANTED = {
     "a verdict is counted twice": ("usage", SIMULATED, Settler, "_file_verdicts", count_twice),
     "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
-# Each of these shows only after one order of faults, so it takes tens of seeds to find.
-SUBTLE = {
-    "a resume overlooks other connections": (
-        "wrong",
-        NOT_REPEATING,
-        rules,
-        "standing",
-        lambda legs: legs[-1:],
-    ),
-    "a resume is served unsaved": ("untrue", SIMULATED, Writer, "save", pretend_to_save),
-}
-BUGS = PLANTED | SUBTLE
 
 
-@pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), BUGS.values(), ids=BUGS)
+@pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), PLANTED.values(), ids=PLANTED)
 def test_a_planted_bug_is_caught(monkeypatch, check, seeds, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
     assert any(breach.startswith(check) for seed in seeds for breach in run_api_seed(seed).breaches)

@@ -1,4 +1,4 @@
-"""A fault excuses only what it touched. Each test spoils the notes of one run, in which some nodes crashed."""
+"""A fault excuses only what it touched. Most tests spoil the notes of one run, in which a scheduler crashed."""
 
 import asyncio
 from copy import deepcopy
@@ -7,6 +7,8 @@ from random import Random
 
 import pytest
 
+from lanternfall.api.resume import rules
+from lanternfall.records.writer import Writer
 from lanternfall_lab.fuzz.api import bills, checks
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
@@ -118,3 +120,55 @@ def test_a_liars_tokens_may_change_only_from_where_it_lied(clients, lied_at, is_
     liar = replace(clients[0], habit=Habit.LIES, tokens=[5, 6, 7], wrongs=[], lied_at=lied_at)
     liar._take({"id": liar.id, "model": liar.model, "choices": [{"token_ids": [8]}]}, 1)
     assert bool(liar.wrongs) == is_wrong
+
+
+async def read_for(client, seconds):
+    reading = asyncio.create_task(client.try_once(may_break=False))
+    await asyncio.sleep(seconds)
+    client.connections[-1].call.hang_up()
+    await reading
+
+
+async def go_back_without_its_pod(world):
+    client = client_at(world, 0, Habit.REWINDS)
+    await read_for(client, 1.2)
+    world.kill(client.runs[0].pod)
+    await client.try_once(may_break=False)
+    return client
+
+
+async def resume_where_nothing_is_saved(world):
+    client, other = client_at(world, 0, Habit.OURS), world.schedulers[1]
+    await read_for(client, 0.6)
+    world.far_side, client.rng = {other, client.name, *world.pods}, Prefers(other)
+    await read_for(client, 0.6)
+    world.kill(other)
+    world.wipe(other)
+    world.far_side, client.ending = set(), "left"
+    await world.restart(other)
+    return client
+
+
+async def pretend_to_save(*_, **__):
+    return True
+
+
+@pytest.mark.parametrize(
+    ("check", "play", "owner", "name", "bug"),
+    [
+        ("wrong", go_back_without_its_pod, rules, "standing", lambda legs: legs[-1:]),
+        ("untrue", resume_where_nothing_is_saved, Writer, "save", pretend_to_save),
+    ],
+    ids=["a resume overlooks other connections", "a resume is served unsaved"],
+)
+def test_a_planted_bug_that_needs_one_order_of_faults_is_caught(monkeypatch, check, play, owner, name, bug):
+    async def story(world):
+        world.set_token_s(0.25)
+        client = await play(world)
+        await asyncio.sleep(40)
+        await client.look_up()
+        return named(client)
+
+    assert not run_in_virtual_time(0, story)
+    monkeypatch.setattr(owner, name, bug)
+    assert check in run_in_virtual_time(0, story)
