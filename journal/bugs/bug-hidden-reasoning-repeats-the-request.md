@@ -1,6 +1,6 @@
 # A Responses stream repeated its request for each hidden token
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a model that tested the fixes of the dialects
 
@@ -8,8 +8,10 @@
 
 **Cause.** Two fixes met. Hidden reasoning is streamed, and each token with no text had an event. Before the first block, the only such event is the whole response.
 
-**Fix.** Such a token has an event only if a block is open, or the stream needs an event id or token ids.
+**Fix.** The event for such a token repeats nothing of the request. It has about 400 bytes.
+
+**What failed.** A first fix sent no event unless the stream needed an id, which left resumable streams as they were and made the others look dead. An event without `tools`, `tool_choice` and `parallel_tool_calls` fails the types of OpenAI's SDK, so those have their defaults.
 
 **Test.** `tests/engine/vllm/test_dialects.py`.
 
-**Cost.** None. A resumable stream still has the fault.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A stop sequence hid a whole tool call
 
-**Status:** fixed
+**Status:** given up in part
 
 **Found by:** a model that tested the clients and dialects
 
@@ -15,3 +15,5 @@
 **Test.** `tests/engine/vllm/test_dialects.py`.
 
 **Cost.** A parsed stream of Messages keeps its text in memory, as one of Responses does. A whole call that omits an optional parameter still ends with `stop_sequence`, since nothing tells it from a cut one.
+
+**Given up.** The parser gives the same JSON for a whole call without that parameter and for one that was cut before it. `include_stop_str_in_output` cannot show where the string fell, since parsers drop both their markup and the text after a call. To run a cut call is the worse mistake.

@@ -110,10 +110,8 @@ class BlockEncoder(ABC):
             self.text_pattern = self._delta_pattern(self._blocks[-1])
         if text and self.text_pattern:
             return Frame(self.text_pattern, to_json(text)[1:-1], b"".join(before))
-        # Clients drop comments, so tokens whose text a block holds back must show that the stream is alive.
-        is_wanted = (
-            (event.tokens and self._blocks) or self._options.is_resumable or self._options.with_token_ids
-        )
+        # Clients drop comments, so tokens whose text is hidden or held back must show that the stream is alive.
+        is_wanted = event.tokens or self._options.is_resumable or self._options.with_token_ids
         return Frame(self._empty_pattern(event, usage) if is_wanted else b":\n\n", b"", b"".join(before))
 
     def ending(self, finish: Finish, usage: Usage) -> bytes:

@@ -345,6 +345,8 @@ _RESPONSE = (
     b'"incomplete_details":%b,"output":[%b],"usage":%b,"store":false,"background":false,'
     b'"previous_response_id":null,"truncation":"disabled","service_tier":"%b",%b'
 )
+# The least that typed clients take in place of those fields of a request which a response repeats.
+_NO_ECHO = to_json({name: _REPEATED[name] for name in ("parallel_tool_calls", "tool_choice", "tools")})
 
 
 def _event(name: bytes, members: bytes) -> bytes:
@@ -376,9 +378,10 @@ class ResponsesEncoder(BlockEncoder):
         return None if self._is_custom(block) else self._delta(block, HOLE, self._token_ids)
 
     def _empty_pattern(self, event: ReplyEvent, usage: Usage) -> bytes:
+        """Hidden reasoning has one for each token, so it repeats nothing of the request."""
         if self._blocks:
             return self._delta(self._blocks[-1], HOLE, self._token_ids)
-        return self._progress(b"in_progress", HOLE + self._token_ids)
+        return self._progress(b"in_progress", _NO_ECHO, HOLE + self._token_ids)
 
     def _end_events(self, block: Block) -> list[bytes]:
         text = self._text_of(block)
@@ -463,10 +466,9 @@ class ResponsesEncoder(BlockEncoder):
         tools = msgspec.json.decode(self._options.echo, type=_Tools).by_chat_name()
         return {name: (namespace, _Tool(tool.type, tool.name)) for name, (namespace, tool) in tools.items()}
 
-    def _progress(self, name: bytes, more: bytes = b"") -> bytes:
-        return _event(
-            name, b'"response":%b%b' % (self._response(b"in_progress", b"null", b"", b"null"), more)
-        )
+    def _progress(self, name: bytes, echo: bytes = b"", more: bytes = b"") -> bytes:
+        response = self._response(b"in_progress", b"null", b"", b"null", echo)
+        return _event(name, b'"response":%b%b' % (response, more))
 
     def _finished(self, items: list[bytes], finish: Finish, usage: Usage) -> bytes:
         reasoning_tokens = usage.reasoning_tokens
@@ -483,11 +485,13 @@ class ResponsesEncoder(BlockEncoder):
         why = b'{"reason":"max_output_tokens"}' if finish.reason == "length" else b"null"
         return self._response(_status(finish), why, b",".join(items), to_json(used))
 
-    def _response(self, status: bytes, why_incomplete: bytes, items: bytes, usage: bytes) -> bytes:
+    def _response(
+        self, status: bytes, why_incomplete: bytes, items: bytes, usage: bytes, echo: bytes = b""
+    ) -> bytes:
         options = self._options
         head = options.request_id.encode(), options.created_s, to_json(options.model)
         tier = options.service_tier.encode() or b"default"
-        return _RESPONSE % (*head, status, why_incomplete, items, usage, tier, options.echo[1:])
+        return _RESPONSE % (*head, status, why_incomplete, items, usage, tier, (echo or options.echo)[1:])
 
 
 def _status(finish: Finish) -> bytes:
