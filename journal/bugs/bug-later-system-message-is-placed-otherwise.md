@@ -1,6 +1,6 @@
 # Messages could lose a later system message
 
-**Status:** fixed in part
+**Status:** fixed
 
 **Found by:** a model that tested the clients and connectors on real vLLM
 
@@ -8,7 +8,7 @@
 
 **Cause.** The template was probed only for whether it raises.
 
-**Fix.** The message joins the first unless the probe's text shows in the prompt. The scheduler still probes its own copy of the template, so the place can differ from that on vLLM's own route.
+**Fix.** The message joins the first unless the probe's text shows in the prompt. [The engine's own template](bug-messages-judges-the-schedulers-template.md) is probed now.
 
 **Test.** `tests/api/test_dialects.py`.
 

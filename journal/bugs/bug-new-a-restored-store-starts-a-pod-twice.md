@@ -1,6 +1,6 @@
 # New: After a restore of the store, a pod was started twice
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** an independent tester of the operator's tools
 
@@ -22,3 +22,5 @@ The leader sees the same store, members and reports whether or not that `start` 
 **Cost.** None.
 
 **Known issue.** If the store is restored from a backup while a rented pod has been started but has not yet joined, and another controller process then leads, `start` can run again for that name, so make `start` do nothing for a name that has a machine, as the shipped one does.
+
+**Given up.** The leader sees the same things whether or not that `start` ran, so no fix is possible in the controller.

@@ -1,6 +1,6 @@
 # One call key bought many samples
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** a model that tested deployments, on vLLM, and on its stand-in
 
@@ -15,3 +15,5 @@
 **Cost.** Event ids have up to 14 more characters. A scheduler of the release before resumes such a reply with another seed, so it can take it over or continue it, but cannot make it again.
 
 **What is left.** On an engine that does not repeat itself, one seed can give several replies. The records cannot compare two tries' tokens, and to bill the one that differs would bill an honest retry twice. The credit for waivers bounds it.
+
+**Given up.** An honest retry and a repeat for a new sample send the same bytes, and such an engine answers both with another reply. One of the two must be billed wrongly.

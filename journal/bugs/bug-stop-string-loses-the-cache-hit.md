@@ -1,6 +1,6 @@
 # A reply that a stop string ended lost its cache hit
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a model that read the manual for admitted faults
 
@@ -14,4 +14,6 @@
 
 **Cost.** One more call for such a request, if its prompt is longer than a block.
 
-**What is left.** A reply that moves off a draining pod still has an unknown hit, and usage counts it in `requests_with_unknown_hit`. Any reply may move, so that would take the extra call on every request. An engine without `--enable-prompt-tokens-details` never tells.
+**Later.** A reply that moved, or whose client hung up, lost its hit in the same way. Now the hit is taken first whenever the pod's index expects one, and it leaves with the first token. That costs each warm request one more call, and one step before its first token. A prompt that was sent in chunks needs none, since a hit ends at the first miss. A first version made the call there too, and a model with Mamba layers then computed up to 2,000 tokens twice. `tests/engine/vllm/test_moves.py` shows the fix.
+
+**Given up.** An engine without `--enable-prompt-tokens-details` never tells a request's hit. Its metrics count hits only for all requests together, and the pod's index is a belief, so a bill that credited it would be a guess. Usage counts such requests in `requests_with_unknown_hit`.

@@ -1,6 +1,6 @@
 # X3: One long text stalled every engine
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** the outside review of 0.2.0
 
@@ -30,3 +30,5 @@ More workers have more word caches, which brings back part of [X20](bug-x20-smal
 **Later.** A lone engine that tenants share is sent at most 8 bytes for each token of its window, or 200 KB if that is more. To refuse all that takes over 0.2 s would refuse prompts that fit.
 
 **Known issue.** With a fleet of one real engine, a tenant's longest text can delay other tenants' text prompts by about a second for each 128,000 tokens of the window, unless the engine has more `--renderer-num-workers` than there are schedulers; prompts given as token ids do not wait.
+
+**Given up.** Three attempts are above. What is left is the time that the engine's one thread takes over a prompt that fits its window. Only refusing such prompts would remove it.

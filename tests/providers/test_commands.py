@@ -295,7 +295,13 @@ async def test_a_controller_prefers_what_a_later_leader_wrote_to_a_restored_stor
 
 @pytest.mark.parametrize(
     "has_joined",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Nothing knows of its start."))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing knows of its start."),
+        ),
+    ],
 )
 async def test_a_new_controller_does_not_start_a_pod_that_a_restored_store_has_as_ordered(world, has_joined):
     old = world.controller(start="test $LANTERNFALL_POD != us-east-pod-1")

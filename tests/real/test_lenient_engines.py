@@ -32,9 +32,6 @@ def message(to, **fields):
     return httpx2.request(**request(to, MESSAGES, {"messages": QUESTION, **fields})).raise_for_status().json()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the scheduler's copy of the template is probed"
-)
 def test_disabled_thinking_has_the_prompt_that_the_engine_would_give_it(cluster, engines):
     direct, ours = (message(to, max_tokens=1, thinking={"type": "disabled"}) for to in (*engines, cluster))
     assert ours["usage"]["input_tokens"] == direct["usage"]["input_tokens"]

@@ -145,6 +145,8 @@ class FakeVllm:
         self.window_tokens = self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.parses_tools, self.preamble = True, ""  # Its template puts that before an examination's chats.
         self.served_name = "base"
+        # If there is one, it gives the texts of a chat's prompt, or nothing if it refuses that chat.
+        self.template: Callable[[dict[str, Any]], list[str] | None] | None = None
         self.renders, self.model_source = 0, "maker/model"
         self.word_caches = [set[str](), set[str]()]  # Of its two tokenizers, which take turns.
         self.renderer = asyncio.Lock()  # It has one thread for chats.
@@ -281,6 +283,13 @@ class FakeVllm:
             if len(self.word_caches[0]) < 10_000:
                 self.word_caches[0].add(word)
 
+    def prompt_for(self, body: dict[str, Any]) -> list[int]:
+        if not (self.template and "messages" in body):
+            return prompt_for(body)
+        if texts := self.template(body.get("chat_template_kwargs", {}) | body):
+            return prompt_for({"prompt": " ".join(texts)})
+        raise web.HTTPBadRequest(text=json.dumps(_error("The template refuses that chat.")))
+
     async def _tokenize(self, http: web.Request) -> web.Response:
         body = await http.json()
         if "Examination:" in (words := _words_of(body)):  # Its tokens are characters, and below zero.
@@ -292,7 +301,7 @@ class FakeVllm:
             return web.json_response({"tokens": []})
         self.renders += 1
         body.pop("response_format", None)
-        return web.json_response({"tokens": prompt_for(body)})
+        return web.json_response({"tokens": self.prompt_for(body)})
 
     async def _detokenize(self, http: web.Request) -> web.Response:
         tokens = (await http.json())["tokens"]
@@ -320,7 +329,7 @@ class FakeVllm:
             return web.json_response(_error("This model's maximum context length is less."), status=400)
         limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
         parser: Any = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
-        return web.json_response({"token_ids": prompt_for(body), "sampling_params": limit} | parser)
+        return web.json_response({"token_ids": self.prompt_for(body), "sampling_params": limit} | parser)
 
     def _answer_greeting(self, body: dict[str, Any]) -> web.Response:
         if body.get("min_tokens"):
@@ -329,7 +338,7 @@ class FakeVllm:
         if body.get("tool_choice") == "auto" and not self.parses_tools:
             return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
         usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
-        return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
+        return web.json_response({"prompt_token_ids": self.prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = self.defaults | await http.json()
@@ -359,9 +368,9 @@ class FakeVllm:
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
             return web.json_response({"choices": [said]})
         if body.get("prompt") == [0] and "allowed_token_ids" in body:
-            return web.json_response(
-                {"choices": [{"finish_reason": "length" if self.cuts_calls else "stop"}]}
-            )
+            last_tokens = [[0], *[each[-1:] for each in self.replies]]  # Zero stands for a hidden one.
+            is_eos = not self.cuts_calls and body["allowed_token_ids"] in last_tokens
+            return web.json_response({"choices": [{"finish_reason": "stop" if is_eos else "length"}]})
         if weights := self.weights_now(body):
             body["weights"] = weights
         if self.bad_gateways and body.get("stream"):
@@ -502,7 +511,10 @@ class FakeVllm:
             self.made_tokens += 1
         if made != tokens and self.breaks_with != "abort":
             return web.json_response(_error("Internal server error", code=500), status=500)
-        choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
+        choice = whole_choice_for(body, made, self.whole_tool)
+        if made != tokens and choice["finish_reason"] != "tool_calls":  # That hides every other ending.
+            choice |= _ABORTED
+        self.is_draining |= made != tokens and self.dies_as_it_breaks
         usage |= {"completion_tokens": len(made)}
         return web.json_response(
             {"choices": [_as_shown(choice, body)], "usage": usage, "prompt_token_ids": body["prompt"]}

@@ -44,10 +44,12 @@ from lanternfall.protocol.request import (
     RenderedPrompt,
     Request,
     Resume,
+    TemplateHabits,
     deadline_margin_s,
     default_deadline_ms,
 )
 from lanternfall.protocol.sampling import Passthrough, Sampling
+from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
@@ -144,12 +146,12 @@ class Preprocessor:
         account: Account | None,
         dialect: Dialect | None,
         model: ApiModel | None = None,
-    ) -> tuple[ApiModel, bytes | None]:
+    ) -> tuple[ApiModel, Render | None]:
         """Returns the request's model, and what one of its engines must render if the prompt is text.
 
         It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
         """
-        options, model, _ = self._read(http, account, dialect, model)
+        options, model, _, habits = self._read(http, account, dialect, model)
         if dialect:
             refuse_other_routes_fields(options, dialect.is_chat)
         if (dialect and dialect.is_chat) or options.messages is not None:
@@ -163,7 +165,7 @@ class Preprocessor:
             if len(tokens) > most_tokens * TOKEN_BYTES:
                 field = "prompt" if options.messages is None else "messages"
                 raise invalid(field, "is far too long", "context_length_exceeded")
-        return model, body
+        return model, Render(0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits)
 
     def _read(
         self,
@@ -172,8 +174,8 @@ class Preprocessor:
         dialect: Dialect | None,
         model: ApiModel | None = None,
         read_elsewhere: Collection[str] = (),
-    ) -> tuple[RequestOptions, ApiModel, bytes]:
-        """Returns what a body asks for, its model, and what its reply must repeat of it."""
+    ) -> tuple[RequestOptions, ApiModel, bytes, TemplateHabits | None]:
+        """Returns what a body asks for, its model, what its reply must repeat, and any habits that mattered."""
         fields = read_fields(http.body)
         for name in read_elsewhere:
             fields.pop(name, None)
@@ -183,15 +185,16 @@ class Preprocessor:
         options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
         model = model or self._model_for(http, options, account)
         for_model: Fields = {}
-        if may_join and not model.template.takes_later_system_messages:
+        habits = model.template.habits
+        if may_join and not habits.takes_later_system_messages:
             for_model["messages"] = with_system_messages_joined(fields["messages"])
-        if wants_least_effort and model.template.least_effort != options.reasoning_effort:
-            for_model["reasoning_effort"] = model.template.least_effort
+        if wants_least_effort and habits.least_effort != options.reasoning_effort:
+            for_model["reasoning_effort"] = habits.least_effort
         if for_model:
             options = read_options(
                 fields | for_model, len(http.body), has_real_engines=self._has_real_engines
             )
-        return options, model, echo
+        return options, model, echo, habits if may_join or wants_least_effort else None
 
     def _most_to_tokenize(self, model: ApiModel) -> int:
         """Well beyond the window, so that `/tokenize` can tell a caller how much to cut."""
@@ -224,7 +227,7 @@ class Preprocessor:
     ) -> ParsedRequest:
         """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
         chat = dialect.is_chat
-        options, model, echo = self._read(http, account, dialect, model, read_elsewhere)
+        options, model, echo, _ = self._read(http, account, dialect, model, read_elsewhere)
         asked_ms = _asked_ms(http)
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
@@ -238,7 +241,10 @@ class Preprocessor:
         tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
-        terms = self._terms_of(http, dialect, options, model, tokens, rendered)
+        terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
+        terms = terms_of(relays := self._has_real_engines and self._models.engines_spell_otherwise(model))
+        if resumed and self._has_real_engines and not self._is_signed_over(terms, http, account):
+            terms = terms_of(not relays)  # Its first scheduler may have heard more of the engines, or less.
         prompt_tokens = len(tokens) // TOKEN_BYTES
         room_tokens = self._models.window_tokens(model) - prompt_tokens
         allowed_ms = asked_ms or default_deadline_ms(
@@ -326,6 +332,13 @@ class Preprocessor:
             is_cut_to_fit=is_cut_to_fit,
         )
 
+    def _is_signed_over(self, terms: _ReplyTerms, http: HttpRequest, account: Account) -> bool:
+        try:
+            self._id_signer.read_resume_token(account.name, terms.fingerprint, http.headers[b"last-event-id"])
+        except ApiError:
+            return False
+        return True
+
     def _terms_of(
         self,
         http: HttpRequest,
@@ -334,6 +347,7 @@ class Preprocessor:
         model: ApiModel,
         tokens: bytes,
         rendered: RenderedPrompt | None,
+        relays: bool,
     ) -> _ReplyTerms:
         chat, is_resume = dialect.is_chat, b"last-event-id" in http.headers
         max_tokens = self._token_limit(model, options, len(tokens) // TOKEN_BYTES, chat, is_resume)
@@ -345,7 +359,8 @@ class Preprocessor:
             parses_reasoning = model.spec.engines_parse_reasoning or bool(
                 rendered and rendered.parses_reasoning
             )
-            options.needs_relay |= model.tokenizer.leaves_text_to_engine(tokens)
+            if relays or model.tokenizer.leaves_text_to_engine(tokens):
+                options = msgspec.structs.replace(options, needs_relay=True)
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             sampling = sampling_for(options, max_tokens, seed_from(b""), passthrough)
             is_hidden = hides_reasoning(options, parses_reasoning=chat and parses_reasoning)
@@ -418,7 +433,7 @@ class Preprocessor:
         model: ApiModel | None = None,
     ) -> bytes:
         """Returns the answer to `/tokenize`, or to that dialect's route for counting tokens."""
-        options, model, _ = self._read(http, account, dialect, model)
+        options, model, *_ = self._read(http, account, dialect, model)
         chat = options.messages is not None
         packed = rendered.tokens if rendered else tokenize(model, options, chat, self._wall_s())
         tokens = memoryview(truncated(packed, options, self._models.window_tokens(model))).cast("I")

@@ -26,6 +26,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Aliases, ModelSpec
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.reference import pack_alphabet
 
 # A plain prompt has no turns, so this much of its start stands for its conversation.
@@ -130,8 +131,12 @@ class ModelDirectory:
     """Finds each request's model. Other threads read it, so its tables are only ever replaced."""
 
     def __init__(
-        self, fleet: Fleet, engine_window_tokens: Callable[[str], int] = lambda model: MAX_CONTEXT_TOKENS
+        self,
+        fleet: Fleet,
+        engine_window_tokens: Callable[[str], int] = lambda model: MAX_CONTEXT_TOKENS,
+        served: Callable[[str], ServedModel | None] = lambda model: None,
     ) -> None:
+        self._served = served
         self._engine_window_tokens = engine_window_tokens
         self._created_s = int(time.time())
         self._tagged: dict[int, ApiModel] = {}  # Removed models stay, for the resumes of their last streams.
@@ -162,6 +167,11 @@ class ModelDirectory:
 
     def window_tokens(self, model: ApiModel) -> int:
         return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
+
+    def engines_spell_otherwise(self, model: ApiModel) -> bool:
+        """Whether its engines are known to have other tokens than the fleet's tokenizer."""
+        served = self._served(model.spec.name)
+        return bool(served and served.added_tokens not in (0, model.tokenizer.added_tokens_checksum))
 
     def cards(self) -> list[dict[str, object]]:
         """Returns the entries of `/v1/models`."""

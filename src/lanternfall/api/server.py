@@ -57,6 +57,7 @@ from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.usage import read_query, usage_body
 from lanternfall.config.catalog import catalog_of
 from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
@@ -107,7 +108,9 @@ class ApiServer:
     def __init__(self, scheduler: "Scheduler", records: Records) -> None:
         """Takes a second or two, to load each tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
-        self._models = ModelDirectory(fleet, scheduler.engine_window_tokens)
+        self._models = ModelDirectory(
+            fleet, scheduler.engine_window_tokens, partial(_served_model, scheduler)
+        )
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(_connection_limit())
         self._keyring = Keyring(scheduler.tenants, quotas)
@@ -550,3 +553,8 @@ async def _until(condition: Callable[[], bool], within_s: float) -> None:
 def _connection_limit() -> int:
     files = allow_many_files()
     return max(files - _SPARE_DESCRIPTORS, files // 2)
+
+
+def _served_model(scheduler: "Scheduler", name: str) -> ServedModel | None:
+    pool = scheduler.pools.get(name)
+    return pool.cluster_state.models.named.get(name) if pool else None

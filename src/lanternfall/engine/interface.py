@@ -60,6 +60,7 @@ class Sequence:
     host_blocks: int = 0  # Those of them that were found in host memory.
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
+    measured_hit_tokens: int | None = None  # Its prompt's cache hit, once a real engine has shown that.
     failure: DeclineReason | None = None  # Why its last chunk could not be computed.
     error: EngineFailure | None = None  # What to tell the client, if a real engine rejected or failed it.
 

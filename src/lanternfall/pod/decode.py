@@ -163,6 +163,8 @@ class DecodeStreams:
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
         if row:
+            if sequence.measured_hit_tokens is not None:
+                stream.measured_hit_tokens = sequence.measured_hit_tokens
             self._io.send(stream.scheduler, TokenFrame(row, cached_tokens=stream.measured_hit_tokens))
         if end != GOES_ON:
             self._stop(stream, end)

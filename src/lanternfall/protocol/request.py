@@ -1,5 +1,6 @@
 """A request as the API server hands it to the scheduler core, and the timing that its deadline implies."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from math import inf
 from typing import Any
@@ -13,6 +14,24 @@ from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
     Prompt,
 )
+
+
+class TemplateHabits(Struct, frozen=True, array_like=True, gc=False):
+    """What a dialect must know of a model's chat template, to make a chat of a request."""
+
+    takes_later_system_messages: bool = True
+    least_effort: str = "none"  # The `reasoning_effort` with which the model reasons least.
+
+
+EFFORTS = ("none", "low", "medium", "high", "xhigh", "max")
+
+
+def least_effort_of(prompts: Sequence[object]) -> str:
+    """Takes a template's prompt for each of `EFFORTS`, or None where it refuses one.
+
+    It cannot turn reasoning off if it refuses the effort `none`, or takes that for some other effort.
+    """
+    return EFFORTS[prompts[0] in (None, *prompts[1:])]
 
 
 class RenderedPrompt(Struct, frozen=True, array_like=True, gc=False):

@@ -19,7 +19,7 @@ from lanternfall.config.models import DEFAULT_MODEL, Recovery
 from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
-from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.request import RenderedPrompt, TemplateHabits
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
 
@@ -339,12 +339,14 @@ class Render(Message, tag="Render"):
     model: str = DEFAULT_MODEL  # A pod that runs another does not answer.
     only_counts: bool = False  # No reply will follow, so the prompt need not fit the window.
     is_shared: bool = False  # The fleet has several tenants.
+    habits: TemplateHabits | None = None  # Those that the body was made for, if it depends on any.
 
 
 class Rendered(Message, tag="Rendered"):
     id: Id
     prompt: RenderedPrompt | None
     failure: EngineFailure | None
+    habits: TemplateHabits | None = None  # In place of a prompt, if the engine's template has others.
 
 
 class Working(Message, tag="Working"):

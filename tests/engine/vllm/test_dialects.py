@@ -25,7 +25,7 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote import joining
 from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, Usage, WholeReply
 from lanternfall.protocol.tokens import GOES_ON
-from lanternfall_lab.emulation.fake_vllm import reply_to
+from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
 from tests.api.dialects import CONVERSATIONS, greeting, limit, read
 from tests.engine.vllm.agents import added_up
@@ -230,13 +230,74 @@ async def test_a_response_has_events_while_a_custom_tools_input_is_made_and_no_c
     assert "null" not in json.dumps(events[-1]["response"]["usage"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A call counts as open until the next one, or the end"
-)
 def test_text_that_follows_a_whole_call_is_sent_at_once():
     order = BlockOrder()
     order.parts_of({"index": 0, "delta": call(0, name="a", arguments="{}")})
     assert order.parts_of({"index": 0, "delta": {"content": "Next"}})[-1]["delta"] == {"content": "Next"}
+    assert order.parts_of({"index": 0, "delta": call(0)})[-1]["delta"] == {}
+    with pytest.raises(ApiError):
+        order.parts_of({"index": 0, "delta": call(0, arguments="late")})
+
+
+def test_a_brace_inside_a_calls_arguments_does_not_end_it():
+    order = BlockOrder()
+    order.parts_of({"index": 0, "delta": call(0, name="a", arguments='{"x":{}')})
+    assert order.parts_of({"index": 0, "delta": {"content": "\n"}})[-1]["delta"] == {}
+
+
+def ignores_effort(body):
+    return [message["content"] for message in body["messages"]]
+
+
+def refuses_none(body):
+    return None if body.get("reasoning_effort") == "none" else shows_effort(body)
+
+
+def shows_effort(body):
+    return [str(body.get("reasoning_effort")), *ignores_effort(body)]
+
+
+@pytest.mark.parametrize("has_render_route", [True, False])
+@pytest.mark.parametrize(
+    ("template", "least"), [(ignores_effort, "low"), (refuses_none, "low"), (shows_effort, "none")]
+)
+async def test_disabled_thinking_gets_the_least_effort_of_the_engines_own_template(
+    rig, has_render_route, template, least
+):
+    site = await rig.start()
+    rig.set_all(template=template, has_render_route=has_render_route, parses_reasoning=True)
+    body = greeting(MESSAGES, 3, thinking={"type": "disabled"})
+    prompt = rig.engines[0].prompt_for(body | {"reasoning_effort": least})
+    counted = await rig.sites[1].open(body, path=f"{MESSAGES}/count_tokens")
+    assert counted.response.json() == {"input_tokens": len(prompt)}
+    assert (await site.open(body, path=MESSAGES)).response.status_code == 200
+    assert (rig.calls[-1]["prompt"], rig.calls[-1]["reasoning_effort"]) == (prompt, least)
+
+
+def skips_later_system(body):
+    return [each["content"] for at, each in enumerate(body["messages"]) if not at or each["role"] != "system"]
+
+
+def refuses_later_system(body):
+    return ignores_effort(body) if ignores_effort(body) == skips_later_system(body) else None
+
+
+@pytest.mark.parametrize(
+    ("template", "order"),
+    [(ignores_effort, "A B C"), (skips_later_system, "B A C"), (refuses_later_system, "B A C")],
+)
+async def test_a_later_system_message_is_placed_as_the_engines_own_template_needs(rig, template, order):
+    site = await rig.start()
+    rig.set_all(template=template)
+    turns = [
+        {"role": role, "content": text} for role, text in zip(("user", "system", "user"), "ABC", strict=True)
+    ]
+    body = greeting(MESSAGES, 3, stream=True) | {"messages": turns}
+    whole, earlier = read(await site.run(body, path=MESSAGES))
+    assert rig.calls[-1]["prompt"] == prompt_for({"prompt": order})
+    for event_id, reader in earlier.items():
+        again, _ = read(await rig.sites[1].run(body, path=MESSAGES, last_event_id=event_id), reader)
+        assert again.texts == whole.texts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine does not say who closed the call")
@@ -250,21 +311,11 @@ def test_a_whole_call_that_omits_an_optional_parameter_is_run_after_a_stop_seque
     assert b'"stop_reason":"tool_use"' in messages_encoder().whole(reply, Usage(1, 0, 2))
 
 
-@pytest.mark.parametrize(
-    "is_resumable",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="No smaller event can carry its id"
-            ),
-        ),
-    ],
-)
-def test_a_hidden_token_does_not_repeat_the_request(is_resumable):
+@pytest.mark.parametrize("is_resumable", [False, True])
+def test_a_hidden_token_has_an_event_that_does_not_repeat_the_request(is_resumable):
     echo = b'{"instructions":"Be brief"}'
     options = ReplyOptions(
         "req-1", 0, "model", True, False, False, False, "", True, "", is_resumable, echo, ""
     )
-    assert b"Be brief" not in ResponsesEncoder(options, str).event(parsed({}), Usage(1, 0, 1)).pattern
+    pattern = ResponsesEncoder(options, str).event(parsed({}), Usage(1, 0, 1)).pattern
+    assert pattern.startswith(b"event: response.in_progress") and b"Be brief" not in pattern

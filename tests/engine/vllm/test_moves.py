@@ -140,17 +140,30 @@ def test_a_reply_that_another_engine_prefilled_keeps_its_cache_hit_when_it_moves
 
 
 @pytest.mark.parametrize(("options", "hands_off"), [(GREEDY, True), ({}, True), ({}, False)])
-def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_none(options, hands_off):
+def test_a_reply_that_moves_from_the_engine_that_prefilled_it_is_credited_with_its_hit(options, hands_off):
     async def story(world: World) -> None:
         hit_tokens, row = await bill_a_warm_reply_that_moves(world, options)
-        assert hit_tokens is None and row["requests_with_unknown_hit"] == 1
+        assert hit_tokens == row["cached_tokens"] == 12 * BLOCK_TOKENS
+        assert not row["requests_with_unknown_hit"]
 
     run(story, hands_off=hands_off)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An engine gives its hit only as a reply ends.")
-def test_a_reply_that_moves_from_the_engine_that_prefilled_it_is_credited_with_its_hit():
+def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_none():
     async def story(world: World) -> None:
+        for engine in world.engines:
+            engine.reports_hits = False
+        hit_tokens, row = await bill_a_warm_reply_that_moves(world, {})
+        assert hit_tokens is None and row["requests_with_unknown_hit"] == 2
+
+    run(story, hands_off=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the engine knows a request's hit.")
+def test_a_hit_is_credited_though_the_engine_reports_none():
+    async def story(world: World) -> None:
+        for engine in world.engines:
+            engine.reports_hits = False
         assert (await bill_a_warm_reply_that_moves(world, {}))[1]["cached_tokens"] == 12 * BLOCK_TOKENS
 
     run(story, hands_off=False)

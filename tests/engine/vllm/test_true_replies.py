@@ -1,6 +1,7 @@
 """A reply on real engines has the ending, the usage and the sample that it is said to have."""
 
 import asyncio
+from uuid import uuid4
 
 import pytest
 
@@ -57,6 +58,16 @@ async def test_an_unstreamed_tool_call_that_the_limit_cut_says_so(rig, is_cut, e
     whole = await site.open(AGENT | {"stream": False})
     assert whole.response.json()["choices"][0]["finish_reason"] == ending
     assert (await site.look_up(whole.id)).json()["finish_reason"] == ending
+
+
+@pytest.mark.parametrize("shows_reasoning", [True, False])
+async def test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again(rig, shows_reasoning):
+    rig.set_all(parses_reasoning=True)
+    site, body = await rig.start(), AGENT | {"stream": False, "include_reasoning": shows_reasoning}
+    vars(rig.engines[0]).update(breaks_after=10, breaks_with="abort", dies_as_it_breaks=True)
+    while not rig.engines[0].is_draining:
+        for whole in await asyncio.gather(*[site.open(body | {"cache_salt": uuid4().hex}) for _ in range(4)]):
+            assert whole.response.json()["usage"]["completion_tokens"] == body["max_tokens"]
 
 
 @pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tool_choice": "auto"}])
@@ -159,6 +170,18 @@ async def test_a_reply_that_a_stop_string_ends_has_its_cache_hit(rig, tokens):
     rig.set_all(token_s=0.02)
     heard = await site.run(body | {"stop": text})
     assert (added_up(heard.events)[0]["finish_reason"], cached_tokens(heard)) == ("stop", 256)
+
+
+async def test_so_has_one_whose_client_hangs_up_at_its_first_token(rig):
+    del rig.engines[1]
+    site, body = await rig.start(), completion(1000, prompt=[6] * 300, temperature=0)
+    await site.run(body | {"max_tokens": 1})
+    rig.set_all(token_s=0.02)
+    heard = await (await site.open(body, x_resumable="0")).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    while (record := (await site.look_up(heard.id)).json()).get("status") != "cancelled":
+        await asyncio.sleep(0.1)
+    assert record["usage"]["prompt_tokens_details"]["cached_tokens"] == 256
 
 
 async def test_each_choice_has_the_whole_window_and_its_own_time(rig):

@@ -125,7 +125,10 @@ async def test_plain_sampling_outlives_its_connection_and_its_engine_together(ri
 
 
 NO_TEXT = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="A digest cannot give the tokens back.")
+    False,
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="A digest cannot give the tokens back."
+    ),
 )
 
 

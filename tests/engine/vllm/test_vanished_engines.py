@@ -216,7 +216,6 @@ def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
     assert heard.is_exact and heard.took_s < 15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A preempted stream is silent too.")
 def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue():
     async def story(world):
         asking = asyncio.create_task(ask(world, [1, 2], 100))
@@ -225,6 +224,18 @@ def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue():
         return asking.done() and asking.result().is_exact
 
     assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A call that is queued is silent too.")
+def test_so_is_a_call_that_a_busy_engine_loses_before_its_first_token():
+    async def story(world):
+        asking = asyncio.create_task(ask(world, [1, 2], 100))
+        await lose_the_first_call(world.engines[0], "calls")
+        world.engines[0].running = 1
+        await asyncio.wait([asking], timeout=40)
+        return asking.done() and asking.result().is_exact
+
+    assert world_of(engine_url(0), prefill_s=0.5, running=0).run(story)
 
 
 def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod():

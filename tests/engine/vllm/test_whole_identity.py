@@ -1,6 +1,7 @@
 """An identity covers all that can change a reply, and what is not known is not taken for equal."""
 
 import asyncio
+import json
 import subprocess
 import sys
 import time
@@ -14,7 +15,8 @@ from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import launch
 from lanternfall_lab.emulation.fake_vllm import reply_to
-from tests.api.rig import completion, eventually
+from tests.api.rig import TOKENIZER, completion, eventually
+from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_identity import CHANGES, GREEDY, digest_of, write_model
 from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_real_engine_paths import SERVER
@@ -42,6 +44,16 @@ async def test_of_two_engines_that_treat_text_differently_only_one_serves(rig, w
     assert [why in each for each in await refusals_in(rig)] == [True]
 
 
+async def test_a_restart_is_noticed_though_the_engines_metrics_outlast_it(rig):
+    del rig.engines[1]
+    rig.set_all(started_s=0, times_calls=True)
+    await rig.start()
+    rig.set_all(is_dead=True)
+    await eventually(lambda: "not serving" in rig.pods[0].engine.fault)
+    rig.set_all(is_dead=False, preamble="You are a pirate.")
+    assert ["chat template" in each for each in await refusals_in(rig)] == [True]
+
+
 async def test_engines_do_not_differ_by_the_date_in_their_template_or_by_their_windows(rig):
     vars(rig.engines[0]).update(preamble="It is Saturday, 31 Dec 2033, 11:59 PM.", max_tokens_cap=3000)
     vars(rig.engines[1]).update(
@@ -58,6 +70,21 @@ async def test_each_file_that_an_engine_reads_counts(rig, tmp_path, name):
         vars(engine).update(model_source=source, started_s=time.time())
     await rig.start(config_sha256=digest_of(source, "config.json"))
     assert ["digest" in each for each in await refusals_in(rig)] == [True]
+
+
+@pytest.mark.parametrize("is_fine_tuned", [True, False])
+async def test_an_engine_with_other_added_tokens_than_the_fleets_makes_its_own_text(
+    rig, tmp_path, is_fine_tuned
+):
+    added = json.loads(TOKENIZER.path.read_bytes())["added_tokens"]
+    added[-1]["content"] += "!" * is_fine_tuned
+    source = write_model(tmp_path / "model", {"tokenizer.json": json.dumps({"added_tokens": added})})
+    rig.set_all(model_source=source, started_s=time.time())
+    heard = await (await rig.start()).run(GREEDY)
+    engines_text = "".join(f"t{token}é" for token in reply_to(GREEDY))
+    assert (added_up(heard.events)[0]["text"] == engines_text) == is_fine_tuned
+    rig.sites[1].api_server._models._served = lambda _: None  # As at a scheduler that has just started.
+    assert (await rig.sites[1].run(GREEDY, last_event_id=heard.marks[0][0])).ending == "length"
 
 
 async def test_a_declared_digest_can_cover_mistrals_settings(rig, tmp_path):

@@ -33,6 +33,7 @@ from lanternfall.api.prompt.encoder import Encoder
 from lanternfall.api.prompt.tokenizer import ModelFiles, load_tokenizer, read_template
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.request import EFFORTS, TemplateHabits, least_effort_of
 
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
 _CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
@@ -110,8 +111,7 @@ Moment = float | datetime  # Unix seconds, to be read in this machine's zone, or
 
 
 class ChatEncoder(Protocol):
-    takes_later_system_messages: bool
-    least_effort: str  # The `reasoning_effort` with which the model reasons least.
+    habits: TemplateHabits  # A real engine corrects them, since its template may not be this one.
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         """What clocks read in the time zones where it would print something else. Ours may skip those readings."""
@@ -131,19 +131,15 @@ def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
     """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
     files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
     source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
-    is_known = source is not None
     if source is None:
         if not fleet.has_real_engines:
             return ChatTemplate(encoder)
         source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
     files.check_special_tokens(source)
     try:
-        template = ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
+        return ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
     except TemplateError as error:
         raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
-    if is_known and not template.can_turn_reasoning_off():
-        template.least_effort = "low"
-    return template
 
 
 Message = dict[str, Any]
@@ -170,8 +166,6 @@ class ModelTemplate:
     message is converted only if it is of a kind that the template cannot take.
     """
 
-    least_effort = "none"
-
     def __init__(
         self, encoder: Encoder, source: str, special_tokens: dict[str, str], has_real_engines: bool = False
     ) -> None:
@@ -183,7 +177,10 @@ class ModelTemplate:
         self._knows_developer = "'developer'" in source or '"developer"' in source
         self._takes_text = {role: self._shows(role, _PROBE) for role in _PROBED_ROLES}
         self._takes_parts = {role: self._shows(role, text_parts([_PROBE])) for role in _PROBED_ROLES}
-        self.takes_later_system_messages = self._shows_each(["system", "user", "system", "user"])
+        self.habits = TemplateHabits(
+            self._shows_each(["system", "user", "system", "user"]),
+            least_effort_of([self._prompt_at(effort) for effort in EFFORTS]),
+        )
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         if not self._clock_format:
@@ -219,17 +216,12 @@ class ModelTemplate:
         text = _up_to_marked_end(text) if inputs.continues_last else text
         return self._encoder.encode(text, add_special_tokens=add_special_tokens, scope=scope)
 
-    def can_turn_reasoning_off(self) -> bool:
-        """It cannot if it refuses the effort `none`, or takes that for some other effort."""
-
-        def prompt_for(effort: str) -> str | None:
-            inputs = TemplateInputs(variables=_with_effort({}, effort))
-            try:
-                return self._render([self._as_dict(ChatMessage("user", _PROBE))], True, 0.0, inputs)
-            except TemplateError:
-                return None
-
-        return prompt_for("none") not in [None, *map(prompt_for, ("low", "medium", "high", "xhigh", "max"))]
+    def _prompt_at(self, effort: str) -> str | None:
+        inputs = TemplateInputs(variables=_with_effort({}, effort))
+        try:
+            return self._render([self._as_dict(ChatMessage("user", _PROBE))], True, 0.0, inputs)
+        except TemplateError:
+            return None
 
     def _as_dict(self, message: ChatMessage) -> Message:
         role, content = message.role, message.content
@@ -348,8 +340,7 @@ class ChatTemplate:
     Tool definitions are a first system message, and calls follow their message's text, both as JSON.
     """
 
-    takes_later_system_messages = True
-    least_effort = "none"
+    habits = TemplateHabits()
 
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder

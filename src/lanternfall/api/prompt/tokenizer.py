@@ -22,6 +22,7 @@ import numpy as np
 from lanternfall.api.prompt.encoder import Encoder, build_encoder, from_byte_level, steps_of
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.added_tokens import added_tokens_checksum
 from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.process import return_free_memory
 
@@ -258,6 +259,10 @@ class Tokenizer:
     def added_tokens(self) -> list[int]:
         return [each["id"] for each in self._read().get("added_tokens") or ()]
 
+    @cached_property
+    def added_tokens_checksum(self) -> int:
+        return added_tokens_checksum(self.path)
+
     @property
     def vocabulary_size(self) -> int:
         return len(self.texts)
@@ -275,7 +280,7 @@ class Tokenizer:
         """Builds all that an API server needs, so that it reads no file again, and forked servers share it."""
         _ = self.digest, self.encoder, self.stop_tokens  # With the text of every id.
         if fleet.has_real_engines:
-            self.leaves_text_to_engine(b"")
+            _ = self.leaves_text_to_engine(b""), self.added_tokens_checksum
 
     def decode(self, tokens: Tokens | list[int]) -> str:
         return "".join(map(self.texts.__getitem__, tokens))

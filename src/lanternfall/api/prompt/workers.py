@@ -17,6 +17,8 @@ from hashlib import blake2s
 from typing import TYPE_CHECKING, Any, TypeVar
 from weakref import WeakKeyDictionary
 
+import msgspec
+
 from lanternfall.api import errors
 from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.errors import BUG, CROWDED, ApiError
@@ -26,7 +28,6 @@ from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.models import ApiModel
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
-from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render, Rendered
 
 if TYPE_CHECKING:
@@ -234,11 +235,10 @@ class EngineRendering:
         dialect: Dialect,
         model: ApiModel | None = None,
     ) -> ParsedRequest:
-        chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect, model))
+        model, ask = await work(partial(self._preprocessor.to_render, http, account, dialect, model))
         parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
-        if body is None:
+        if ask is None:
             return await work(parsed)
         if resumed := self._preprocessor.resumed_id(http, account):
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
@@ -251,17 +251,11 @@ class EngineRendering:
             )
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
-        resumed_id = resumed.id if resumed else ""
-        rendered = await self._render(
-            connection,
-            account.name,
-            model.spec.name,
-            body,
-            wait_s,
-            is_for_chat_route=chat,
-            resumed_id=resumed_id,
-        )
-        return await work(partial(parsed, rendered=rendered))
+        answer = await self._render(connection, account.name, ask, wait_s, resumed.id if resumed else "")
+        if answer.habits:
+            model.template.habits = answer.habits
+            return await self.parse(connection, http, account, dialect, model)
+        return await work(partial(parsed, rendered=answer.prompt))
 
     async def preview(
         self, connection: HttpConnection, http: HttpRequest, account: Account | None, dialect: Dialect | None
@@ -269,22 +263,18 @@ class EngineRendering:
         work, rendered = self._worker(connection, http), None
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
-        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect))
-        if body:
-            render = partial(
-                self._render,
-                connection,
-                account.name if account else "",
-                model.spec.name,
-                body,
-                _MAX_WAIT_S,
-                is_for_chat_route=dialect is not None,
-                only_counts=True,
-            )
+        model, ask = await work(partial(self._preprocessor.to_render, http, account, dialect))
+        if ask:
+            ask = msgspec.structs.replace(ask, only_counts=True)
+            render = partial(self._render, connection, account.name if account else "", ask, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
-            rendered = await (
+            answer = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
+            if answer.habits:
+                model.template.habits = answer.habits
+                return await self.preview(connection, http, account, dialect)
+            rendered = answer.prompt
         return await work(partial(self._preprocessor.preview, http, account, dialect, rendered, model))
 
     async def _await_server(
@@ -309,23 +299,13 @@ class EngineRendering:
         return partial(self._task_pool.work, connection, weigh_body(http, renderings))
 
     async def _render(
-        self,
-        connection: HttpConnection,
-        tenant: str,
-        model: str,
-        body: bytes,
-        wait_s: float,
-        *,
-        is_for_chat_route: bool = False,
-        only_counts: bool = False,
-        resumed_id: str = "",
-    ) -> RenderedPrompt:
+        self, connection: HttpConnection, tenant: str, ask: Render, wait_s: float, resumed_id: str = ""
+    ) -> Rendered:
+        """Returns the prompt, or else the habits of the engine's template."""
         is_shared = connection.quota.cpu.share < 1
         if is_shared and not resumed_id:
-            self._check_size(model, len(body))
-        ask = Render(
-            self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route, model, only_counts, is_shared
-        )
+            self._check_size(ask.model, len(ask.body))
+        ask = msgspec.structs.replace(ask, id=self._scheduler.io.rng.getrandbits(63), is_shared=is_shared)
         self._answers[ask.id] = asyncio.Queue()
         try:
             async with asyncio.timeout(wait_s):
@@ -368,7 +348,7 @@ class EngineRendering:
 
     async def _ask_pods(
         self, connection: HttpConnection, tenant: str, ask: Render, is_resume: bool
-    ) -> RenderedPrompt:
+    ) -> Rendered:
         asked: list[str] = []
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
         quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
@@ -394,8 +374,8 @@ class EngineRendering:
             except TimeoutError:
                 timeout_s = min(2 * timeout_s, _MAX_TIMEOUT_S)
             else:
-                if answer.prompt:
-                    return answer.prompt
+                if answer.prompt or answer.habits:
+                    return answer
                 failures += 1
                 if (failure := answer.failure) and (failure.is_permanent or failures >= _MAX_FAILURES):
                     raise ApiError(failure.status, failure.code, failure.message, failure.param)

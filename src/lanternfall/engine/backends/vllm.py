@@ -12,7 +12,7 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
 from lanternfall.engine.vllm.renderer import Renderer
-from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.request import RenderedPrompt, TemplateHabits
 from lanternfall.protocol.serving import Render
 
 
@@ -30,6 +30,9 @@ class VllmBackend(Backend):
 
     async def render(self, ask: Render) -> RenderedPrompt:
         return await self._renderer.render(ask)
+
+    async def template_habits(self) -> TemplateHabits:
+        return await self._renderer.habits()
 
     async def start(self) -> Start:
         """An engine with several API servers, as data parallelism has by default, shows no start time."""

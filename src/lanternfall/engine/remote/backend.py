@@ -14,7 +14,7 @@ from lanternfall.engine.remote.client import EngineClient, Stats
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.request import RenderedPrompt, TemplateHabits
 from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import PrefixHasher
 
@@ -56,6 +56,10 @@ class Backend(ABC):
     @abstractmethod
     async def render(self, ask: Render) -> RenderedPrompt:
         """Returns the prompt that the engine makes of a request's text, once `client.on_answer` has passed."""
+
+    async def template_habits(self) -> TemplateHabits | None:
+        """Returns those of the chat template that the engine applies."""
+        return None
 
     # Its process.
 

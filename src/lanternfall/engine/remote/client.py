@@ -58,7 +58,7 @@ class Generation(NamedTuple):
     handoff: Handoff | None = None  # From another engine's `prefill` of the same prompt.
     adapter: str = ""
     offloads: bool = True  # Whether the engine may copy its KV cache to host memory.
-    may_be_cut: bool = False  # A scheduler may end it at a stop string, so its cache hit is wanted first.
+    wants_hit_first: bool = False  # It may be stopped, moved or abandoned before the engine ends it.
     needs_seed: bool = True  # Its client chose the seed.
     sends_seed: bool = True
 

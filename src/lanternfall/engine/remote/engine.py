@@ -218,6 +218,7 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def on_stats(self, stats: Stats) -> None:
         self.memory.note_stats(stats)
+        self._silence.on_scrape(list(self._sequences) if not self.fault else [])
         self._client.caches_prefixes = stats.caches_prefixes
         self._client.block_tokens = stats.block_tokens
         self._cache_index.capacity_blocks = self.memory.engine_blocks if stats.caches_prefixes else 0

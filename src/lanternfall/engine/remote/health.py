@@ -71,7 +71,7 @@ class Listener(Protocol):
         """It answers again, after that long."""
 
     def on_calls_missing(self) -> None:
-        """It counts fewer requests than it was sent."""
+        """It counts no request, though it was sent some."""
 
     def on_stats(self, stats: Stats) -> None: ...
 
@@ -256,6 +256,7 @@ class EngineHealth:
             self._note_away(began_s + self._reached_s)
             if self._mark is None:
                 self._start_seen_s = inf  # Whatever answers next counts as a new process.
+            self._identity.on_absence()
         if isinstance(error, EngineAborted):
             self._set_fault(_DRAINING)
             return
@@ -329,8 +330,7 @@ class EngineHealth:
             counts and sum(counts) < len(calls & self._client.open_calls) - self._client.overflow.waiting
         )
         self._short_scrapes = self._short_scrapes + 1 if is_short else 0
-        # A stream that it has preempted is silent too, and is counted as waiting.
-        if is_short and self._short_scrapes % _SHORT_SCRAPES == 0 and not stats.waiting:
+        if self.counts_no_request and self._short_scrapes % _SHORT_SCRAPES == 0:
             self._listener.on_calls_missing()
 
     async def _examine(self) -> None:

@@ -79,6 +79,11 @@ class IdentityCheck:
         self._exact = {}
         self._files.on_start(start)
 
+    def on_absence(self) -> None:
+        """A mark that is no start time is kept in the engine's metrics, and those can outlast a restart."""
+        if self._start.mark and not self._start.started_s:
+            self.on_start(self._start)
+
     async def read_files(self) -> None:
         """Digests the model's files and the adapters'. That can take minutes, and asks little of the engine."""
         self._check_served_name(self._client.model)
@@ -160,7 +165,7 @@ class IdentityCheck:
         """Returns digests of which any one, if another engine has it too, shows that the two have one model."""
         names, known = dict.fromkeys((BASE, adapter)), list[object]()
         if self._knows_flags and all(map(self._files.are_proven, names)):
-            known.append([self._flags, *map(self._files.digests, names)])
+            known.append([self._flags, *[(self._files.digests(name) or ())[:4] for name in names]])
         if all(answers := [self._exact.get(name) for name in names]):
             known.append(answers)
         return tuple([sha256(msgspec.json.encode(each)).digest()[:16] for each in known])
@@ -222,8 +227,9 @@ class IdentityCheck:
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
         server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
         is_proven = self._knows_flags and self._files.are_proven(BASE)
+        added = (self._files.digests(BASE) or Digests()).added_tokens
         self.served = ServedModel(
-            self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven, server
+            self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven, server, added
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:
@@ -253,6 +259,6 @@ class IdentityCheck:
 
     def _with_digests(self, name: str, shown: Evidence) -> Evidence:
         """Adds what the pod has read without asking the engine."""
-        config, weights, _, others = self._files.digests(name) or Digests()
+        config, weights, _, others, _ = self._files.digests(name) or Digests()
         traits = {f"digest of {pattern}": digest or NONE for pattern, digest in others} | self._flags
         return replace(shown, config_sha256=config, weights_sha256=weights, traits={} if name else traits)

@@ -30,6 +30,7 @@ class _Proof(Struct):
 
     mark: float | None = None
     folders: dict[str, Digests] = {}
+    began_s: float | None = None  # Of its process, if its mark is no start time.
 
 
 class LoadedFiles:
@@ -64,6 +65,8 @@ class LoadedFiles:
 
     async def read(self, name: str, began_s: float | None) -> None:
         """Digests the files of an engine whose process began then. Raises `Refused` if they have changed since."""
+        if not self._start.started_s and self._proof.began_s != began_s:
+            self._proof, self._read = _Proof(self._start.mark, began_s=began_s), {}
         if not (folder := self.folder_of(name)) or folder in self._read:
             return
         proof, read = self._proof, self._read  # The engine may restart meanwhile.

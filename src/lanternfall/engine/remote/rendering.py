@@ -39,7 +39,11 @@ class RenderRequests:
         due_s = time.monotonic() + _LEAST_S + len(ask.body) * _S_PER_BYTE
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                answer = Rendered(ask.id, await self._backend.render(ask), None)
+                habits = ask.habits and await self._backend.template_habits()
+                if habits in (None, ask.habits):
+                    answer = Rendered(ask.id, await self._backend.render(ask), None)
+                else:
+                    answer = Rendered(ask.id, None, None, habits)
             self._check_served_name(self._backend.client.model)
         except TimeoutError:
             return

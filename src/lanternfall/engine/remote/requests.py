@@ -172,12 +172,13 @@ class EngineRequests:
         # The engine would count its own cap from here, and not from the reply's start.
         if reply.given:
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
+        expects_hit = sequence.cached_blocks > 0 and not reply.so_far
         continuation = Continuation(reply, sequence.prompt, offer.root, self._window_tokens())
         generation = continuation.generation._replace(
             handoff=sequence.handoff_of(export) if export else None,
             adapter=offer.adapter,
             offloads=sequence.offloads,
-            may_be_cut=reply.has_stops,
+            wants_hit_first=sequence.measured_hit_tokens is None and (reply.has_stops or expects_hit),
             needs_seed=reply.names_a_sample,
         )
         length = prompt_tokens
@@ -221,6 +222,7 @@ class EngineRequests:
     def _take(self, sequence: RemoteSequence, new_tokens: bytes, output: Output) -> None:
         sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
         sequence.outputs += 1
+        sequence.is_between_choices = output.ends_choice
         if output.delta:
             sequence.deltas.append(output.delta)
         if sequence.outputs == 1:

@@ -89,6 +89,7 @@ class RemoteSequence(Sequence):
     end: int = GOES_ON
     has_given_up: bool = False
     hides_steps: bool = False  # As in `Output`.
+    is_between_choices: bool = False  # The next one may be in the engine's queue.
     is_compiling: bool = False  # The engine is taking long over its grammar.
     is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
     went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
@@ -117,6 +118,11 @@ class RemoteSequence(Sequence):
     def shows_steps(self) -> bool:
         """Whether its engine gives each token as it is made, so that silence means trouble."""
         return not (self.is_whole or self.hides_steps)
+
+    @property
+    def is_owed_tokens(self) -> bool:
+        """Whether it has begun, so that each step of its engine should give it one."""
+        return self.shows_steps and self.outputs > 0 and not self.is_between_choices
 
     @property
     def takes_over(self) -> bool:
@@ -154,6 +160,9 @@ class RemoteSequence(Sequence):
             self.computed_tokens = (
                 None if cached_tokens is None else self.computed_tokens + prompt_tokens - cached_tokens
             )
+        # A hit ends at the first miss. What a reply found when it moved here says nothing of its prompt.
+        if (self.knows_hit or self.computed_tokens) and self.offer.urgency is not Urgency.MIGRATE:
+            self.measured_hit_tokens = self.hit_tokens(prompt_tokens)
 
     def hit_tokens(self, of_tokens: int) -> int | None:
         return None if self.computed_tokens is None else max(of_tokens - self.computed_tokens, 0)
@@ -178,11 +187,8 @@ class RemoteSequence(Sequence):
         has_ended = self.end != GOES_ON
         if self.went_without_hand_off and (not self.polled_outputs or has_ended):
             news.append(Recomputed(self.attempt))
-        # What a reply found when it moved here says nothing of what its prompt had found.
-        has_moved = self.offer.urgency is Urgency.MIGRATE
-        if self.knows_hit and (not self.polled_outputs or has_ended) and not has_moved:
-            hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
-            news += [] if hit_tokens is None else [CacheHit(self.attempt, hit_tokens)]
+        if self.measured_hit_tokens is not None and (not self.polled_outputs or has_ended):
+            news.append(CacheHit(self.attempt, self.measured_hit_tokens))
         if not (has_ended or self.has_given_up):
             news += self._signs_of_work(steps, is_engine_well=is_engine_well)
         self.polled_outputs = self.outputs

@@ -28,6 +28,7 @@ class SilenceWatch:
         self._watching: set[asyncio.Task[None]] = set()
         self._patience_s = _UNCOUNTED_SILENCE_S  # With a call that would be silent even if all were well.
         self._patient_until_s = 0.0
+        self._outputs: dict[RemoteSequence, int] = {}  # At the last scrape.
 
     def stop(self) -> None:
         for task in self._watching:
@@ -37,20 +38,20 @@ class SilenceWatch:
         """Watches the requests of an engine that is back. TCP may take as long to deliver again as it was away."""
         self._watch_for_silence(sequences, max(away_s, MIN_REVIVAL_S))
 
-    def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
-        """Watches the streams of an engine that counts fewer requests than it was sent.
+    def on_scrape(self, sequences: list[RemoteSequence]) -> None:
+        """Watches each stream that should have a token at every step, and has had none since the last scrape."""
+        streams = {each: each.outputs for each in sequences if each.is_owed_tokens}
+        silent = [each for each, outputs in streams.items() if self._outputs.get(each) == outputs]
+        self._outputs = streams
+        if silent and not self._watching:
+            self._watch_for_silence(silent, _UNCOUNTED_SILENCE_S)
 
-        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well, so it
-        is given up only if the engine counts none at all. It may still be only slow on its way there. So the wait
-        grows each time, until it outlasts any such delay.
+    def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
+        """Watches the other requests of an engine that counts none, since they may be silent and well.
+
+        One may still be only slow on its way there. So the wait grows each time, until it outlasts any such delay.
         """
-        if streams := [each for each in sequences if each.outputs and each.shows_steps]:
-            self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
-        others = [
-            each for each in sequences if not (each.shows_steps and each.outputs) and not each.is_compiling
-        ]
-        if not (others and self._health.counts_no_request):
-            return
+        others = [each for each in sequences if not (each.is_owed_tokens or each.is_compiling)]
         wait_s = self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
 
         def fail_if_uncounted(
@@ -66,7 +67,10 @@ class SilenceWatch:
     def _watch_for_silence(
         self, sequences: list[RemoteSequence], wait_s: float, judge: Callable[..., None] | None = None
     ) -> None:
-        """The wait begins once the engine has taken a step, since one step may take longer than that."""
+        """The wait begins once the engine has answered a probe, since one step may take longer than that.
+
+        A stream that it has preempted is ahead of the probe in its queue, so that has had a step by then too.
+        """
 
         async def watch() -> None:
             while any(task and not task.done() for _, task, _ in watched):
@@ -89,7 +93,7 @@ class SilenceWatch:
             # Such a reply is silent until its end, and the engine was only paused or cut off.
             self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
         elif is_silent and task and task.cancel():
-            log.warning("a request has been silent since before its engine was away")
+            log.warning("a request is silent, though its engine answers others")
             self._steps.excuse_silence(self._io.now_s())
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
         elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.

@@ -31,7 +31,7 @@ from lanternfall.engine.remote.client import (
     PrefillResult,
     Stats,
 )
-from lanternfall.engine.remote.errors import EngineAway, EngineError
+from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter
@@ -116,6 +116,8 @@ class VllmClient(EngineClient):
         self.rank = self._named_rank or 0
         self._session.headers[RANK_HEADER] = str(self.rank)
         self._max_reply_tokens = 0  # It is looked up when first needed.
+        self._last_tokens: set[tuple[int, bool]] = set()  # Those for which `_ends_a_reply` has held.
+        self._tells_hits = False  # As it does with `--enable-prompt-tokens-details`.
         self._named_device = device_in(url)
         self._step_tokens = step_tokens_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
@@ -309,8 +311,7 @@ class VllmClient(EngineClient):
                     yield Output([], ends_prefill=True)
                 answer, data = await self._answer_whole(choice, model, end_turn)
             answers.append(answer)
-            if await self._was_cut(choice, answer):
-                answer.choices[0].finish_reason = "length"
+            answer.choices[0].finish_reason = await self._true_ending(choice, answer)
             if (
                 len(lines := lines + whole_choice_of(data, index, answer.choices[0].finish_reason))
                 > MAX_REPLY_BYTES
@@ -324,20 +325,30 @@ class VllmClient(EngineClient):
         end = ENDS[answers[-1].choices[0].finish_reason]
         yield Output(tokens, end, (warmed or answers[0]).cached_tokens, last)
 
-    async def _was_cut(self, generation: Generation, answer: Answer) -> bool:
-        """Unstreamed, vLLM says `tool_calls` even at the limit. Only it knows whether the last token is an EOS."""
-        choice = answer.choices[0]
+    async def _true_ending(self, generation: Generation, answer: Answer) -> str | None:
+        """Unstreamed, vLLM says `tool_calls` whenever it has parsed a call, even at the limit or after an abort."""
+        (choice,) = answer.choices
         if choice.finish_reason != "tool_calls" or choice.stop_reason is not None or not choice.token_ids:
-            return False
-        if len(choice.token_ids) < min(generation.max_tokens, await self.max_reply_tokens()):
-            return False
-        body = {
-            "prompt": [0],
-            "allowed_token_ids": choice.token_ids[-1:],
-            "ignore_eos": generation.ignore_eos,
-        }
-        forced = await self.post(COMPLETIONS, body | _ONE_GREEDY_TOKEN, _Forced)
-        return [each.finish_reason for each in forced.choices] != ["stop"]
+            return choice.finish_reason
+        is_short = len(choice.token_ids) < min(generation.max_tokens, await self.max_reply_tokens())
+        if is_short and not any(choice.token_ids):  # They are hidden: see `ReasoningFilter`.
+            await self.probe(ask_for_handoff=False)  # An engine that is shutting down fails this too.
+            return choice.finish_reason
+        if await self._ends_a_reply(choice.token_ids[-1], generation.ignore_eos):
+            return choice.finish_reason
+        if is_short:
+            raise EngineAborted("a reply stopped in the middle of its tool calls")
+        return "length"
+
+    async def _ends_a_reply(self, token: int, ignore_eos: bool) -> bool:
+        """Only the engine knows which tokens are an EOS. One that is draining can no longer be asked."""
+        if (token, ignore_eos) not in self._last_tokens:
+            body = {"prompt": [0], "allowed_token_ids": [token], "ignore_eos": ignore_eos}
+            forced = checked_answer(bytes(await self.post(COMPLETIONS, body | _ONE_GREEDY_TOKEN, Raw)))
+            if [each.finish_reason for each in forced.choices] != ["stop"]:
+                return False
+            self._last_tokens.add((token, ignore_eos))
+        return True
 
     async def _answer_whole(
         self, generation: Generation, model: dict[str, Any], end_turn: Callable[[], None]
@@ -405,13 +416,12 @@ class VllmClient(EngineClient):
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.handoff else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
-            warmed = None
-            if self.caches_prefixes and (
-                self._would_split(cold_tokens, generation.sampling)
-                or (generation.may_be_cut and cold_tokens > self.block_tokens)
+            warmed, may_hit = None, self.caches_prefixes and cold_tokens > self.block_tokens
+            if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
+                generation.wants_hit_first and may_hit and self._tells_hits
             ):
                 warmed = await self._one_token(prompt, salt, model)
-            elif generation.may_be_cut and not generation.handoff:
+            elif generation.wants_hit_first and not (generation.handoff or may_hit):
                 warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()
             # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
@@ -522,6 +532,7 @@ class VllmClient(EngineClient):
         if not answer.choices:
             raise EngineError(f"{COMPLETIONS} answered with no choice")
         self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
+        self._tells_hits = answer.cached_tokens is not None
         return PrefillResult(None if params in (b"null", b"{}") else params, answer.cached_tokens)
 
     @asynccontextmanager

@@ -27,7 +27,7 @@ from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS
 from lanternfall.protocol.reply import EngineFailure
-from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
 from lanternfall.protocol.serving import Render
 
 log = logging.getLogger(__name__)
@@ -77,6 +77,7 @@ class _Known:
     agreeing_kinds: set[tuple[object, ...]] = field(default_factory=set)
     default_max_tokens: int | None = None
     parses_reasoning: bool = False
+    habits: TemplateHabits | None = None
 
 
 class Renderer:
@@ -101,6 +102,23 @@ class Renderer:
             await self._client.on_answer("")
             if known is self._known:
                 return prompt
+
+    async def habits(self) -> TemplateHabits:
+        """Probes the engine's template, once for each start."""
+        known = self._known
+        if not known.habits:
+            one, other = [await self._prompt_of(messages=_with_later_system(text)) for text in ("One", "Two")]
+            prompts = [await self._prompt_of(messages=_GREETING, reasoning_effort=each) for each in EFFORTS]
+            known.habits = TemplateHabits(one != other, least_effort_of(prompts))
+        return known.habits
+
+    async def _prompt_of(self, **chat: object) -> bytes | None:
+        try:
+            return (await self.render(Render(0, msgspec.json.encode(chat), is_for_chat_route=True))).tokens
+        except EngineError as error:
+            if not error.failure.is_permanent:
+                raise
+            return None
 
     async def _render(self, ask: Render, known: _Known) -> RenderedPrompt:
         body = {name: value for name, value in msgspec.json.decode(ask.body).items() if value is not None}
@@ -185,6 +203,15 @@ class Renderer:
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
         """Drops a limit that is only the context window. Windows may differ, and a resume needs the same limit."""
         return max_tokens if max_tokens and prompt_tokens + max_tokens < self._client.window_tokens else None
+
+
+def _with_later_system(text: str) -> list[Body]:
+    return [
+        {"role": "system", "content": "Be brief."},
+        *_GREETING,
+        {"role": "system", "content": text},
+        *_GREETING,
+    ]
 
 
 def _nonsense() -> str:

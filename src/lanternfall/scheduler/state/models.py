@@ -35,7 +35,12 @@ class ServedModels:
         repeats_itself = (
             known.repeats_itself and model.repeats_itself
         )  # Any of its engines may have made a reply.
-        self.named[model.name] = replace(known, adapters=adapters, repeats_itself=repeats_itself)
+        self.named[model.name] = replace(
+            known,
+            adapters=adapters,
+            repeats_itself=repeats_itself,
+            added_tokens=model.added_tokens or known.added_tokens,
+        )
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
         }

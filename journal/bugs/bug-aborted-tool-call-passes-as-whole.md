@@ -1,0 +1,15 @@
+# A tool call that its engine aborted passed as whole
+
+**Status:** fixed
+
+**Found by:** a model that tested the connectors on real vLLM
+
+**How it showed.** SIGTERM reached vLLM during an unstreamed chat with tools. The client got `200`, `tool_calls` and two calls of six, of which the last lacked an argument. The request was billed as completed.
+
+**Cause.** Unstreamed, vLLM says `tool_calls` whenever its parser has found a call. An earlier fix saw that this hides `length`, and missed that it hides `abort` too.
+
+**Fix.** Rule 4. Such an ending is believed only if the last token is an EOS. Otherwise it is `length` at the limit, and a failed attempt below it. The pod asks the engine once about each last token. Where hidden reasoning hides the token ids too, the engine must answer a probe after the reply, which one that is shutting down cannot.
+
+**Test.** `tests/engine/vllm/test_true_replies.py::test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again`. The stand-in for vLLM had said `abort` there, which is why no test saw it.
+
+**Cost.** One more call for each such reply with hidden reasoning. An engine that drains gracefully fails the probe too, so that reply is made again elsewhere.
