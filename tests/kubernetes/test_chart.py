@@ -108,6 +108,9 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
 
         parsing = values["engine"] | {"args": [*values["engine"]["args"], "--reasoning-parser=qwen3"]}
         assert "a new name" in await site.helm(values | {"engine": parsing})
+        assert "other files" in await site.helm(
+            values | {"models": [values["models"][0] | {"folder": "new"}]}
+        )
 
         engine = {"resources": {"limits": {"nvidia.com/gpu": 2}}}
         values["models"].append({"name": "Org/Other", "folder": "tiny", "engine": engine})

@@ -1,5 +1,7 @@
 """Messages on an engine whose parser closes unfinished calls, and whose template the scheduler lacks."""
 
+import re
+
 import httpx2
 import pytest
 
@@ -42,3 +44,18 @@ def test_a_call_that_a_stop_string_cut_short_is_not_to_be_run(cluster):
     forced = {"structured_outputs": {"choice": [CALL]}, "tools": [{"name": "delete", "input_schema": schema}]}
     reply = message(cluster, max_tokens=200, stop_sequences=["<parameter=only>"], **forced)
     assert reply["stop_reason"] == "stop_sequence"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a reasoning parser makes a chat a passthrough."
+)
+def test_a_chat_with_no_tools_goes_through_a_parser_that_reads_every_chat(cluster, engines):
+    def chats_of_engines():
+        pages = [httpx2.get(f"{url}/metrics").text for url in engines]
+        return re.findall(r'http_requests_total{handler="/v1/chat/completions".*', "".join(pages))
+
+    for _ in range(20):  # Each pod probes the chat route at its first rendering.
+        message(cluster, max_tokens=1)
+    before = chats_of_engines()
+    message(cluster, max_tokens=1)
+    assert chats_of_engines() != before

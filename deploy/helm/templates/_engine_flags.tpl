@@ -23,14 +23,18 @@ tool-strict-level use-fp64-gumbel watermark watermark-config
 {{- sortAlpha $found | join "\n" | sha256sum | trunc 16 }}
 {{- end }}
 
-{{- /* Engines with other such flags would be refused, so a rollout would end those that serve and replace none. */}}
+{{- /* Engines with other such flags, or other files, would be refused, so a rollout would end those that serve and replace none. */}}
 {{- define "checkFlags" }}
 {{- range (lookup "v1" "Pod" .namespace "").items }}
   {{- $own := .metadata.annotations | default dict }}
-  {{- if and (eq (get $own "lanternfall/model") $.model) (ne (dig "lanternfall/flags-digest" $.digest $own) $.digest) }}
+  {{- if eq (get $own "lanternfall/model") $.model }}
+    {{- $change := ternary "" "`folder` names other files for %s" (has (printf "--model=/models/%s" $.folder) (first .spec.initContainers).args) }}
+    {{- if ne (dig "lanternfall/flags-digest" $.digest $own) $.digest }}
+      {{- $change = "`engine.args` changes a flag that can change the replies of %s, such as a parser" }}
+    {{- end }}
     {{- range dig "status" "conditions" list . }}
-      {{- if and (eq .type "Ready") (eq .status "True") }}
-        {{- fail (printf "`engine.args` changes a flag that can change the replies of %s, such as a parser. List the new engines as a model with a new name, and move an alias to it" $.model) }}
+      {{- if and $change (eq .type "Ready") (eq .status "True") }}
+        {{- fail (print (printf $change $.model) ". List the new engines as a model with a new name, and move an alias to it") }}
       {{- end }}
     {{- end }}
   {{- end }}

@@ -6,7 +6,7 @@
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
 {{- end }}
 {{- $flagsDigest := include "flagsDigest" $engine.args }}
-{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "digest" $flagsDigest) }}
+{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1

@@ -10,6 +10,7 @@ from lanternfall.pod import frames, jobs
 from lanternfall.protocol.serving import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from tests.api.rig import Heard, Site, completion, eventually
+from tests.engine.vllm.test_passthrough import AGENT
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
@@ -56,6 +57,21 @@ async def test_a_paused_engine_finishes_its_own_reply(rig, body, engines):
     await eventually(lambda: site.core.counters.failovers >= engines)  # With two, a successor has differed.
     engine.is_paused = False
     assert [outcome(await running)] == engine.replies
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any successor matches a run of zeros.")
+async def test_so_does_one_whose_token_ids_are_hidden(rig):
+    rig.set_all(parses_reasoning=True)
+    site = await rig.start()
+    rig.set_all(repeats_itself=False, token_s=0.2)
+    heard = await site.open(AGENT | {"include_reasoning": False, "max_tokens": 500})
+    await heard.until(lambda heard: "weather" in str(heard.events))
+    engine = next(engine for engine in rig.engines if engine.replies)
+    rig.set_all(token_s=0.0)
+    engine.is_paused, reading = True, asyncio.create_task(heard.until())
+    await eventually(lambda: reading.done() or site.core.counters.failovers > 4)
+    engine.is_paused = False
+    assert (await reading).ending == "tool_calls"
 
 
 async def test_a_paused_engine_finishes_its_whole_reply_and_the_successor_is_cancelled(rig):

@@ -1,0 +1,15 @@
+# A new folder in the chart ended a model's only engine
+
+**Status:** fixed
+
+**Found by:** a model that tested the connectors on real vLLM
+
+**How it showed.** `helm upgrade` to a folder with other weights succeeded. With the fleet at `pods.max`, the old pod was deleted, and its successor was refused.
+
+**Cause.** The chart guarded the flags of a model's identity, but not its files.
+
+**Fix.** The same check refuses another `folder` while the model has a ready pod.
+
+**Test.** `tests/kubernetes/test_chart.py`, which needs `make test-kubernetes`.
+
+**Cost.** A move of the same weights to another folder needs a new name too, since the chart cannot read them.
