@@ -73,6 +73,10 @@ class ApiServerInterface(Protocol):
         """
         return
 
+    def is_other_text(self, request: Request, deltas: list[Delta]) -> bool:
+        """Whether an attempt that begins with those deltas differs from what the client has."""
+        return False
+
     def has_sent_tokens(self, request: Request) -> bool:
         """Whether its client has any of the reply. One that is not streamed has none until the end."""
         return True

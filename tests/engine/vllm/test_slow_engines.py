@@ -59,7 +59,6 @@ async def test_a_paused_engine_finishes_its_own_reply(rig, body, engines):
     assert [outcome(await running)] == engine.replies
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any successor matches a run of zeros.")
 async def test_so_does_one_whose_token_ids_are_hidden(rig):
     rig.set_all(parses_reasoning=True)
     site = await rig.start()
@@ -69,7 +68,7 @@ async def test_so_does_one_whose_token_ids_are_hidden(rig):
     engine = next(engine for engine in rig.engines if engine.replies)
     rig.set_all(token_s=0.0)
     engine.is_paused, reading = True, asyncio.create_task(heard.until())
-    await eventually(lambda: reading.done() or site.core.counters.failovers > 4)
+    await eventually(lambda: reading.done() or site.core.counters.failovers >= 2)
     engine.is_paused = False
     assert (await reading).ending == "tool_calls"
 

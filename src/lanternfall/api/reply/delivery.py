@@ -24,6 +24,7 @@ from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.reply.transcript import Transcript
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -353,6 +354,10 @@ class OutputProcessor:
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:
             stream.source.take_deltas(deltas, from_start=from_start)
+
+    def is_other_text(self, request: Request, deltas: list[Delta]) -> bool:
+        stream = request.client
+        return bool(stream and stream.parsed.streamed and Transcript(stream.source.mark).differs_from(deltas))
 
     def has_sent_tokens(self, request: Request) -> bool:
         was_answered = request.resume is not None and request.resume.sent is not None

@@ -69,6 +69,14 @@ class Transcript:
     def delivered_length(self, field: str) -> int:
         return self._delivered.get(field, (0, 0))[0]
 
+    def differs_from(self, deltas: list[Delta]) -> bool:
+        try:
+            for delta in deltas:
+                self.unsent(msgspec.json.decode(delta.choice))
+        except Diverged:
+            return True
+        return False
+
     def check_complete(self) -> None:
         if self._read != self._delivered:
             raise Diverged

@@ -112,6 +112,11 @@ class Replies:
         if stream and self._is_other_reply(stream, news.attempt, news.position, tokens):
             return
         if stream and (hedge := stream.hedge):
+            # Where an engine hides its token ids, zeros stand for them, and only the text can differ.
+            is_unchecked = news.attempt == stream.live and not (news.first or any(tokens))
+            if is_unchecked and self._sequencer.api_server.is_other_text(stream.request, news.deltas):
+                self._lifecycle.return_to_hedge(stream, hedge)
+                return
             self._hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens, news.end)
         if stream and stream.live == news.attempt:
             if not self._pass_through(stream, news):
