@@ -222,7 +222,7 @@ async def test_without_the_store_an_end_that_may_have_a_verdict_is_not_described
 async def test_a_sole_try_is_billed_though_an_earlier_release_took_it_for_completed(rig, monkeypatch):
     await rig.ship(replace(UNSENT, call=CALL), replace(HUNG_UP, call=CALL))
     with monkeypatch.context() as earlier:
-        earlier.setattr("lanternfall.records.settler.is_receipt", lambda fact: fact.ending == "completed")
+        earlier.setattr("lanternfall.records.pending.is_receipt", lambda fact: fact.ending == "completed")
         await rig.settle()
     checkpoint, _ = await read_checkpoint(rig.table, 0)
     await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, horizons=[]))))

@@ -15,17 +15,18 @@ The log keeps all from the oldest such page on. When the store needs that room, 
 
 from collections import OrderedDict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
+from lanternfall.records.checkpoint import Checkpoint, OpenPage
+from lanternfall.records.facts import Fact, decode_facts, pack
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind
-from lanternfall.records.marks import FOREVER_MS, Coverage, CoverageState, decode_mark
-from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
+from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
+from lanternfall.records.outcome import Bill, Outcome, legs_of, outcome
+from lanternfall.records.pending import Page, Pending
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Claim, Waivers
 
@@ -47,104 +48,8 @@ _UNSEEN_LEAD_MS = 3600_000  # Far more than a request in the log can have arrive
 _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request with no new fact stays pending.
 
 
-class _FactHead(Struct, array_like=True, gc=False, tag=1):
-    request: RequestRef
-
-
-class _VerdictHead(Struct, array_like=True, gc=False, tag=1):
-    id: str
-    arrived_ms: int
-
-
-_fact_heads = msgspec.msgpack.Decoder(list[_FactHead]).decode
-_verdict_heads = msgspec.msgpack.Decoder(list[_VerdictHead]).decode
 _split = msgspec.msgpack.Decoder(list[Raw]).decode
 _decode_fact = msgspec.msgpack.Decoder(Fact).decode
-
-
-class OpenPage(Struct, array_like=True, gc=False):
-    """All that must be remembered of a page that has pending requests."""
-
-    first_sequence: int  # The log keeps all from here on.
-    whole_since_ms: int  # A request that arrived earlier may have had a verdict that is no longer kept.
-    covered_ms: int = 0  # Look again when the marks cover this time,
-    latest_ms: int = 0  # or when the newest mark passes this one.
-    written_through: int = 0  # The last entry that a settler is known to have appended for it.
-    begun_ms: int = 0  # If it was begun unread. A request that arrived earlier may precede `first_sequence`.
-    carried_ms: int = 0  # When its pending facts were last carried. That too sets `begun_ms`.
-    reopened_ms: int = (
-        0  # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
-    )
-
-
-class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
-    """A settler's state after the entry `through`. It is stored, and its tag is the format's version."""
-
-    through: int = 0
-    coverage: CoverageState = CoverageState()
-    open_pages: dict[int, OpenPage] = {}
-    patient_until_ms: int = 0
-    credits: dict[str, int] = {}
-    repeats: set[str] = set()
-    call_chunks: tuple[int, int] = (0, 0)  # The range of their numbers. They are stored apart.
-    calls: bytes = b""  # Those after the last chunk.
-    last_arrival_ms: int = FOREVER_MS  # Of all requests up to `through`. Earlier releases did not note it.
-    skipped: list[tuple[int, int]] = []  # The first and last numbers of what was lost before it was read.
-    horizons: list[Horizon] = []
-
-
-@dataclass(slots=True)
-class _Pending:
-    facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
-    call: bytes = b""  # Any of its legs may have it.
-    completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
-    may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
-    is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
-    covered_ms: int = 0  # As in `OpenPage`.
-    latest_ms: int = 0
-
-    @property
-    def has_claimed(self) -> bool:
-        return bool(self.call) and self.completed_tokens is not None
-
-    def note(self, fact: Fact, *, needs_receipt: bool = True) -> Claim | None:
-        """Returns the request's claim on its call, if this fact is the last that it took."""
-        if self.has_claimed:
-            return None
-        self.call = self.call or fact.call
-        is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
-        if self.completed_tokens is None and is_whole:
-            self.completed_tokens = fact.prompt_tokens + fact.position
-        if self.call and self.completed_tokens is not None:
-            return Claim(fact.request.id, fact.tenant, self.call, self.completed_tokens)
-        return None
-
-
-@dataclass(slots=True)
-class _Page:
-    first_sequence: int
-    whole_since_ms: int
-    used_ms: int
-    begun_ms: int = 0
-    carried_ms: int = 0
-    listed_from_ms: int = 0  # A request that arrived earlier may be settled, though `settled` lacks it.
-    last_arrival_ms: int = 0
-    undecidable_before: int = 0  # Until that entry, any of its requests may have a verdict further on.
-    size: int = 0
-    settled: set[str] = field(default_factory=set)
-    pending: dict[str, _Pending] = field(default_factory=dict)
-    decided: dict[str, _Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
-
-    def knows_requests_in(self, entry: Entry) -> bool:
-        """Whether it can tell which of them are settled."""
-        if not self.listed_from_ms:
-            return True
-        is_facts = entry.kind is Kind.FACTS
-        requests: Iterable[RequestRef | _VerdictHead] = (
-            [each.request for each in _fact_heads(entry.body)] if is_facts else _verdict_heads(entry.body)
-        )
-        earlier = [each.id for each in requests if each.arrived_ms < self.listed_from_ms]
-        return all(each in self.pending or each in self.decided or each in self.settled for each in earlier)
 
 
 class Settler:
@@ -176,7 +81,7 @@ class Settler:
         ] = {}  # By page: where its copies end, and what they replace.
         self._reached_ms = 0  # No trio has been silent since before this time.
         self._waivers = Waivers(calls, start.credits, start.repeats)
-        self._pages: OrderedDict[int, _Page] = OrderedDict()  # The least recently used is first.
+        self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._max_held = max_held
         self._unheld_until_ms = (
@@ -239,7 +144,7 @@ class Settler:
                 continue
             if not page and number not in self.open_pages:
                 from_ms = self._unheld_until_ms + 1
-                page = _Page(self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms)
+                page = Page(self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms)
             if page and page.knows_requests_in(entry):
                 self._pages[number] = page
             else:
@@ -255,7 +160,7 @@ class Settler:
             history.lost_from,
             whole_since_ms(history, self._horizons),
         )
-        page = self._pages[number] = _Page(self.through + 1, since_ms, self.now_ms)
+        page = self._pages[number] = Page(self.through + 1, since_ms, self.now_ms)
         if known := self.open_pages.get(number):
             is_cut = history.dropped_through >= known.first_sequence
             kept_from_ms = max(known.begun_ms, known.reopened_ms if is_cut else 0)
@@ -266,7 +171,7 @@ class Settler:
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
             ):
                 if fact.carried_through >= max(history.dropped_through, 1):
-                    page.pending[fact.request.id] = _Pending()
+                    page.pending[fact.request.id] = Pending()
         expired_facts = self.expired_facts
         unskipped = (n for n in lost_from if not any(first <= n <= last for first, last in self._skipped))
         doubted_before = max((n for n in unskipped if n <= self.through), default=0)
@@ -429,13 +334,13 @@ class Settler:
         page = self._pages.get(number)
         return page.undecidable_before if page else self.open_pages[number].written_through
 
-    def _use(self, number: int) -> _Page:
+    def _use(self, number: int) -> Page:
         self._pages.move_to_end(number)
         page = self._pages[number]
         page.used_ms = self.now_ms
         return page
 
-    def _note_change(self, number: int, page: _Page) -> None:
+    def _note_change(self, number: int, page: Page) -> None:
         if page.pending or page.decided:
             known = self.open_pages.get(number)
             self.open_pages[number] = OpenPage(
@@ -449,7 +354,7 @@ class Settler:
         else:
             self.open_pages.pop(number, None)
 
-    def _file_facts(self, page: _Page, body: bytes, *, needs_receipt: bool = True) -> list[Claim]:
+    def _file_facts(self, page: Page, body: bytes, *, needs_receipt: bool = True) -> list[Claim]:
         claims: list[Claim] = []
         filed = 0
         for packed in _split(body):
@@ -477,7 +382,7 @@ class Settler:
                     pending.is_lone_open = False
                     pending.covered_ms = 0
             else:
-                pending = page.pending[request.id] = _Pending()
+                pending = page.pending[request.id] = Pending()
                 if not fact.ending:  # Nothing can come of a lone open before its deadline.
                     pending.is_lone_open = not fact.leg
                     pending.covered_ms = request.deadline_ms
@@ -489,7 +394,7 @@ class Settler:
         self._resize(page, _FACT_SIZE * filed)
         return claims
 
-    def _file_verdicts(self, page: _Page, body: bytes) -> list[Verdict]:
+    def _file_verdicts(self, page: Page, body: bytes) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
         freed = 0
@@ -507,17 +412,17 @@ class Settler:
         self._resize(page, len(firsts) - freed)
         return firsts
 
-    def _resize(self, page: _Page, change: int) -> None:
+    def _resize(self, page: Page, change: int) -> None:
         page.size += change
         self._held += change
 
-    def _is_due(self, waiting: OpenPage | _Pending) -> bool:
+    def _is_due(self, waiting: OpenPage | Pending) -> bool:
         return waiting.covered_ms <= self.covered_ms or self._is_past(waiting.latest_ms)
 
     def _is_past(self, latest_ms: int) -> bool:
         return max(latest_ms, self._patient_until_ms) <= self.now_ms
 
-    def _judge(self, page: _Page, pending: _Pending) -> Verdict | None:
+    def _judge(self, page: Page, pending: Pending) -> Verdict | None:
         """Returns the request's verdict, or notes when to look at it again."""
         found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)

@@ -20,9 +20,10 @@ from msgspec import Struct
 
 from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.protocol.records import PackedFact
+from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
-from lanternfall.records.settler import MAX_HELD, Checkpoint, Settler
+from lanternfall.records.settler import MAX_HELD, Settler
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.tasks import finish_all, map_concurrently
 from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled

@@ -1,0 +1,79 @@
+"""What a settler holds in memory of one page, and of each of its requests that has no verdict yet."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.records.facts import Fact, RequestRef
+from lanternfall.records.log import Entry, Kind
+from lanternfall.records.outcome import is_receipt
+from lanternfall.records.waivers import Claim
+
+
+class _FactHead(Struct, array_like=True, gc=False, tag=1):
+    request: RequestRef
+
+
+class _VerdictHead(Struct, array_like=True, gc=False, tag=1):
+    id: str
+    arrived_ms: int
+
+
+_fact_heads = msgspec.msgpack.Decoder(list[_FactHead]).decode
+_verdict_heads = msgspec.msgpack.Decoder(list[_VerdictHead]).decode
+
+
+@dataclass(slots=True)
+class Pending:
+    facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
+    call: bytes = b""  # Any of its legs may have it.
+    completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
+    may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
+    is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
+    covered_ms: int = 0  # As in `OpenPage`.
+    latest_ms: int = 0
+
+    @property
+    def has_claimed(self) -> bool:
+        return bool(self.call) and self.completed_tokens is not None
+
+    def note(self, fact: Fact, *, needs_receipt: bool = True) -> Claim | None:
+        """Returns the request's claim on its call, if this fact is the last that it took."""
+        if self.has_claimed:
+            return None
+        self.call = self.call or fact.call
+        is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
+        if self.completed_tokens is None and is_whole:
+            self.completed_tokens = fact.prompt_tokens + fact.position
+        if self.call and self.completed_tokens is not None:
+            return Claim(fact.request.id, fact.tenant, self.call, self.completed_tokens)
+        return None
+
+
+@dataclass(slots=True)
+class Page:
+    first_sequence: int
+    whole_since_ms: int
+    used_ms: int
+    begun_ms: int = 0
+    carried_ms: int = 0
+    listed_from_ms: int = 0  # A request that arrived earlier may be settled, though `settled` lacks it.
+    last_arrival_ms: int = 0
+    undecidable_before: int = 0  # Until that entry, any of its requests may have a verdict further on.
+    size: int = 0
+    settled: set[str] = field(default_factory=set)
+    pending: dict[str, Pending] = field(default_factory=dict)
+    decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
+
+    def knows_requests_in(self, entry: Entry) -> bool:
+        """Whether it can tell which of them are settled."""
+        if not self.listed_from_ms:
+            return True
+        is_facts = entry.kind is Kind.FACTS
+        requests: Iterable[RequestRef | _VerdictHead] = (
+            [each.request for each in _fact_heads(entry.body)] if is_facts else _verdict_heads(entry.body)
+        )
+        earlier = [each.id for each in requests if each.arrived_ms < self.listed_from_ms]
+        return all(each in self.pending or each in self.decided or each in self.settled for each in earlier)
