@@ -8,14 +8,16 @@ import subprocess
 import sys
 import zlib
 from collections import Counter
-from contextlib import asynccontextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, nullcontext
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from lanternfall.cluster.store.streams import open_all
 from lanternfall.config.errors import InputError
-from lanternfall.migrations.entry import is_pending, run_for_up
+from lanternfall.migrations.entry import is_pending, run, run_for_up
 from lanternfall.migrations.request_log import watermarks
 from lanternfall.migrations.request_log.ids import RequestId
 from lanternfall.migrations.request_log.migrate import Report, migrate
@@ -230,7 +232,6 @@ def test_up_migrates_a_store_that_was_restored_into_its_state_directory(tmp_path
         shutil.rmtree(tmp_path / "disks/store-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A finished migration reads no watermarks.")
 async def test_a_scheduler_that_is_killed_after_a_migration_is_waited_for(tmp_path, no_waiting):
     async with old_store("5f4403d7", tmp_path) as store:
         await store.migrate(store.disks)
@@ -238,5 +239,19 @@ async def test_a_scheduler_that_is_killed_after_a_migration_is_waited_for(tmp_pa
         entry = msgspec.msgpack.decode((await table.get("home-scheduler-0")).value)
         entry[0] += 60_000  # It has run again.
         await table.put("home-scheduler-0", msgspec.msgpack.encode(entry))
-        awaited = (await store.migrate(None)).awaited
-    assert awaited == ["home-scheduler-0"]
+        assert (await store.migrate(None)).awaited == ["home-scheduler-0"]
+        assert await store.migrate(store.disks) == await store.migrate(None) == Report()
+
+
+def test_two_runs_on_one_machine_take_turns(tmp_path, monkeypatch):
+    steps = []
+
+    async def migrate(*_, **__):
+        steps.append("begin")
+        await asyncio.sleep(0.1)
+        steps.append("end")
+
+    monkeypatch.setattr("lanternfall.migrations.entry.migrate", migrate)
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(lambda _: run(Mock(kept=nullcontext), b"", tmp_path), range(2)))
+    assert steps == ["begin", "end"] * 2

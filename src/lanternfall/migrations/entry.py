@@ -1,9 +1,10 @@
 """The two ways in which migrations are run: by `lanternfall migrate`, and by `up` before it starts its nodes."""
 
 import asyncio
+import fcntl
 import time
 from collections.abc import Callable, Collection
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from lanternfall.migrations.request_log import leftovers
@@ -14,6 +15,7 @@ from lanternfall.runtime.process import write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
 _DONE = "request-log.migrated"  # So that `up` need not wait for the store at each start.
+_LOCK = "migrate.lock"
 _OLD_TRACES = ("*/ledger*", "*/jetstream/$G/streams/outcomes-*", "*/archive/*/outcomes-*")
 _AWAIT_OTHERS_S = 30.0
 
@@ -28,7 +30,12 @@ def run(
             disks = state / "disks" if state else None
             return await migrate(connection, StoreLog(connection), secret, disks, give_up_on=give_up_on)
 
-    return asyncio.run(connected())
+    with ExitStack() as stack:
+        if (
+            state and state.is_dir()
+        ):  # A run moves the files that it has read, so those of one machine take turns.
+            fcntl.flock(stack.enter_context((state / _LOCK).open("a")), fcntl.LOCK_EX)
+        return asyncio.run(connected())
 
 
 def is_pending(state: Path) -> bool:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from lanternfall.migrations.request_log.pages import batches_of, page_of, patiently
 from lanternfall.migrations.request_log.records import salvage, split
+from lanternfall.migrations.request_log.watermarks import Watermark
 from lanternfall.runtime.archive import NO_LIMIT
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import sync_directory
@@ -17,6 +18,7 @@ from lanternfall.runtime.store import StoreAway, StoreConnection, Table, length_
 STREAM = "outcomes-left"
 _FOLDER, _SHIPPED_FOLDER = "ledger", "ledger.migrated"
 _TAKEN = "migrated/scheduler/"
+_ANY_RUN = b"1"  # The note of an earlier release.
 _MESSAGE_RECORDS = 1000
 _CONFIG = {"name": STREAM, "subjects": [f"{STREAM}.*"], "storage": "file", "allow_direct": True}
 
@@ -26,7 +28,7 @@ def files_on(disk: Path) -> list[Path]:
     return sorted(path for pattern in ("*.records", "*.copies") for path in (disk / _FOLDER).glob(pattern))
 
 
-async def ship(connection: StoreConnection, disk: Path) -> int:
+async def ship(connection: StoreConnection, disk: Path, run: Watermark) -> int:
     """Returns how many records that took. The files are kept, under another name. Sending one twice is harmless."""
     count = 0
     for path in files_on(disk):
@@ -40,7 +42,7 @@ async def ship(connection: StoreConnection, disk: Path) -> int:
                 body = zlib.compress(b"".join(records[at : at + _MESSAGE_RECORDS]), 1)
                 await patiently(partial(_append, connection, page, body))
             count += len(records)
-    await patiently(partial(note_taken, connection, disk.name))
+    await patiently(partial(note_taken, connection, disk.name, run))
     for path in files_on(disk):
         (disk / _SHIPPED_FOLDER).mkdir(exist_ok=True)
         path.rename(disk / _SHIPPED_FOLDER / path.name)
@@ -48,13 +50,18 @@ async def ship(connection: StoreConnection, disk: Path) -> int:
     return count
 
 
-async def note_taken(connection: StoreConnection, scheduler: str) -> None:
-    await Table(connection, CONTROL_TABLE).put(_TAKEN + scheduler, b"1")
+async def note_taken(connection: StoreConnection, scheduler: str, run: Watermark) -> None:
+    await Table(connection, CONTROL_TABLE).put(_TAKEN + scheduler, _name_of(run))
 
 
-async def is_taken(connection: StoreConnection, scheduler: str) -> bool:
-    """Whether the store has been given all that is left of that scheduler's disk."""
-    return bool((await Table(connection, CONTROL_TABLE).get(_TAKEN + scheduler)).revision)
+async def is_taken(connection: StoreConnection, scheduler: str, run: Watermark) -> bool:
+    """Whether the store has been given all that is left of that scheduler's disk, since it wrote that watermark."""
+    note = await Table(connection, CONTROL_TABLE).get(_TAKEN + scheduler)
+    return note.value in (_name_of(run), _ANY_RUN)
+
+
+def _name_of(run: Watermark) -> bytes:
+    return b"%d %d" % (run.process, run.through_ms)
 
 
 async def read(connection: StoreConnection, through: int = NO_LIMIT) -> tuple[int, dict[int, list[bytes]]]:

@@ -81,32 +81,39 @@ async def migrate(
         return report
     stored = (await patiently(partial(control.get, _PROGRESS))).value
     progress = msgspec.json.decode(stored, type=_Progress) if stored else _Progress()
-    for stream in streams:  # The old release may have run again.
-        if progress.is_done and await has_messages_after(connection, stream, progress.through.get(stream, 0)):
+    copied = {stream: progress.through.get(stream, 0) for stream in streams}
+    if leftovers.STREAM in names:
+        copied[leftovers.STREAM] = progress.leftovers_through
+    for stream, through in copied.items():  # The old release may have run again, or a run have been killed.
+        if progress.is_done and await has_messages_after(connection, stream, through):
             progress = progress.then()
-    if progress.is_done and progress.settles_all and not with_files:
-        return report
     marks = await patiently(partial(Watermarks.read, connection))
+    if progress.is_done and progress.settles_all and not (with_files or await _awaited(connection, marks)):
+        return report
     fleet = await patiently(partial(read_fleet, control))
     if marks.unstopped():
         await _refuse_if_running(connection, marks)
     marks.entries |= dict.fromkeys(fleet.schedulers - marks.entries.keys(), Watermark())
     if strangers := {*give_up_on} - marks.entries.keys():
         raise InputError(f"the old request log knows no scheduler named {min(strangers)}")
-    if with_files:  # A run that is killed once they are shipped must leave the next one something to do.
-        progress = progress.then()
-        await patiently(partial(control.put, _PROGRESS, msgspec.json.encode(progress)))
     for name in sorted(with_files | (marks.unstopped() & here.keys())):
-        report.leftover_records += await leftovers.ship(connection, here[name])
+        run = marks.entries.get(name, Watermark())
+        report.leftover_records += await leftovers.ship(connection, here[name], run)
     for name in give_up_on:
-        await patiently(partial(leftovers.note_taken, connection, name))
-    for name in sorted(marks.unstopped()):
-        if not await patiently(partial(leftovers.is_taken, connection, name)):
-            report.awaited.append(name)
+        await patiently(partial(leftovers.note_taken, connection, name, marks.entries[name]))
+    report.awaited = await _awaited(connection, marks)
     await _Run(connection, records, fleet.model, Owners(secret, fleet.tenants), marks, report).copy(
         streams, progress
     )
     return report
+
+
+async def _awaited(connection: StoreConnection, marks: Watermarks) -> list[str]:
+    return [
+        name
+        for name in sorted(marks.unstopped())
+        if not await patiently(partial(leftovers.is_taken, connection, name, marks.entries[name]))
+    ]
 
 
 async def _refuse_if_running(connection: StoreConnection, before: Watermarks) -> None:
