@@ -174,6 +174,14 @@ groups:
         annotations:
           summary: "Usage totals are falling behind at {{ $labels.instance }}."
 
+      - alert: LanternfallRecordsCameTooLate
+        expr: |
+          increase(lanternfall_settler_contradicted_verdicts_total[1h]) > 0
+          or increase(lanternfall_settler_expired_facts_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has read records that came too late to be billed."
+
       - alert: LanternfallRecordersSilent
         expr: max(lanternfall_settler_marks_lag_seconds) > 300
         for: 5m

@@ -631,6 +631,27 @@ tests:
           - exp_labels: { instance: a, severity: ticket }
             exp_annotations: { summary: "Usage totals are falling behind at a." }
 
+  - name: RecordsCameTooLate stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_contradicted_verdicts_total{job="lanternfall",region="us-east",instance="a"}'
+        values: 2x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecordsCameTooLate
+
+  - name: RecordsCameTooLate fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_contradicted_verdicts_total{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x10 1x30
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecordsCameTooLate
+        exp_alerts:
+          - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: ticket }
+            exp_annotations: { summary: "a has read records that came too late to be billed." }
+
   - name: RecordersSilent stays quiet
     interval: 1m
     input_series:

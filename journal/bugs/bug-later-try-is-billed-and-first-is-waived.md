@@ -1,17 +1,25 @@
-# The later of two completed tries can be the one that is billed
+# The later of two completed tries was the one that was billed
 
-**Status:** open
+**Status:** given up for a region that is cut off for over 15 s, and otherwise fixed
 
 **Found by:** the check of clients' records against the promises.
 
-**How it showed.** A call completed in a cut-off region, and again elsewhere 3 s later. The second try was billed, and the
-first waived. There was one bill.
+**How it showed.** A call completed, and then again elsewhere 3 s later. The second try was billed, and the first waived. It
+took a partition of 8 s, an outage of the store, or only two recorders that shipped at different times.
 
-**Cause.** The first completion in the log claims the call.
+**Cause.** The first completion in the log claimed the call.
 
-**Fix.** None. To know that no earlier try completed, every completion with a call key would have to wait for every region's
-marks. Our client gives each call a key, so one cut-off region would stop nearly all final answers, only to choose which id
-carries the same bill.
+**Fix.** A timer never stands in for a proof. A call's first claim can be contested until two recorders of each trio have said
+that they have shipped all that they had when it completed. A try that completed earlier takes its place. [The
+decision](../choosing-the-billed-try.md) has the options.
 
-**Test.** `test_the_try_that_completed_first_is_the_one_that_is_billed` in `tests/records/test_bills.py`. It is expected to
-fail.
+**What is given up.** A region that is cut off looks the same whether or not it has completed an earlier try. Our client gives
+every call a key, so to wait for it would stop nearly all final answers and totals for as long as the partition lasts. The
+call has one bill either way. Nor can tries be ordered that complete closer together than the fleet's clocks agree, or with
+over 10,000 contests open in a partition.
+
+**Test.** `test_the_try_that_completed_first_is_the_one_that_is_billed` and the three after it, in
+`tests/records/test_bills.py`. `test_the_first_try_is_billed_though_its_region_was_cut_off_for_long` is expected to fail.
+
+**Cost.** By estimate, a keyed completion that was final at once is now final up to 1.6 s later, and up to 15 s later as a
+partition begins. Marks and checkpoints have one more field.

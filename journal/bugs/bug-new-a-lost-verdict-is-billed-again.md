@@ -1,6 +1,6 @@
 # New: A request whose verdict a restore lacked was billed again
 
-**Status:** partly fixed
+**Status:** given up for the requests that go free, and otherwise fixed
 
 **Found by:** reading, and then a test of the settler on a log in memory.
 
@@ -16,8 +16,15 @@ that is in doubt and waived. A look-up of such a request appends a fact again, s
 
 **Test.** `tests/records/test_lost_verdicts.py`.
 
-**Cost.** Requests that were truly pending at such a gap go free. One whose facts were all lost too, and are shipped again,
-can still be billed twice.
+**Cost.** Requests that were truly pending at such a gap go free.
 
 **What was rejected.** Naming the pending requests in each checkpoint would take hundreds of thousands of ids every 5 s at
 the target load.
+
+**A second attempt.** A request whose facts were all lost and are shipped again is no longer billed twice. The horizons, or
+the totals if they are ahead of the checkpoint, say how late the requests of the lost entries began, and any request from
+before then that has no verdict is waived and in doubt.
+
+**What is given up.** A total is a sum, and only the lost verdicts said which requests it has. Two histories, in which
+different requests of one size had been counted, leave the same sources. So some request must either go free or be billed
+twice, and we choose the first. `test_a_request_that_was_still_open_at_such_a_gap_is_billed` is expected to fail.

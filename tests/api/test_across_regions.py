@@ -7,8 +7,12 @@ from random import Random
 
 import pytest
 
+from lanternfall.api.resume.ids import read_unverified
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
+from lanternfall.records.facts import body_of, pack
+from lanternfall.records.log import Kind
+from lanternfall.records.memory import MemoryLog
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import STORE, TENANTS, World
 
@@ -55,6 +59,9 @@ def test_a_completion_that_was_cut_off_is_not_reported_in_place_of_one_that_has_
         west = {name for name in world.nodes if name.startswith("west")}
         world.far_side = west
         await read(client := client_of(world), "west-scheduler-0", for_s=0.5)
+        view = await world.records["west-scheduler-0"].views.view(read_unverified(client.id))
+        first_open = min(view.facts, key=lambda fact: fact.step)  # Only that was shipped before the cut.
+        await MemoryLog(world.store).append(Kind.FACTS, first_open.request.page, body_of([pack(first_open)]))
         await read(client, "east-scheduler-0", client.events[-1])
         assert (await final(client, "east-scheduler-0"))["decode_pod"].startswith("east")
         # The partition heals, and connections to the store are the last to come back.

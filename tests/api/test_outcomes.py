@@ -433,9 +433,15 @@ async def test_a_shipped_completion_is_found_without_waiting_for_a_complete_view
 
 
 async def test_a_cut_off_region_does_not_show_its_own_completion_of_a_request_that_is_final_elsewhere(rig):
-    near, far = await rig.start("a"), await rig.start("b", region=FAR)
+    near, far = await rig.start("a"), await rig.start("b", stepping=True, region=FAR)
+    heard = await begun(far, 5)
+    await eventually(
+        lambda: any(heard.id.encode() in each.body for log in rig.store.partitions for each in log)
+    )
     rig.cut_off = {FAR}
-    heard = await far.run(completion())
+    while far.core.jobs:
+        far.core.emit(5)
+    assert (await heard.until()).ending == "length"
     await near.run(completion(), last_event_id=heard.marks[1][0])
     answer = await rig.final(near, heard.id)
     assert (await far.look_up(heard.id)).status_code == 503

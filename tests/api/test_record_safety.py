@@ -170,7 +170,15 @@ async def test_a_completion_is_withdrawn_if_its_client_leaves_before_the_ending(
 @pytest.mark.parametrize("resumable", ["0", "1"])
 @pytest.mark.parametrize(
     "is_in_reach",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no other region was in reach"))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no other region was in reach"
+            ),
+        ),
+    ],
 )
 async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, resumable, is_in_reach):
     site, far = await rig.start("a"), await rig.start("c", region=FAR)

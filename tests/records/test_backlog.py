@@ -10,6 +10,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.settler import MAX_HELD
+from lanternfall.records.usage import read_settled
 from lanternfall.records.verdicts import decode_verdicts
 from lanternfall_lab.fuzz.api.loop import LoopHost
 from lanternfall_lab.native.clock import Clock
@@ -88,6 +89,23 @@ def test_a_backlog_is_settled_under_load_with_one_verdict_for_each_request(far, 
     assert far.billed() == far.completed
     entries = [each for each in far.store.partitions[0] if each.kind is Kind.VERDICTS]
     assert sum(len(decode_verdicts(each.body)) for each in entries) == far.completed.total()
+
+
+def test_totals_that_stand_still_say_so_and_then_catch_up_exactly(far):
+    final_by, counted_s, host = {}, [], far.start_settler()
+    for second in range(150):
+        if second == 40:
+            host.kill()
+        if second == 120:
+            far.start_settler()
+        final_by[second] = len(far.verdicts())
+        far.serve([second])
+        if second % 5 == 4 and (marks_ms := far.for_a_second(read_settled(far.table, 0)).marks_ms):
+            counted_s.append((marks_ms - NOON_MS) // 1000)
+            assert final_by[counted_s[-1]] <= far.billed().total() <= len(far.verdicts())
+    assert counted_s[8] == counted_s[20] < 40
+    far.clock.run_until(far.clock.now_s + 30)
+    assert far.billed() == far.completed
 
 
 def test_settlers_that_die_while_they_are_behind_count_each_request_once(far):

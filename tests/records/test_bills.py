@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.records.contests import SILENT_AFTER_MS
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.settling import read_checkpoint
@@ -111,12 +112,12 @@ async def test_a_resume_need_not_repeat_its_call_key(rig, order):
     assert await billed(rig) == [(1, 100, 10, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A completion does not wait for its first leg.")
 async def test_nor_need_one_whose_first_leg_is_in_a_cut_off_region(rig):
     await rig.ship(ended(REF, ending="cancelled", call=CALL), ended(NEXT, leg=7, rank=1))
     await rig.settle()
     await rig.ship(opened(NEXT, call=CALL))
     assert await billed(rig) == [(1, 100, 10, 1)]
+    assert len((await rig.look_up(NEXT))["earlier_plans"]) == 1
 
 
 async def test_a_dropped_try_waits_for_a_cut_off_region_in_which_the_next_completed(rig):
@@ -129,13 +130,59 @@ async def test_a_dropped_try_waits_for_a_cut_off_region_in_which_the_next_comple
     assert await billed(rig) == [(1, 100, 10, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log's order decides which try is billed.")
-async def test_the_try_that_completed_first_is_the_one_that_is_billed(rig):
+FAR = ("x", "y", "z")
+
+
+def waived_tries(rig):
+    return {name: verdict.is_waived for name, verdict in rig.verdicts().items()}
+
+
+@pytest.mark.parametrize("is_same_settler", [True, False])
+@pytest.mark.parametrize("outage_ms", [0, 300_000])
+async def test_the_try_that_completed_first_is_the_one_that_is_billed(rig, outage_ms, is_same_settler):
+    runner = rig.runner() if is_same_settler else None
+    await rig.mark(NOON_MS)
+    await rig.mark(NOON_MS, FAR, FAR)
     await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    await rig.mark(NOON_MS + 5000 + outage_ms)
+    await rig.settle(runner)
+    await rig.ship(ended(REF, call=CALL))
+    await rig.mark(NOON_MS + 5000 + outage_ms, FAR, FAR)
+    await rig.settle(runner)
+    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+
+
+async def test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig):
+    await rig.mark(NOON_MS, FAR, FAR)
+    await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    for after_ms in range(0, SILENT_AFTER_MS + 1, 1000):
+        await rig.mark(NOON_MS + after_ms)
     await rig.settle()
+    assert waived_tries(rig) == {NEXT.id: False}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Every call would have to wait for that region."
+)
+async def test_the_first_try_is_billed_though_its_region_was_cut_off_for_long(rig):
+    await test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig)
     await rig.ship(ended(REF, call=CALL))
     await rig.settle()
-    assert not rig.verdicts()[REF.id].is_waived
+    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_settlers_that_overlap_bill_the_same_try_of_each_call(rig, seed):
+    rng, runners = Random(seed), [rig.runner(), rig.runner()]
+    for call in range(20):
+        at_ms = NOON_MS + 1000 * call
+        await rig.mark(at_ms)
+        for n in rng.sample(range(3), 3):
+            await rig.ship(ended(request(call, 4 * n), call=b"%d" % call, at_ms=at_ms + 1 + n))
+            runners[0] = rng.choice((runners[0], rig.runner()))
+            await rng.choice(runners).run_round()
+    assert await billed(rig) == [(20, 2000, 200, 40)]
+    assert not any(waived_tries(rig)[request(call).id] for call in range(20))
 
 
 HITS = {"the same attempt": (None, 64), "a cold pod": (0, 0), "what the request itself had cached": (96, 64)}

@@ -1,13 +1,15 @@
 """When the log drops its oldest entries, every request is still billed once."""
 
+from itertools import permutations
 from random import Random
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from lanternfall.records.checkpoint import OpenPage
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
-from lanternfall.records.log import Entry, History, Kind
+from lanternfall.records.log import Entry, History, Kind, Pages
 from lanternfall.records.lookups import Expired
 from lanternfall.records.outcome import outcome
 from lanternfall.records.usage import Query, export_usage
@@ -129,36 +131,70 @@ async def test_an_export_says_how_far_the_slowest_settler_has_counted(rig):
     assert (await counted_through(), await requests_billed(rig)) == ("2027-01-08T12:10:00Z", 2000)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It looks like a repeat of one that was dropped."
-)
-async def test_a_fact_that_comes_after_its_time_was_dropped_is_billed(rig):
-    await rig.ship(OLD)
+FAR_PAGE = Pages(scheduler="far").next(b"\0", 0)
+
+
+def far_end(number):
+    return ended(request(number, FAR_PAGE + 4 * number, NOON_MS + 60_000 * number), scheduler="far")
+
+
+async def cut_off_for_longer_than_records_are_kept(rig):
+    await rig.ship(far_end(0), ended(request(0, arrived_ms=DEADLINE_MS)))
+    await rig.mark(DEADLINE_MS)
     await rig.settle()
     rig.drop_released()
-    await rig.ship(ended(request(1, page=4)))
-    assert await requests_billed(rig) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 does not read `carried_through`.")
+@pytest.mark.parametrize("backlog", list(permutations(range(4))))
+async def test_a_fact_that_comes_after_its_time_was_dropped_is_billed(rig, backlog):
+    await cut_off_for_longer_than_records_are_kept(rig)
+    for number in 2 * backlog:
+        await rig.ship(far_end(number))
+        await rig.settle()
+    assert await requests_billed(rig) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a repeat of a dropped fact.")
+async def test_so_is_one_that_comes_after_later_ones_of_its_scheduler_were_dropped(rig):
+    await cut_off_for_longer_than_records_are_kept(rig)
+    await rig.ship(far_end(2))
+    await rig.settle()
+    rig.drop_released()
+    await rig.ship(far_end(1))
+    assert await requests_billed(rig) == 4
+
+
+async def test_a_request_that_was_settled_without_its_first_leg_is_not_billed_again_for_that(rig):
+    first = replace(far_end(1), ending="cancelled")
+    await rig.ship(replace(far_end(1), leg=7, rank=1, scheduler="near"))
+    await cut_off_for_longer_than_records_are_kept(rig)
+    await rig.ship(first)
+    await rig.mark(first.request.deadline_ms)
+    assert await requests_billed(rig) == 3
+
+
 async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch):
     def decode_as_before(body):
         return [replace(fact, carried_through=0) for fact in decode_facts(body)]
 
+    await rig.ship(ended(request(1), ending="cancelled"), OLD)
+    await rig.settle()
+    rig.store.wanted_through[0] = wanted = rig.store.end(0)
+    await rig.settle()
+    rig.drop_released()
+    assert rig.store.dropped_through[0] >= wanted
     monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
-    await test_a_request_that_waits_is_carried_so_that_the_rest_can_be_dropped(rig)
+    monkeypatch.setattr(OpenPage, "from_store", lambda page: OpenPage(*astuple(page)[:6]), raising=False)
+    await rig.ship(ended(request(1), leg=7, rank=1))
+    assert await requests_billed(rig) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="With no checkpoint, the store's dates decide.")
 async def test_a_new_request_is_billed_just_after_a_recount_began(rig):
     await test_a_recount_from_the_start_bills_no_dropped_request_again(rig, ["checkpoint.0"])
     await rig.ship(FRESH["a new request"])
     assert await requests_billed(rig) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A void in the marks is waited on for six hours."
-)
 async def test_a_hang_up_from_before_a_restore_settles_soon_after_its_deadline(rig):
     await rig.ship(ended(request(), ending="cancelled"))
     rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))

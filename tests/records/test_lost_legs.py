@@ -109,3 +109,15 @@ async def test_a_resume_counts_though_its_trio_was_retired_while_only_cut_off():
     await rig.ship(ended(REF, **RESUME))
     await rig.settle()
     assert rig.verdicts()[REF.id].status == "completed"
+
+
+async def test_a_completion_that_comes_after_another_verdict_is_reported_once(caplog):
+    rig = Rig()
+    await rig.ship(ended(REF, ending="cancelled"))
+    await rig.mark(DEADLINE_MS)
+    runners = [rig.runner() for _ in range(3)]
+    for runner in runners:
+        await rig.settle(runner)
+        await rig.ship(ended(REF, **RESUME))
+    assert [runner._progress.contradicted for runner in runners] == [0, 1, 0]
+    assert [record.request for record in caplog.records] == [REF.id]

@@ -8,21 +8,21 @@ from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Shelf, Span
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
+from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import stream_configs
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.reading import PageCache
-from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.store import table_config
-from tests.records.rig import Rig, View, ended, opened, request
+from tests.records.rig import NOON_MS, Rig, View, ended, opened, request
 
 
 def lose_verdicts(rig):
     (lost,) = rig.store.pages.pop((Kind.VERDICTS, 0))
     rig.store.partitions[0][-1] = lost._replace(kind=Kind.GAP, body=b"")
-    rig.store.lost_from = (lost.sequence,)
+    rig.store.lost = ((lost.sequence, lost.sequence),)
 
 
 @pytest.mark.parametrize("has_checkpoint", [True, False])
@@ -33,22 +33,39 @@ async def test_a_request_whose_counted_verdict_was_lost_is_not_billed_again(has_
     lose_verdicts(rig)
     if not has_checkpoint:
         del rig.store.table["checkpoint.0"]
-    await rig.ship(ended(request(2)))
+    await rig.ship(ended(request(2, arrived_ms=NOON_MS + 1)))
     await rig.settle()
     assert [(row.requests, row.waived_requests) for row in await rig.usage()] == [(2, 1)]
     assert [rig.verdicts()[request(n).id].is_in_doubt for n in (0, 2)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing before the gap names it.")
-async def test_nor_is_one_whose_facts_were_lost_too_and_are_shipped_again():
+@pytest.mark.parametrize("is_checkpoint_behind", [False, True])
+async def test_nor_is_one_whose_facts_were_lost_too_and_are_shipped_again(is_checkpoint_behind):
     rig = Rig()
+    await rig.mark(NOON_MS)
+    await rig.settle()
+    earlier = rig.store.table["checkpoint.0"]
     await rig.ship(ended(request(0)))
     await rig.settle()
     lose_verdicts(rig)
     rig.store.pages.clear()
+    if is_checkpoint_behind:
+        rig.store.table["checkpoint.0"] = earlier
+        del rig.store.partitions[0][-2]
     await rig.ship(ended(request(0)))
     await rig.settle()
     assert [row.requests for row in await rig.usage()] == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its verdict may have been among those lost.")
+async def test_a_request_that_was_still_open_at_such_a_gap_is_billed():
+    rig = Rig()
+    await rig.ship(ended(request(0)), opened(request(1)))
+    await rig.settle()
+    lose_verdicts(rig)
+    await rig.ship(ended(request(1)))
+    await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [2]
 
 
 async def test_a_request_whose_lost_verdict_was_never_counted_is_billed():

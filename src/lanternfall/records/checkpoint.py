@@ -1,8 +1,10 @@
 """The stored state of a settler, from which its successor reads on. Add fields at the end, with defaults."""
 
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import replace
 
-from lanternfall.records.horizons import Horizon
+from lanternfall.records.contests import ContestsState
+from lanternfall.records.horizons import Horizon, SchedulerHorizons
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 
 
@@ -16,9 +18,25 @@ class OpenPage(Struct, array_like=True, gc=False):
     written_through: int = 0  # The last entry that a settler is known to have appended for it.
     begun_ms: int = 0  # If it was begun unread. A request that arrived earlier may precede `first_sequence`.
     carried_ms: int = 0  # When its pending facts were last carried. That too sets `begun_ms`.
-    reopened_ms: int = (
-        0  # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
-    )
+    # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
+    reopened_ms: int = 0
+    oldest_carried_ms: int = FOREVER_MS  # The first arrival among the requests that were carried.
+    exact_ms: tuple[int, int] | None = None  # Only while stored: `whole_since_ms` and `begun_ms`.
+
+    def to_store(self) -> "OpenPage":
+        """The last release cannot tell a carried fact from a repeat, so the times that it reads must admit them."""
+        if self.oldest_carried_ms == FOREVER_MS:
+            return replace(self)
+        return replace(
+            self,
+            whole_since_ms=min(self.whole_since_ms, self.oldest_carried_ms),
+            begun_ms=min(self.begun_ms, self.oldest_carried_ms),
+            exact_ms=(self.whole_since_ms, self.begun_ms),
+        )
+
+    def from_store(self) -> "OpenPage":
+        whole_since_ms, begun_ms = self.exact_ms or (self.whole_since_ms, self.begun_ms)
+        return replace(self, whole_since_ms=whole_since_ms, begun_ms=begun_ms, exact_ms=None)
 
 
 class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
@@ -35,3 +53,6 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     last_arrival_ms: int = FOREVER_MS  # Of all requests up to `through`. Earlier releases did not note it.
     skipped: list[tuple[int, int]] = []  # The first and last numbers of what was lost before it was read.
     horizons: list[Horizon] = []
+    contests: ContestsState = field(default_factory=ContestsState)
+    schedulers: SchedulerHorizons = field(default_factory=SchedulerHorizons)
+    doubted_until_ms: int = 0  # As in `Page`, for entries that only the totals had got to.

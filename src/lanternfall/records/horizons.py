@@ -3,21 +3,31 @@
 A fact that is shipped again after its verdict was dropped must not be billed again, and a new one must be billed.
 So a settler notes how late the requests began that it has read of, at entries that lie further apart as they age.
 A request that began later than that had no record up to such an entry.
+
+It also notes that for each scheduler, whose facts may come long after those of the others.
 """
 
 from bisect import bisect_left
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from lanternfall.records.facts import Fact, RequestRef
-from lanternfall.records.log import History
+from lanternfall.records.log import History, scheduler_bits_in
+from lanternfall.records.marks import FOREVER_MS
 
 _AGE_PER_ERROR = 16  # Thinning makes a horizon late by at most this fraction of its age.
+_SHORTEST_SILENCE_MS = 5000
+_MAX_SCHEDULERS = 4096  # A checkpoint holds them all.
 
 
 class Horizon(NamedTuple):
     through: int
     begun_ms: int  # No request with a record up to that entry began later.
+
+
+NOTHING_COUNTED = Horizon(0, 0)
 
 
 def thinned(horizons: list[Horizon]) -> list[Horizon]:
@@ -46,3 +56,52 @@ def is_whole(request: RequestRef, facts: Iterable[Fact], since_ms: int) -> bool:
     return request.arrived_ms >= since_ms or any(
         fact.carried_through or fact.begun_ms >= since_ms for fact in facts
     )
+
+
+class _Silence(NamedTuple):
+    """A time in which the log heard of no new request of one scheduler. Its first two fields are a `Horizon`."""
+
+    through: int
+    begun_ms: int
+    ended_ms: int
+
+    @property
+    def length_ms(self) -> int:
+        return self.ended_ms - self.begun_ms
+
+
+class SchedulerHorizons(Struct, array_like=True):
+    """How late each scheduler's requests began, of those that have a first leg or a verdict in the log.
+
+    Its keys are the bits that a scheduler puts in its pages' numbers.
+    """
+
+    floor_ms: int = FOREVER_MS  # It stands for the entries that were never read.
+    begun_ms: dict[int, int] = {}
+    silences: dict[int, tuple[_Silence, ...]] = {}  # Each is under half as long as the one before.
+
+    def copy(self) -> "SchedulerHorizons":
+        return SchedulerHorizons(self.floor_ms, self.begun_ms.copy(), self.silences.copy())
+
+    def note(self, page: int, begun_ms: int, through: int, now_ms: int) -> None:
+        """Takes the latest beginning in the entry after `through`."""
+        bits = scheduler_bits_in(page)
+        last_ms = max(self.floor_ms, self.begun_ms.get(bits, 0))
+        if begun_ms <= last_ms:
+            return
+        self.begun_ms[bits] = begun_ms
+        new, known = _Silence(through, last_ms, max(now_ms, begun_ms)), self.silences.get(bits, ())
+        # A backlog comes in any order, so the silence before it must outlast the shorter ones within it.
+        is_backlog = any(last_ms < each.ended_ms and new.length_ms < 2 * each.length_ms for each in known)
+        if new.length_ms >= _SHORTEST_SILENCE_MS and not is_backlog:
+            self.silences[bits] = (*(each for each in known if each.length_ms > 2 * new.length_ms), new)
+        if len(self.begun_ms) > _MAX_SCHEDULERS:
+            idlest = min(self.begun_ms, key=self.begun_ms.__getitem__)
+            self.floor_ms = max(self.floor_ms, self.begun_ms.pop(idlest))
+            self.silences.pop(idlest, None)
+
+    def unsettled_since_ms(self, page: int, through: int) -> int:
+        """No request of that page which began at the time returned, or later, had a verdict by that entry."""
+        bits = scheduler_bits_in(page)
+        earlier = (each.begun_ms for each in self.silences.get(bits, ()) if each.through >= through)
+        return min(earlier, default=max(self.floor_ms, self.begun_ms.get(bits, 0))) + 1

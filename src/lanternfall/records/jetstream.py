@@ -148,7 +148,7 @@ class StoreLog:
         return History(
             entries,
             whole_since_ms,
-            tuple(first for first, _ in batch.lost),
+            tuple(batch.lost),
             batch.dropped_through,
             batch.may_be_kept,
         )

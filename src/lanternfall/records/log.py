@@ -44,7 +44,7 @@ class History(NamedTuple):
     entries: list[Entry]
     # By the store's dates, earlier entries may have been dropped. 0 if none has been. `horizons` knows better.
     whole_since_ms: int = 0
-    lost_from: tuple[int, ...] = ()  # The first number of each stretch of the partition that has been lost.
+    lost: tuple[tuple[int, int], ...] = ()  # The first and last numbers of each stretch that has been lost.
     dropped_through: int = 0  # The last number that has been dropped to make room, if the store says.
     may_be_kept: bool = False  # An archive that is away may have what the others have dropped.
 
@@ -87,8 +87,12 @@ def partition_of(page: int) -> int:
     return page % PARTITIONS
 
 
+def scheduler_bits_in(page: int) -> int:
+    return page // PARTITIONS >> 8 * _RANDOM_BYTES
+
+
 def is_page_of(page: int, scheduler: str) -> bool:
-    return page // PARTITIONS >> 8 * _RANDOM_BYTES == _bits_of(scheduler)
+    return scheduler_bits_in(page) == _bits_of(scheduler)
 
 
 def _bits_of(scheduler: str) -> int:

@@ -203,7 +203,16 @@ class Marker:
                 self._run.started_ms,
                 self._run.started_ms + TRAIL_MS,
             )
-            await asyncio.sleep(MARK_EVERY_S if has_marked else BEAT_EVERY_S if self._run else _RETRY_S)
+            await asyncio.sleep(
+                self._until_turn_s() if has_marked else BEAT_EVERY_S if self._run else _RETRY_S
+            )
+
+    def _until_turn_s(self) -> float:
+        """A trio's recorders take turns, since a completed try of a call waits for the next marks of two."""
+        names = recorders_of(self._trio)
+        turn_s = MARK_EVERY_S * names.index(self._io.me.name) / len(names)
+        shortest_s = MARK_EVERY_S / 10
+        return shortest_s + (turn_s - shortest_s - self._clock.now_s()) % MARK_EVERY_S
 
     def stop_taking(self) -> None:
         self._has_stopped = True
@@ -358,9 +367,10 @@ class Marker:
     async def _mark(self) -> None:
         if not (self._run and self._has_read_log and self._clock.is_settled) or self._has_stopped:
             return
-        through_ms = min(self._confirmed_now_ms() - TRAIL_MS, self._shipped_through_ms())
+        now_ms, shipped_ms = self._confirmed_now_ms(), self._shipped_through_ms()
+        through_ms = min(now_ms - TRAIL_MS, shipped_ms)
         if through_ms > self._run.through_ms:
-            self._run = replace(self._run, through_ms=through_ms)
+            self._run = replace(self._run, through_ms=through_ms, shipped_ms=min(now_ms, shipped_ms))
             self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
             self._learn_of_mark(through_ms)
             await self._send(self._run)

@@ -51,6 +51,7 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     intact_from_ms: int  # For later stamps, the disk showed no sign of having lost what earlier runs took.
     through_ms: int
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
+    shipped_ms: int = 0  # The log has all that it had taken by then, though it may yet take earlier stamps.
 
     @property
     def key(self) -> tuple[str, str, int]:
@@ -177,18 +178,22 @@ class Coverage:
         That takes all of each trio, since any one recorder may have the far copy of an end.
         """
 
+        # What a restore lacks may be shipped again until its void ends.
+        voids = [end_ms for after_ms, end_ms in self._voids if after_ms < through_ms and from_ms <= end_ms]
+        shipped_ms = max([through_ms, *voids])
+
         def has_shipped(trio: str) -> bool:
             marks = self.marks_of(trio)
             if self.reached_ms(trio) == FOREVER_MS and self._covered_through_ms(trio, from_ms) >= through_ms:
                 return True
             past = (
-                each for each in marks if _reach_ms(each, marks) >= max(through_ms, each.from_ms) + _RESENT_MS
+                each for each in marks if _reach_ms(each, marks) >= max(shipped_ms, each.from_ms) + _RESENT_MS
             )
             return {each.recorder for each in past} >= {*recorders_of(trio)}
 
-        is_whole = min(self._newest_ms, _before_next(self._voids, from_ms)) >= through_ms
+        is_past = self._newest_ms >= shipped_ms
         trios = self._runs.keys() - {NO_TRIO}
-        return is_whole and not self.covers(from_ms, through_ms) and all(map(has_shipped, trios))
+        return is_past and not self.covers(from_ms, through_ms) and all(map(has_shipped, trios))
 
     def forget_before(self, at_ms: int) -> None:
         """Drops the runs that ended earlier and have a successor. Earlier moments may then show as not covered."""

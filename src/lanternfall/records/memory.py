@@ -28,7 +28,7 @@ class MemoryStore:
         self.wanted_through = [0] * PARTITIONS
         self.dropped_through = [0] * PARTITIONS
         self.whole_since_ms = 0
-        self.lost_from: tuple[int, ...] = ()
+        self.lost: tuple[tuple[int, int], ...] = ()
 
     def end(self, partition: int) -> int:
         entries = self.partitions[partition]
@@ -64,7 +64,7 @@ class MemoryLog:
         return History(
             entries,
             self._store.whole_since_ms,
-            self._store.lost_from,
+            self._store.lost,
             self._store.dropped_through[partition_of(page)],
         )
 

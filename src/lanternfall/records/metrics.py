@@ -36,6 +36,11 @@ class SettlerMetrics(Collector):
             "Facts that were not billed, since the records of their time had been dropped.",
             progress.expired_facts,
         )
+        yield CounterMetricFamily(
+            "lanternfall_settler_contradicted_verdicts",
+            "Requests whose completions reached the log after they had been settled as unfinished.",
+            progress.contradicted,
+        )
         settlers = progress.settlers.items()
         yield _by_partition(
             "checkpoint_age_seconds",

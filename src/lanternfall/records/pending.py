@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec import Struct
 
+from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.outcome import is_receipt
-from lanternfall.records.waivers import Claim
 
 
 class _FactHead(Struct, array_like=True, gc=False, tag=1):
@@ -30,7 +30,9 @@ class Pending:
     facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
-    may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
+    completed_ms: int = 0
+    has_first_leg: bool = False
+    may_be_counted: bool = False  # Entries that may have had its verdict were counted, and then lost.
     is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
@@ -39,16 +41,18 @@ class Pending:
     def has_claimed(self) -> bool:
         return bool(self.call) and self.completed_tokens is not None
 
-    def note(self, fact: Fact, *, needs_receipt: bool = True) -> Claim | None:
+    def note(self, fact: Fact, *, needs_receipt: bool = True) -> CallClaim | None:
         """Returns the request's claim on its call, if this fact is the last that it took."""
         if self.has_claimed:
             return None
         self.call = self.call or fact.call
         is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
         if self.completed_tokens is None and is_whole:
-            self.completed_tokens = fact.prompt_tokens + fact.position
+            self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms
         if self.call and self.completed_tokens is not None:
-            return Claim(fact.request.id, fact.tenant, self.call, self.completed_tokens)
+            return CallClaim(
+                fact.request.id, fact.tenant, self.call, self.completed_tokens, self.completed_ms
+            )
         return None
 
 
@@ -62,8 +66,15 @@ class Page:
     listed_from_ms: int = 0  # A request that arrived earlier may be settled, though `settled` lacks it.
     last_arrival_ms: int = 0
     undecidable_before: int = 0  # Until that entry, any of its requests may have a verdict further on.
+    doubted_until_ms: int = (
+        0  # A request that began by then may have been counted from entries that are lost.
+    )
+    accepted_ms: int = (
+        0  # The latest beginning of a first leg or a verdict, of those applied since it was loaded.
+    )
     size: int = 0
     settled: set[str] = field(default_factory=set)
+    unfinished: set[str] = field(default_factory=set)  # Those of them that were not found completed.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
 

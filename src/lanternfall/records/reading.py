@@ -56,7 +56,7 @@ class _Page:
     entries: list[Entry] = field(default_factory=list)
     whole_since_ms: int = 0
     may_be_kept: bool = False
-    lost_from: tuple[int, ...] = ()
+    lost: tuple[tuple[int, int], ...] = ()
     size_bytes: int = 0
     used_s: float = 0.0
     refresher: _Refresher = field(default_factory=_Refresher)
@@ -109,11 +109,11 @@ class PageCache:
             if not after:
                 page.whole_since_ms = await self._whole_since_ms(partition_of(number), history)
                 page.may_be_kept = history.may_be_kept
-            page.lost_from = tuple({*page.lost_from, *history.lost_from})
+            page.lost = tuple({*page.lost, *history.lost})
             self._extend(key, page, history.entries)
 
         await page.refresher.refresh(read_on)
-        return History(page.entries, page.whole_since_ms, page.lost_from)
+        return History(page.entries, page.whole_since_ms, page.lost)
 
     def require_dropped_everywhere(self, number: int) -> None:
         """Raises `StoreAway` if an archive was away when the page was read, and has it read afresh."""
@@ -135,7 +135,7 @@ class PageCache:
         page = self._pages.get(_Key(Kind.FACTS, fact.request.page))
         name = fact.request.id.encode()
         last = _last_of([each for each in page.entries if name in each.body]) if page else 0
-        if page and 0 < last < max(page.lost_from, default=0):
+        if page and any(0 < last < first for first, _ in page.lost):
             await self._log.append(Kind.FACTS, fact.request.page, body_of([pack(fact)]))
 
     def _use(self, key: _Key) -> _Page:

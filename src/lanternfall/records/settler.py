@@ -21,14 +21,15 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
+from lanternfall.records.contests import CallClaim, Contests
 from lanternfall.records.facts import Fact, decode_facts, pack
-from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
+from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
-from lanternfall.records.outcome import Bill, Outcome, legs_of, outcome
+from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import Page, Pending
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
-from lanternfall.records.waivers import Calls, Claim, Waivers
+from lanternfall.records.waivers import Calls, Waivers
 
 MAX_HELD = (
     2_000_000  # A settled id counts as one, and a pending fact as `_FACT_SIZE`. Each takes about 150 bytes.
@@ -54,33 +55,36 @@ _decode_fact = msgspec.msgpack.Decoder(Fact).decode
 
 class Settler:
     def __init__(
-        self, start: Checkpoint, calls: Calls, max_held: int = MAX_HELD, counted_through: int = 0
+        self, start: Checkpoint, calls: Calls, max_held: int = MAX_HELD, counted: Horizon = NOTHING_COUNTED
     ) -> None:
-        """`counted_through` says how far the totals are ahead of `start`, if entries there may be lost."""
-        self._counted_through = counted_through
+        """`counted` says how far the totals are ahead of `start`, if entries there may be lost."""
+        self._counted = counted
         self.through = start.through
         self.calls = calls
         self.coverage = Coverage.from_state(start.coverage)
         self.now_ms = self.coverage.newest_ms
         self.covered_ms = 0  # How far every trio's marks have got, though there may be gaps behind that.
-        self.open_pages = start.open_pages.copy()
+        self.open_pages = {number: page.from_store() for number, page in start.open_pages.items()}
         self.uncounted: list[
             tuple[int, Verdict]
         ] = []  # First verdicts, with their entries' sequence numbers.
         self.expired_facts = 0
+        self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
+        self._doubted_until_ms = start.doubted_until_ms
+        self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
         self._patient_until_ms = start.patient_until_ms
         self._skipped = start.skipped.copy()
         first = Horizon(start.through, self.now_ms + _MARKS_LAG_MS if start.through else 0)
         self._horizons = start.horizons or [first]
         # Of the last request to begin, of those that it has read.
-        self._begun_ms = max(
+        self.begun_ms = max(
             (each.begun_ms for each in self._horizons if each.begun_ms < FOREVER_MS), default=0
         )
         self._carrying: dict[
             int, tuple[int, Horizon]
         ] = {}  # By page: where its copies end, and what they replace.
         self._reached_ms = 0  # No trio has been silent since before this time.
-        self._waivers = Waivers(calls, start.credits, start.repeats)
+        self._waivers = Waivers(calls, start.credits, start.repeats, Contests(start.contests))
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._max_held = max_held
@@ -116,7 +120,7 @@ class Settler:
         return Checkpoint(
             through=self.through,
             coverage=self.coverage.state(),
-            open_pages={number: replace(page) for number, page in self.open_pages.items()},
+            open_pages={number: page.to_store() for number, page in self.open_pages.items()},
             patient_until_ms=self._patient_until_ms,
             credits=dict(self._waivers.credits.shares),
             repeats=self._waivers.repeats.copy(),
@@ -124,6 +128,9 @@ class Settler:
             calls=bytes(self.calls.tail),
             skipped=self._skipped.copy(),
             horizons=self._horizons,
+            contests=self._waivers.contests.state(),
+            schedulers=self._schedulers.copy(),
+            doubted_until_ms=self._doubted_until_ms,
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
             ),
@@ -134,12 +141,13 @@ class Settler:
         return page not in self._pages
 
     def pages_to_load(self, entries: Iterable[Entry]) -> list[int]:
-        """Returns the pages that must be loaded before those entries are applied, and begins the new ones."""
+        """Returns the pages that must be loaded before those entries are applied, and begins the new ones.
+
+        Only the last of the entries may be a gap.
+        """
         needed: dict[int, None] = {}
         for entry in entries:
             number, page = entry.page, self._pages.get(entry.page)
-            if entry.kind is Kind.GAP:
-                self._unheld_until_ms = FOREVER_MS
             if entry.kind not in (Kind.FACTS, Kind.VERDICTS) or number in needed:
                 continue
             if not page and number not in self.open_pages:
@@ -155,11 +163,8 @@ class Settler:
         """Takes a page's facts and verdicts up to `through`, in order."""
         if number in self._pages:
             self._drop(number)
-        entries, lost_from, since_ms = (
-            history.entries,
-            history.lost_from,
-            whole_since_ms(history, self._horizons),
-        )
+        unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
+        entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
         page = self._pages[number] = Page(self.through + 1, since_ms, self.now_ms)
         if known := self.open_pages.get(number):
             is_cut = history.dropped_through >= known.first_sequence
@@ -172,9 +177,11 @@ class Settler:
             ):
                 if fact.carried_through >= max(history.dropped_through, 1):
                     page.pending[fact.request.id] = Pending()
-        expired_facts = self.expired_facts
-        unskipped = (n for n in lost_from if not any(first <= n <= last for first, last in self._skipped))
-        doubted_before = max((n for n in unskipped if n <= self.through), default=0)
+        expired_facts, contradicted = self.expired_facts, self.contradicted.copy()
+        doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
+        if doubted_through:
+            known_ms = (each.begun_ms for each in self._horizons if each.through >= doubted_through)
+            page.doubted_until_ms = next((each for each in known_ms if each < FOREVER_MS), self.begun_ms)
         for entry in entries:
             page.first_sequence = min(page.first_sequence, entry.sequence)
             if entry.kind is Kind.FACTS:
@@ -185,7 +192,8 @@ class Settler:
             if entry.sequence < doubted_before:
                 for pending in page.pending.values():
                     pending.may_be_counted = True
-        self.expired_facts = expired_facts  # They were counted, or billed, when they were first read.
+        # All of these were noted when their entries were first read.
+        self.expired_facts, self.contradicted, page.accepted_ms = expired_facts, contradicted, 0
         if known and known.carried_ms:
             page.first_sequence, page.begun_ms, page.carried_ms = (
                 known.first_sequence,
@@ -196,26 +204,19 @@ class Settler:
 
     def apply(self, entry: Entry) -> None:
         if entry.kind is Kind.GAP:
-            self.coverage.void()
-            if self._counted_through <= self.through:
-                self._skipped.append((self.through + 1, entry.sequence))
-            else:
-                for pending in (each for page in self._pages.values() for each in page.pending.values()):
-                    pending.may_be_counted = True
-            if not self.through:  # Its checkpoint was lost, so only the store's dates say what was dropped.
-                self._horizons = [Horizon(entry.sequence, FOREVER_MS)]
-            self.through = entry.sequence
-            self._note_horizon()
-            self._unheld_until_ms = FOREVER_MS
+            self._pass_gap(entry.sequence)
         elif entry.kind is Kind.MARKS:
             mark = decode_mark(entry.body)
             self.coverage.add(mark)
             if not self.now_ms and self._horizons[0].begun_ms == FOREVER_MS:
-                self._begun_ms = max(self._begun_ms, mark.through_ms + _MARKS_LAG_MS)
+                self.begun_ms = max(self.begun_ms, mark.through_ms + _MARKS_LAG_MS)
             if mark.through_ms > self.now_ms + _LONG_OUTAGE_MS:
                 self._patient_until_ms = mark.through_ms + _CATCH_UP_MS
             if self._unheld_until_ms == FOREVER_MS and mark.through_ms > self.now_ms:
                 self._unheld_until_ms = mark.through_ms + _UNSEEN_LEAD_MS
+            if self._schedulers.floor_ms == FOREVER_MS and mark.through_ms > self.now_ms:
+                self._schedulers.floor_ms = max(self.begun_ms, mark.through_ms + _UNSEEN_LEAD_MS)
+            self._waivers.contests.note_mark(mark, max(mark.through_ms - self.now_ms, 0))
             self.now_ms = max(self.now_ms, mark.through_ms)
         else:
             page = self._use(entry.page)
@@ -226,8 +227,30 @@ class Settler:
                 for verdict in self._file_verdicts(page, entry.body):
                     self.uncounted.append((entry.sequence, verdict))
                     self._waivers.count(verdict)
+            self._schedulers.note(entry.page, page.accepted_ms, self.through, self.now_ms)
             self._note_change(entry.page, page)
         self.through = entry.sequence
+
+    def _pass_gap(self, last: int) -> None:
+        counted = self._counted
+        self.coverage.void()
+        if counted.through <= self.through:
+            self._skipped.append((self.through + 1, last))
+        else:
+            for pending in (each for page in self._pages.values() for each in page.pending.values()):
+                pending.may_be_counted = True
+            if counted.begun_ms < FOREVER_MS:
+                self.begun_ms = max(self.begun_ms, counted.begun_ms)
+                if self.through and counted.through <= last:
+                    self._doubted_until_ms = counted.begun_ms
+        if not self.through:  # Its checkpoint was lost, so only the totals say what may have been billed.
+            self._horizons = [Horizon(last, counted.begun_ms or FOREVER_MS)]
+        self.through = last
+        self._note_horizon()
+        self._unheld_until_ms = self._schedulers.floor_ms = FOREVER_MS
+
+    def _was_counted(self, lost: tuple[int, int]) -> bool:
+        return lost[0] <= self.through and not any(first <= lost[0] <= last for first, last in self._skipped)
 
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
@@ -242,7 +265,7 @@ class Settler:
             number
             for number, opened in self.open_pages.items()
             if self._is_due(opened)
-            and max(self._undecidable_before(number), self._counted_through) <= self.through
+            and max(self._undecidable_before(number), self._counted.through) <= self.through
         ]
 
     def decide(self, number: int) -> list[Verdict]:
@@ -250,9 +273,11 @@ class Settler:
         if not (opened := self.open_pages.get(number)):
             return []
         page = self._pages[number]
-        requests = page.pending.values()
+        requests, is_contested = page.pending.values(), self._waivers.contests.is_open
         verdicts = [
-            verdict for each in requests if self._is_due(each) and (verdict := self._judge(page, each))
+            verdict
+            for request_id, each in page.pending.items()
+            if self._is_due(each) and not is_contested(request_id) and (verdict := self._judge(page, each))
         ]
         for verdict in verdicts:
             pending = page.pending.pop(verdict.id)
@@ -284,12 +309,14 @@ class Settler:
         """Returns none while a verdict is on its way, since a successor may need the facts to write it again."""
         page = self._pages[number]
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
-        legs = (leg for each in requests for leg in legs_of(map(_decode_fact, each.facts)))
+        legs = [leg for each in requests for leg in legs_of(map(_decode_fact, each.facts))]
+        if legs:
+            self.open_pages[number].oldest_carried_ms = min(leg.request.arrived_ms for leg in legs)
         return [replace(leg, carried_through=self.through) for leg in legs]
 
     def note_carried(self, number: int, sequence: int) -> None:
         """Takes the last entry of the copies. None may have been applied since `facts_to_carry`."""
-        self._carrying[number] = sequence, Horizon(self.through, self._begun_ms)
+        self._carrying[number] = sequence, Horizon(self.through, self.begun_ms)
 
     def _release_carried(self) -> None:
         """Copies count once they have been read back, since a page is loaded only as far as `through`."""
@@ -311,6 +338,7 @@ class Settler:
             elif page.settled:  # Nearly every page has a request or two that wait for their deadlines.
                 self._resize(page, -len(page.settled))
                 page.settled.clear()
+                page.unfinished.clear()
                 page.pending, page.decided = (
                     dict(page.pending.items()),
                     dict(page.decided.items()),
@@ -321,7 +349,7 @@ class Settler:
         if self.through > self._horizons[-1].through:
             # The marks bound it, so that one scheduler's wrong clock cannot make later requests seem expired.
             bound_ms = self.now_ms + _MARKS_LAG_MS if self.now_ms else FOREVER_MS
-            latest = Horizon(self.through, min(self._begun_ms, bound_ms))
+            latest = Horizon(self.through, min(self.begun_ms, bound_ms))
             self._horizons = thinned([*self._horizons, latest])
 
     def _drop(self, number: int) -> None:
@@ -349,23 +377,29 @@ class Settler:
                 written_through=known.written_through if known else 0,
                 begun_ms=page.begun_ms,
                 carried_ms=page.carried_ms,
+                oldest_carried_ms=known.oldest_carried_ms if known else FOREVER_MS,
                 reopened_ms=known.reopened_ms if known else self._horizons[-1].begun_ms + 1,
             )
         else:
             self.open_pages.pop(number, None)
 
-    def _file_facts(self, page: Page, body: bytes, *, needs_receipt: bool = True) -> list[Claim]:
-        claims: list[Claim] = []
+    def _file_facts(self, page: Page, body: bytes, *, needs_receipt: bool = True) -> list[CallClaim]:
+        claims: list[CallClaim] = []
         filed = 0
         for packed in _split(body):
             fact = _decode_fact(packed)
             request = fact.request
             if request.arrived_ms > page.last_arrival_ms:
                 page.last_arrival_ms = request.arrived_ms
-            self._begun_ms = max(
-                self._begun_ms, fact.opened_ms + _CLOCK_ERROR_MS if fact.leg else fact.begun_ms
+            self.begun_ms = max(
+                self.begun_ms, fact.opened_ms + _CLOCK_ERROR_MS if fact.leg else fact.begun_ms
             )
+            if not fact.leg:
+                page.accepted_ms = max(page.accepted_ms, fact.begun_ms)
             if request.id in page.settled:
+                if request.id in page.unfinished and is_receipt(fact):
+                    page.unfinished.remove(request.id)
+                    self.contradicted.append(request.id)
                 continue
             if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
                 if claim := page.decided[request.id].note(fact):
@@ -383,11 +417,13 @@ class Settler:
                     pending.covered_ms = 0
             else:
                 pending = page.pending[request.id] = Pending()
+                pending.may_be_counted = fact.begun_ms <= max(page.doubted_until_ms, self._doubted_until_ms)
                 if not fact.ending:  # Nothing can come of a lone open before its deadline.
                     pending.is_lone_open = not fact.leg
                     pending.covered_ms = request.deadline_ms
                     pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
+            pending.has_first_leg |= not fact.leg
             filed += 1
             if claim := pending.note(fact, needs_receipt=needs_receipt):
                 claims.append(claim)
@@ -402,13 +438,17 @@ class Settler:
             if verdict.id not in page.settled:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
-                if page.decided.pop(verdict.id, None) is not None:
+                if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
                     freed += _FACT_SIZE * len(pending.facts)
                 else:
                     page.last_arrival_ms = max(page.last_arrival_ms, verdict.arrived_ms)
-                    self._begun_ms = max(self._begun_ms, verdict.arrived_ms)
+                    self.begun_ms = max(self.begun_ms, verdict.arrived_ms)
+                if not (pending and pending.has_first_leg):
+                    page.accepted_ms = self.begun_ms
+                if verdict.status != "completed" and not any(map(is_receipt, decode_facts(verdict.legs))):
+                    page.unfinished.add(verdict.id)
         self._resize(page, len(firsts) - freed)
         return firsts
 

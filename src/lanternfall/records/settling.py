@@ -22,6 +22,7 @@ from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
+from lanternfall.records.horizons import NOTHING_COUNTED
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
 from lanternfall.records.settler import MAX_HELD, Settler
 from lanternfall.records.shipping import Shipper
@@ -88,6 +89,7 @@ class Progress:
     verdicts: Counter[tuple[str, bool]] = field(default_factory=Counter)  # By status, and whether in doubt.
     waived: int = 0
     expired_facts: int = 0
+    contradicted: int = 0
 
     def count(self, verdicts: list[Verdict]) -> None:
         self.verdicts.update((each.status, each.is_in_doubt) for each in verdicts)
@@ -206,7 +208,7 @@ def _in_turns(entries: list[Entry]) -> Iterator[list[Entry]]:
     first = size_bytes = 0
     for count, entry in enumerate(entries, 1):
         size_bytes += len(entry.body)
-        if size_bytes >= _TURN_BYTES or count == len(entries):
+        if size_bytes >= _TURN_BYTES or count == len(entries) or entry.kind is Kind.GAP:
             yield entries[first:count]
             first, size_bytes = count, 0
 
@@ -323,7 +325,7 @@ class PartitionRunner:
     async def _save(self, settler: Settler) -> None:
         """Saves the settler as it is now. The checkpoint goes last, since a successor reads only from there."""
         checkpoint, needed_from, marks_ms = settler.checkpoint(), settler.needed_from, settler.now_ms
-        verdicts = settler.uncounted.copy()
+        verdicts, begun_ms = settler.uncounted.copy(), settler.begun_ms
         chunks = list(enumerate(settler.calls.chunks, settler.calls.first_chunk))
 
         async def save_chunk(chunk: tuple[int, bytes]) -> None:
@@ -332,10 +334,18 @@ class PartitionRunner:
         stored, revision = await read_checkpoint(self._table, self._partition)
         if stored.through < self._saved_through:
             raise _Restored
-        await add_usage(self._table, self._partition, verdicts, checkpoint.through, self._progress.count)
+        await add_usage(
+            self._table, self._partition, verdicts, checkpoint.through, self._progress.count, begun_ms
+        )
         del settler.uncounted[: len(verdicts)]
         self._progress.expired_facts += settler.expired_facts
         settler.expired_facts = 0
+        self._progress.contradicted += len(settler.contradicted)
+        while settler.contradicted:
+            log.error(
+                "a request completed, but its verdict says otherwise",
+                extra={"request": settler.contradicted.pop()},
+            )
         await map_concurrently(save_chunk, [each for each in chunks if each[0] >= self._saved_chunks])
         self._saved_chunks = checkpoint.call_chunks[1]
         # While it loads pages it saves the same checkpoint again, so that its neighbour does not stand in.
@@ -368,13 +378,14 @@ class PartitionRunner:
         ahead = await self._log.read_page(
             Kind.MARKS, self._partition, start.through, start.through + _TOTALS_LEAD
         )
-        counted_through = await last_counted(self._table, self._partition) if ahead.lost_from else 0
+        may_lack_entries = ahead.lost or not start.through
+        counted = await last_counted(self._table, self._partition) if may_lack_entries else NOTHING_COUNTED
         self._unapplied.clear()
         self._unwritten.clear()
         self._saved_through = self._counted_through = start.through
         self._saved_chunks = numbers.stop
         self._settler = self._progress.settlers[self._partition] = Settler(
-            start, calls, self._pace.max_held, counted_through
+            start, calls, self._pace.max_held, counted
         )
         return self._settler
 
@@ -406,6 +417,8 @@ class PartitionRunner:
                 some.append(turns.popleft())
                 needed.update(settler.pages_to_load(some[-1]))
                 await rest(0)  # Its node has other work.
+                if some[-1][-1].kind is Kind.GAP:  # It changes what a page that is loaded after it may lack.
+                    break
             await self._for_pages(partial(self._load, settler), sorted(needed))
             for turn in some:
                 for entry in turn:
@@ -428,7 +441,7 @@ class PartitionRunner:
         history = History(
             sorted(facts.entries + verdicts.entries),
             max(facts.whole_since_ms, verdicts.whole_since_ms),
-            verdicts.lost_from,
+            verdicts.lost,
             max(facts.dropped_through, verdicts.dropped_through),
         )
         settler.load(page, history)

@@ -20,8 +20,9 @@ from msgspec import Raw, Struct
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
-from lanternfall.records.horizons import Horizon
+from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import PARTITIONS, Table
+from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import Verdict
 
@@ -84,6 +85,7 @@ class _Totals(Struct, array_like=True, tag=1):
 
     through: int = 0
     by_tenant: dict[str, Raw] = {}  # Each is its `Counts` by model. A query decodes only its own tenant's.
+    begun_ms: int = FOREVER_MS  # With `through`, it makes a `Horizon`.
 
 
 _decode_totals = msgspec.msgpack.Decoder(_Totals).decode
@@ -110,10 +112,11 @@ async def add_usage(
     verdicts: Iterable[tuple[int, Verdict]],
     through: int,
     note_added: Callable[[list[Verdict]], None] = lambda _: None,
+    begun_ms: int = FOREVER_MS,
 ) -> None:
     """Adds first verdicts, each with its sequence number. They are all from the last checkpoint to `through`.
 
-    `note_added` is given those that no other call had added.
+    `note_added` is given those that no other call had added. No request up to `through` began after `begun_ms`.
     """
     by_key: defaultdict[tuple[int, int], list[tuple[int, Verdict]]] = defaultdict(list)
     for sequence, verdict in verdicts:
@@ -134,7 +137,7 @@ async def add_usage(
                 return
             new = [verdict for sequence, verdict in by_key[place] if sequence > totals.through]
             _add(totals, new)
-            totals.through = through
+            totals.through, totals.begun_ms = through, begun_ms
             if await table.put(key, zlib.compress(pack(totals), 1), revision=entry.revision):
                 note_added(new)
                 return
@@ -172,15 +175,12 @@ async def read_settled(table: Table, partition: int) -> Settled:
     return msgspec.msgpack.decode(entry.value, type=Settled) if entry.revision else Settled()
 
 
-async def last_counted(table: Table, partition: int) -> int:
+async def last_counted(table: Table, partition: int) -> Horizon:
     """Returns the last entry of the partition that any recent total includes."""
     listings = [await table.keys_under(f"totals.{day}.") for day in (await _days(table))[-_OPEN_DAYS:]]
     keys = [key for keys in listings for key in keys if key.endswith(f".{partition}")]
-    return max((through_in(each.value) for each in await map_concurrently(table.get, keys)), default=0)
-
-
-def through_in(totals: bytes) -> int:
-    return _decode_totals(zlib.decompress(totals)).through
+    totals = (_decode_totals(zlib.decompress(each.value)) for each in await map_concurrently(table.get, keys))
+    return max((Horizon(each.through, each.begun_ms) for each in totals), default=NOTHING_COUNTED)
 
 
 async def _days(table: Table) -> list[int]:

@@ -63,7 +63,10 @@ def due_of(found: Outcome) -> Due:
     is_complete = found.status == "completed"
     receipt_by_ms = leg.at_ms + AWAIT_RECEIPT_MS if found.lacks_receipt else 0
     if is_complete and leg.resumes is not Resumes.ANY_REPLY:
-        return Due(receipt_by_ms, receipt_by_ms + MAX_DOUBT_MS) if receipt_by_ms else Due(0, 0)
+        # Only the first leg is sure to have the call key and the cache hit. Its open was saved before any resume.
+        first_leg_by_ms = leg.opened_ms if found.legs[0].leg else 0
+        by_ms = max(receipt_by_ms, first_leg_by_ms)
+        return Due(by_ms, by_ms + MAX_DOUBT_MS) if by_ms else Due(0, 0)
     # A try of a call is waived if the next completes, so it waits for that as others wait for a resume.
     awaits_next_try = found.call and found.bill in (Bill.USAGE, Bill.FROM_CREDIT)
     if leg.is_refused or (leg.resumes is Resumes.NEVER and leg.ending and not awaits_next_try):

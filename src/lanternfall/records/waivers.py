@@ -1,16 +1,16 @@
 """Bills a call once, though its client sent it several times and each try became a request.
 
-All tries of a call are in one partition. The first whose receipt is in the log claims the call, and the others
-are waived. That depends on the log's order alone, so two settlers that overlap cannot each bill a different try.
+All tries of a call are in one partition. Each whose receipt is in the log claims the call, and all but the first
+(see `contests`) are waived. That depends on the log alone, so settlers that overlap bill the same try.
 
 Waivers are paid from a tenant's credit, which grows with what it is billed. Otherwise one call key would buy any
 number of samples. The same credit pays for prompts that got no token for a reason that a tenant can bring about.
 """
 
 from collections import Counter, OrderedDict, defaultdict, deque
-from typing import NamedTuple
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.records.contests import CallClaim, Contests
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.outcome import Bill, Outcome
 from lanternfall.records.verdicts import Verdict
@@ -98,19 +98,11 @@ class Credits:
         return self.shares.get(tenant, FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED)
 
 
-class Claim(NamedTuple):
-    """A try of a call, whose whole reply was written."""
-
-    request_id: str
-    tenant: str
-    call: bytes
-    tokens: int
-
-
 class Waivers:
     """Decides which of one partition's requests are paid for from credit."""
 
-    def __init__(self, calls: Calls, shares: dict[str, int], repeats: set[str]) -> None:
+    def __init__(self, calls: Calls, shares: dict[str, int], repeats: set[str], contests: Contests) -> None:
+        self.contests = contests
         self.credits = Credits(shares)
         self.repeats = repeats.copy()  # The pending requests whose completions are to be waived.
         self._calls = calls
@@ -120,12 +112,13 @@ class Waivers:
         # By request, the calls that verdicts will claim once they are read back, for want of a receipt.
         self._claiming: dict[str, bytes] = {}
 
-    def claim(self, claim: Claim) -> None:
+    def claim(self, claim: CallClaim) -> None:
         if not self._is_claimed(claim.call, claim.request_id):
             self._calls.add(claim.call)
-        elif claim.tokens <= self.credits.tokens(claim.tenant):
-            self.credits.spend(claim.tenant, claim.tokens)
-            self.repeats.add(claim.request_id)
+            self.contests.begin(claim)
+        elif (repeat := self.contests.loser(claim)).tokens <= self.credits.tokens(claim.tenant):
+            self.credits.spend(repeat.tenant, repeat.tokens)
+            self.repeats.add(repeat.request_id)
 
     def grant(self, found: Outcome, has_claimed: bool) -> bool:
         """Returns whether credit pays for a request that is being settled."""
@@ -150,6 +143,7 @@ class Waivers:
         """Takes a request's first verdict, as it is read from the log."""
         tenant, tokens = verdict.tenant, verdict.prompt_tokens + verdict.completion_tokens
         self._claiming.pop(verdict.id, None)
+        self.contests.close(verdict.id)
         if promised_tokens := self._promises.pop(verdict.id, 0):
             self._promised_tokens[tenant] -= promised_tokens
             if not self._promised_tokens[tenant]:

@@ -1,0 +1,109 @@
+"""Finds the try of a call that completed first, though a later one may reach the log before it.
+
+Recorders ship at different times, so a call's first claim in the log can be *contested* until every trio has
+shipped all that it had taken by then. A try that completed earlier meanwhile takes its place. A trio that has been
+silent for a while is not waited for: that would hold up every call during a partition, only to choose which id
+carries one bill.
+
+All of this follows from the log's entries alone, so settlers that overlap choose the same try.
+"""
+
+from collections import OrderedDict
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark, quorum_of
+
+SILENT_AFTER_MS = 15_000
+# While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
+_LONGEST_STEP_MS = SILENT_AFTER_MS // 3
+_MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
+
+
+class CallClaim(NamedTuple):
+    """A try of a call, whose whole reply was written."""
+
+    request_id: str
+    tenant: str
+    call: bytes
+    tokens: int
+    at_ms: int
+
+
+class _Word(NamedTuple):
+    """A recorder's last mark."""
+
+    shipped_ms: int
+    heard_ms: int  # In marked time.
+
+
+class ContestsState(Struct, frozen=True, array_like=True):
+    claims: list[CallClaim] = []
+    words: dict[str, dict[str, _Word]] = {}  # By trio and recorder.
+    marked_ms: int = 0  # A time that passes only while marks reach the log.
+
+
+class Contests:
+    def __init__(self, state: ContestsState) -> None:
+        self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
+        self._calls = {claim.request_id: claim.call for claim in state.claims}
+        self._words = {trio: words.copy() for trio, words in state.words.items()}
+        self._marked_ms = state.marked_ms
+        self._shipped_ms = self._shipped_by_all_ms()
+
+    def state(self) -> ContestsState:
+        words = {trio: words.copy() for trio, words in self._words.items()}
+        return ContestsState(list(self._claims.values()), words, self._marked_ms)
+
+    def is_open(self, request_id: str) -> bool:
+        """Whether that request's claim could still lose to an earlier one."""
+        return request_id in self._calls
+
+    def begin(self, claim: CallClaim) -> None:
+        """Takes a call's first claim."""
+        if claim.at_ms > self._shipped_ms:
+            self._claims[claim.call], self._calls[claim.request_id] = claim, claim.call
+        if len(self._claims) > _MAX_CLAIMS:
+            self.close(next(iter(self._claims.values())).request_id)
+
+    def loser(self, claim: CallClaim) -> CallClaim:
+        """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
+        leader = self._claims.get(claim.call)
+        if not leader or leader.at_ms <= claim.at_ms:
+            return claim
+        self.close(leader.request_id)
+        self.begin(claim)
+        return leader
+
+    def close(self, request_id: str) -> None:
+        if call := self._calls.pop(request_id, None):
+            del self._claims[call]
+
+    def note_mark(self, mark: Mark, step_ms: int) -> None:
+        """`step_ms` is how far it is ahead of all earlier marks."""
+        self._marked_ms += min(step_ms, _LONGEST_STEP_MS)
+        if mark.trio != NO_TRIO:
+            shipped_ms = FOREVER_MS if mark.is_closing else max(mark.shipped_ms, mark.through_ms)
+            self._words.setdefault(mark.trio, {})[mark.recorder] = _Word(shipped_ms, self._marked_ms)
+        since_ms = self._marked_ms - SILENT_AFTER_MS
+        self._words = {
+            trio: heard
+            for trio, words in self._words.items()
+            if (heard := {name: word for name, word in words.items() if word.heard_ms > since_ms})
+        }
+        before_ms, self._shipped_ms = self._shipped_ms, self._shipped_by_all_ms()
+        if self._shipped_ms > before_ms:
+            for claim in [each for each in self._claims.values() if each.at_ms <= self._shipped_ms]:
+                self.close(claim.request_id)
+
+    def _shipped_by_all_ms(self) -> int:
+        """Any quorum of a trio includes a recorder that has each saved fact."""
+        return min(
+            (
+                sorted(words.values())[-quorum_of(trio)].shipped_ms
+                for trio, words in self._words.items()
+                if len(words) >= quorum_of(trio)
+            ),
+            default=FOREVER_MS,
+        )
