@@ -130,7 +130,13 @@ def test_so_is_one_that_crawls(running, slots):
     assert any("no token" in fault for fault in run_in_virtual_time(0, story, PROFILE))
 
 
-def test_a_full_engine_whose_steps_are_slow_stays_in_service():
+CRAWLING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It cannot be told from one that crawls."
+)
+
+
+@pytest.mark.parametrize("step_ms", [1200, pytest.param(PROFILE.decode_d_ms, marks=CRAWLING)])
+def test_a_full_engine_whose_steps_are_slow_stays_in_service(step_ms):
     """Only its profile tells it from one that crawls."""
 
     async def story(world):
@@ -144,7 +150,7 @@ def test_a_full_engine_whose_steps_are_slow_stays_in_service():
         asked.cancel()
         return faults
 
-    fleet = fleet_of_engines(replace(PROFILE, decode_d_ms=1200))
+    fleet = fleet_of_engines(replace(PROFILE, decode_d_ms=step_ms))
     objectives = replace(fleet.objectives, tpot_ms=1400, ttft_base_ms=6000)
     assert World(0, replace(fleet, objectives=objectives)).run(story) == {""}
 

@@ -213,7 +213,7 @@ def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
         return await asking
 
     heard = world_of(engine_url(0), token_s=0.05, running=1).run(story)
-    assert heard.is_exact and heard.took_s < 15
+    assert heard.is_exact and heard.took_s < 10
 
 
 def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue():
@@ -245,7 +245,7 @@ def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod()
         return await ask(world, [3, 4], 5), await lost
 
     for heard in world_of(engine_url(0), prefill_s=0.5, running=0).run(story):
-        assert heard.is_exact and heard.took_s < 15
+        assert heard.is_exact and heard.took_s < 9
 
 
 def test_a_call_that_is_only_slow_on_its_way_is_waited_for_the_next_time(monkeypatch):

@@ -115,6 +115,7 @@ class EngineHealth:
         self._stats = Stats()
         self._scraped_s = -inf
         self._short_scrapes = 0  # In a row, at which it counted fewer requests than there were open calls.
+        self._empty_scrapes = 0  # Likewise, at which it counted none.
         # Its absences.
         self._away_since_s: float | None = None
         self._answered_s = -inf  # When it last answered a check. The examination after that is no absence.
@@ -203,8 +204,7 @@ class EngineHealth:
     @property
     def counts_no_request(self) -> bool:
         """Whether it has lately counted none at all, though calls were open."""
-        has_none = self._stats.running == 0 and not self._stats.waiting
-        return has_none and self._short_scrapes >= _SHORT_SCRAPES and not self._doubt
+        return self._empty_scrapes > 1 and not self._doubt
 
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
@@ -330,7 +330,8 @@ class EngineHealth:
             counts and sum(counts) < len(calls & self._client.open_calls) - self._client.overflow.waiting
         )
         self._short_scrapes = self._short_scrapes + 1 if is_short else 0
-        if self.counts_no_request and self._short_scrapes % _SHORT_SCRAPES == 0:
+        self._empty_scrapes = self._empty_scrapes + 1 if is_short and not sum(counts) else 0
+        if self._empty_scrapes % _SHORT_SCRAPES == 1:
             self._listener.on_calls_missing()
 
     async def _examine(self) -> None:
