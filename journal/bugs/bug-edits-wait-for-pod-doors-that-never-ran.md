@@ -1,6 +1,6 @@
 # With `pod_doors`, every edit waited for pods that never ran
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a model that tested the fixes of the commands
 
@@ -8,8 +8,10 @@
 
 **Cause.** The command expected the placeholders that are made from the fleet file.
 
-**Fix.** It expects the pods that have an address, and have not left.
+**Fix.** Rule 6. Once the schedulers have confirmed a change, the command asks each of them for its pods, and then asks those. A pod takes keys only on a 5 s lease, which it renews while it is registered. That is shorter than a scheduler lists a silent pod. After a lapse, the pod catches up before it answers.
 
-**Test.** `tests/cluster/test_without_up.py`.
+The first fix asked only the pods that were listed as the command began, so a pod that woke took a revoked key.
 
-**Cost.** A pod that nothing lists is not asked. Nor is any pod by `revoke --scheduler`, or a silent one by `publish`.
+**Test.** The three tests of pod doors in `tests/cluster/test_without_up.py`.
+
+**Cost.** A pod door that reaches no scheduler answers `503`.

@@ -1,6 +1,6 @@
 # New: The first `publish` after an upgrade, or to a new store, could stop every scheduler
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester
 
@@ -10,10 +10,10 @@
 
 **Fix.** Except under `up`, where the store's is always right, it is also compared with that of each node that the store lists. One that it does not list cannot be told from one that has stopped.
 
-**Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it is expected to fail.
+So a node does not stop for a model that was published with no knowledge of its settings (K34, rule 4). It keeps them and logs the conflict. It stops only once a scheduler of the other model runs, since one name would then mean two models.
+
+**Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it has the new store.
 
 **Cost.** One listed node with other files holds up a publication until it has stopped. The refusal names it.
-
-**Known issue.** A `publish` of another model, `stores` or first tenant is not refused if the store lists no running scheduler, as in the first seconds of a new one, and the nodes then stop or hand the cluster's key to that tenant, so after a store is made anew publish the file that they run.
 
 The cluster's key [no longer goes to another tenant](../one-source-of-settings.md) in this way.

@@ -19,6 +19,7 @@ from lanternfall.cluster.manifest import BootstrapConfig
 from lanternfall.cluster.settings import confirmation, follower
 from lanternfall.cluster.settings.fleet_file import FleetFile
 from lanternfall.cluster.settings.follower import SettingsFollower
+from lanternfall.cluster.settings.order import marked_as_restored
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import FileVersion, Settings, SettingsStatus, digest
@@ -125,6 +126,16 @@ async def test_nodes_that_are_cut_off_from_the_store_hear_of_a_revocation_from_a
     async with well.following(), pod.following(), on_a_stale_replica.following():
         await until(lambda: not on_a_stale_replica.takes("leaked"))
     assert on_a_stale_replica.takes("first")
+
+
+async def test_only_a_scheduler_that_outlived_a_restore_vouches_that_no_publication_was_lost(tmp_path):
+    table = FakeTable(content := settings(2, "first", history=(7,)), 5)
+    await (survivor := Follower(tmp_path, table)).settings.catch_up()
+    table.restore(marked_as_restored(content), 1)
+    await Follower(tmp_path, table, "new").settings.catch_up()
+    assert table.entry.value != content
+    await survivor.settings.catch_up()
+    assert table.entry.value == content
 
 
 async def test_a_pod_on_a_stale_replica_hears_of_a_revocation_from_a_scheduler(tmp_path):

@@ -337,18 +337,21 @@ def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running
 
 
 @pytest.mark.live
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A new store does not know who runs.")
-def test_and_with_that_of_a_node_that_has_yet_to_reach_a_new_store(bare):
+def test_a_node_that_had_yet_to_reach_a_new_store_outlives_another_model_that_nobody_serves(bare):
     bare.publish(FLEET)
-    bare.node("decode", POD, "us-east")
-    eventually(lambda: bare.get(POD, "/health").json()["store"])
-    bare.processes[POD].send_signal(signal.SIGSTOP)
+    bare.node("scheduler", SCHEDULER, "us-east")
+    eventually(lambda: bare.get(SCHEDULER, "/v1/models").is_success, within_s=90)
+    (node := bare.processes[SCHEDULER]).send_signal(signal.SIGSTOP)
     bare.stop("store")
-    shutil.rmtree(bare.folder / "store")
+    (bare.folder / "store").rename(bare.folder / "lost")
     bare.start_store()
-    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    with pytest.raises(InputError, match="cannot change while nodes run"):
-        publishing.publish(replace(FLEET, model="another"), access, check=True)
+    bare.publish(replace(FLEET, model="another"))
+    node.send_signal(signal.SIGCONT)
+    eventually(lambda: "refused the published" in (bare.folder / "logs" / f"{SCHEDULER}.log").read_text())
+    assert "stopping" not in (bare.folder / "logs" / f"{SCHEDULER}.log").read_text()
+    assert bare.get(SCHEDULER, "/v1/models").json()["data"][0]["id"] == "lanternfall"
+    bare.node("scheduler", "of-the-other-model", "us-east")
+    assert node.wait(90) == 2
 
 
 @pytest.mark.live

@@ -5,6 +5,7 @@ import socket
 import sys
 import time
 from contextlib import closing
+from http.client import HTTPConnection
 from types import SimpleNamespace
 
 import msgspec
@@ -91,6 +92,25 @@ def test_a_key_is_revoked_through_one_scheduler_while_no_store_node_runs(bare):
     assert [bare.get(name, "/v1/models", "leaver").status_code for name in (FIRST, SECOND)] == [401, 401]
 
 
+def test_and_then_names_a_silent_scheduler_that_the_fleet_file_does_not_count(bare):
+    def is_known_to(name):
+        return "extra" in (bare.folder / "disks" / name / "members.json").read_text()
+
+    bare.node("scheduler", "extra", "us-east")
+    bare.until_healthy("extra")
+    eventually(lambda: is_known_to(FIRST) and is_known_to(SECOND))
+    bare.processes["extra"].send_signal(signal.SIGSTOP)
+    eventually(lambda: not (is_known_to(FIRST) or is_known_to(SECOND)), within_s=120)
+    bare.stop("store")
+    for name in (FIRST, SECOND):
+        bare.processes[name].kill()
+        bare.processes[name].wait()
+        bare.node("scheduler", name, "us-east")
+    bare.until_healthy(FIRST, SECOND)
+    through = f"--scheduler={bare.urls[FIRST]}"
+    assert "extra" in bare.run("tenants", "revoke", "leaver", "--all", through, status=1)
+
+
 def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_without_the_store(bare):
     def known_to(pod):
         return bare.get(pod, "/health").json()["members"]
@@ -105,6 +125,10 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
     assert FIRST in bare.publish(fleet_of(1), "--force")
     said = bare.publish(fleet_of(1), "--allow-silent")
     assert "in force on 3 of 4 nodes" in said and f"does not hear from {FIRST}" in said
+    for _ in range(2):
+        without_leaver = replace(fleet_of(1), tenants=fleet_of(1).tenants[:1])
+        assert "may still take a removed key" in bare.publish(without_leaver, "--allow-silent", status=1)
+    bare.publish(fleet_of(1), "--allow-silent")
 
     bare.stop("store")
     bare.node("scheduler", FIRST, "us-east")
@@ -255,8 +279,44 @@ def test_an_edit_waits_for_no_pod_door_that_never_ran(with_a_pod_door):
     assert with_a_pod_door.get(FIRST, "/v1/models", "leaver").status_code == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A scheduler lists only schedulers")
 def test_a_revocation_through_a_scheduler_names_a_silent_pod_door(with_a_pod_door):
     with_a_pod_door.processes["own-name"].send_signal(signal.SIGSTOP)
     through = f"--scheduler={with_a_pod_door.urls[FIRST]}"
     assert "own-name" in with_a_pod_door.run("tenants", "revoke", "leaver", "--all", through, status=1)
+
+
+@pytest.mark.parametrize("command", ["tenants", "publish"])
+def test_a_pod_door_that_has_dropped_from_the_lists_takes_no_revoked_key_as_it_wakes(
+    with_a_pod_door, command
+):
+    def send():
+        (door := HTTPConnection(bare.urls["own-name"].removeprefix("http://"), timeout=60)).request(
+            "POST",
+            "/v1/completions",
+            '{"model": "lanternfall", "prompt": "Hi", "max_tokens": 1}',
+            {"Authorization": "Bearer leaver"},
+        )
+        return door
+
+    def status_at(door):
+        with closing(door):
+            return door.getresponse().status
+
+    def is_listed():
+        return any(
+            "own-name" in (bare.folder / "disks" / name / "members.json").read_text()
+            for name in (FIRST, SECOND)
+        )
+
+    bare = with_a_pod_door
+    eventually(lambda: status_at(send()) == 200 and is_listed())
+    bare.processes["own-name"].send_signal(signal.SIGSTOP)
+    eventually(lambda: not is_listed(), within_s=120)
+    if command == "tenants":
+        bare.run("tenants", "revoke", "leaver", "--all")
+    else:
+        bare.publish(replace(fleet_of(1), pod_doors=True, tenants=fleet_of(1).tenants[:1]))
+    waiting = send()
+    bare.processes["own-name"].send_signal(signal.SIGCONT)
+    assert status_at(waiting) in (401, 503)
+    eventually(lambda: status_at(send()) == 401)

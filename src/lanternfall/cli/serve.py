@@ -412,15 +412,15 @@ def publish(
     force: Annotated[
         bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,
-    # Gain: a node that is down cannot block the upgrade that would mend it; not measured. Why off: a scheduler
-    # that does not answer may be taking a removed key. Turn on: in a deployment's hook.
+    # Gain: a node that is down cannot block the upgrade that would mend it; not measured. Why off: a node
+    # that does not answer may have the old settings. Turn on: in a deployment's hook.
     # See journal/confirming-a-command.md.
     allow_silent: Annotated[
         bool,
         Option(
             "--allow-silent",
             envvar="LANTERNFALL_ALLOW_SILENT",
-            help="Exit with 0 though some nodes do not answer.",
+            help="Exit with 0 though some nodes do not answer, unless one may take a removed key.",
         ),
     ] = False,
 ) -> None:
@@ -499,6 +499,10 @@ def publish(
         raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
     if (silent := sorted(done.unconfirmed + done.out_of_touch)) and not (check or force or allow_silent):
         raise failure(f"it is published, but not confirmed by {in_runs(silent)}")
+    if done.removes_keys and done.silent_key_checkers and not (check or force):
+        raise failure(
+            f"it is published, but {in_runs(done.silent_key_checkers)} may still take a removed key"
+        )
 
 
 def _warn_of_placement(fleet: "Fleet") -> None:

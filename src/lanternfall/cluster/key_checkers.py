@@ -1,13 +1,13 @@
 """Which nodes may be taking tenants' keys, and so must confirm a change to them. Silent ones count."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from lanternfall.cluster.handover import port_owner
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import startup_digest
-from lanternfall.protocol.node import Node, scheduler_names, starting_nodes
+from lanternfall.protocol.node import Member, Node, scheduler_names, starting_nodes
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.store import StoreAway, Table
 
@@ -42,11 +42,13 @@ def expected_schedulers(fleet: Fleet, records: Sequence[MemberRecord]) -> dict[s
     return urls
 
 
-async def schedulers_known_to(core: Node, members: Table, *, is_under_up: bool) -> dict[str, str]:
+async def schedulers_known_to(
+    core: Node, members: Table, silent: Iterable[Member], *, is_under_up: bool
+) -> dict[str, str]:
     """As `expected_schedulers`, from a node's own list of members and that of the nearest replica of the store."""
-    stored: list[MemberRecord] = []
+    stored = [MemberRecord(member, "expired") for member in silent]
     with suppress(StoreAway):
-        stored = await read_members(members) or []
+        stored = await read_members(members) or stored
     left = {record.member for record in stored if record.state == "left"}
     own = [MemberRecord(member, "joined") for member in core.members.values() if member not in left]
     fleet, records = core.config.fleet, stored + own

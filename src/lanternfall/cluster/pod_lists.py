@@ -15,14 +15,17 @@ from lanternfall.runtime.store import Table
 _STAGGER_S = 0.3  # Then the cell's next scheduler is asked too, so a frozen one holds nothing up for long.
 
 
-async def with_pods(records: Sequence[MemberRecord], operator: Operator) -> list[MemberRecord]:
-    """Adds the running pods to the store's records. One scheduler answers for each cell."""
+async def with_pods(
+    records: Sequence[MemberRecord], operator: Operator, *, asks_all: bool = False
+) -> list[MemberRecord]:
+    """Adds the running pods to the store's records. One scheduler answers for each cell, unless it `asks_all`."""
     cells: dict[tuple[str, int], list[Member]] = {}
     for record in records:
         if record.member.role == "scheduler" and record.state == "joined":
             cells.setdefault((record.member.region, record.member.cell), []).append(record.member)
+    groups = [[each] for cell in cells.values() for each in cell] if asks_all else list(cells.values())
     async with aclosing(AdminClient(operator)) as client:
-        lists = await asyncio.gather(*(_first_answer(client, each, None) for each in cells.values()))
+        lists = await asyncio.gather(*(_first_answer(client, each, None) for each in groups))
     pods = sorted((pod for each in lists for pod in each), key=lambda pod: pod.incarnation)
     by_name = {record.member.name: record for record in records}
     return list((by_name | {pod.name: MemberRecord(pod, "joined") for pod in pods}).values())

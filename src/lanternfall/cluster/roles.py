@@ -40,6 +40,7 @@ from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
 from lanternfall.cluster.store.start import become_store
+from lanternfall.cluster.tenants.doors import DoorLease
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
@@ -221,6 +222,7 @@ def _follow_settings(
         runtime.io.heard_lately,
         stop_as_outdated,
         runtime.registrar,
+        runtime.membership.lists_scheduler_of,
     )
 
 
@@ -302,11 +304,19 @@ async def _run_scheduler(
     server.offer(
         "tenants/schedulers",
         lambda: asyncio.ensure_future(
-            schedulers_known_to(scheduler, members, is_under_up=bool(setup.layout.nodes))
+            schedulers_known_to(
+                scheduler,
+                members,
+                runtime.membership.silent_schedulers.values(),
+                is_under_up=bool(setup.layout.nodes),
+            )
         ),
     )
     assert isinstance(runtime.registry, Registrar)
-    server.offer("pods", runtime.registry.pods, str | None)
+    pods = runtime.registry.pods
+    server.offer("pods", pods, str | None)
+    if setup.config.fleet.pod_doors:
+        server.offer("tenants/doors", lambda: {pod.name: pod.url for pod in pods()})
 
     async def wait_until_connected() -> None:
         await server.wait_until_connected()
@@ -413,7 +423,9 @@ async def _run_behind_admin_server(
     if door:
         tenants = follower_for(setup, node, door.tenants, runtime.connection)
         tenants.offer_on(server.offer)
-        jobs.append(tenants.follow())
+        lease = DoorLease(settings, tenants, runtime.registrar)
+        server.app.middlewares.append(lease.guard)
+        jobs += [tenants.follow(), lease.keep()]
 
     async def catch_up_on_keys() -> None:
         await asyncio.gather(settings.until_current(), tenants.until_current())

@@ -48,6 +48,7 @@ class Settings(Struct, frozen=True):
     catalog: Catalog | None = None  # Earlier releases published none, and the fleet's own model then stands.
     # The tenants and the keys that publications have dropped, by which a name that returns gets its id.
     former_tenants: tuple[Tenant, ...] = ()
+    is_restored: bool = False  # It came from a backup, so later publications may have been lost.
 
     def over(self, fleet: Fleet) -> Fleet:
         fleet = self.catalog.over(fleet) if self.catalog else fleet

@@ -61,14 +61,14 @@ def holder_of(digests: Collection[str], holders: Iterable[Tenant]) -> Tenant | N
 
 
 def identified(
-    listed: Sequence[Tenant], before: Sequence[Tenant], former: Sequence[Tenant]
+    listed: Sequence[Tenant], before: Sequence[Tenant], former: Sequence[Tenant], *, is_restored: bool = False
 ) -> tuple[tuple[Tenant, ...], tuple[Tenant, ...]]:
     """Returns a file's tenants with their ids, and all the tenants that are then former ones.
 
     A name that returns with one of its old keys is the old tenant, and with other keys it is a new one. A name that
-    never left keeps its id through any change to new keys.
+    never left keeps its id through any change to new keys. After a restore, no name is known never to have left.
     """
-    current = {tenant.name: tenant for tenant in before}
+    current = {tenant.name: tenant for tenant in before if not (is_restored and tenant.key_sha256)}
     holders = defaultdict[str, list[Tenant]](list)
     for tenant in (*before, *former):
         holders[tenant.name].append(tenant)

@@ -104,8 +104,12 @@ class Membership:
         # Each member that the store lists, even one that the member list passes over, and its record's revision.
         self._listed: dict[str, tuple[Member, int]] = {}
         self._vouched_for: set[Member] = set()
+        self.silent_schedulers: dict[
+            str, Member
+        ] = {}  # The store has ceased to hear them, and they may serve on.
         self._cursor: tuple[MemberRecord, int] | None = None  # The last record read, and its revision.
         self._is_rereading = True
+        self._unread: set[str] = set()  # Silent schedulers that a rereading has yet to find.
         self._reread_at_s = 0.0
         # The number of the connection that the cursor holds on. The store cannot lose its disks while that lasts.
         self._read_on = 0
@@ -119,6 +123,11 @@ class Membership:
     @property
     def has_room_for_pods(self) -> bool:
         return sum(member.role in POD_ROLES for member, _ in self._listed.values()) < _MAX_LISTED_PODS
+
+    def lists_scheduler_of(self, model_digest: str) -> bool:
+        """Whether one runs with that model, which is not this node's."""
+        digests = {member.model_digest for member, _ in self._listed.values() if member.role == "scheduler"}
+        return model_digest in digests - {self._me.model_digest}
 
     async def look_up(self, names: Iterable[str]) -> bool:
         """Adds those that are running to the member list, and returns whether any of them has a record at all."""
@@ -305,6 +314,7 @@ class Membership:
         if is_due or (connection != self._read_on and not await self._holds_cursor()):
             self._cursor = None
             self._listed = {}
+            self._unread = set(self.silent_schedulers)
             self._is_rereading = True
         self._read_on = connection
         if not (self._is_rereading or await self._has_news()):
@@ -314,6 +324,8 @@ class Membership:
             raise StoreAway
         if self._is_rereading:
             self._is_rereading = False
+            while self._unread:
+                del self.silent_schedulers[self._unread.pop()]
             reread_s = _REREAD_S * max(len(self._listed) / _REREAD_MEMBERS, 1.0)
             self._reread_at_s = monotonic() + reread_s * (1 + random())
             self._member_list.listed(self._listed, monotonic())
@@ -351,6 +363,10 @@ class Membership:
     def _learn(self, record: MemberRecord, revision: int) -> None:
         member = record.member
         self._cursor = record, revision
+        self._unread.discard(member.name)
+        self.silent_schedulers.pop(member.name, None)
+        if record.state == "expired" and member.role == "scheduler":
+            self.silent_schedulers[member.name] = member
         if member.name == self._me.name and revision > self._joined_revision > 0:
             is_me = record.state == "joined" and member == self._me  # Another node vouched for this one.
             self._joined_revision = revision if is_me else 0

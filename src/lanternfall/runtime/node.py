@@ -32,7 +32,7 @@ from lanternfall.runtime.tls import Tls
 log = logging.getLogger(__name__)
 
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
-MEMBERS_FILE = "members.json"
+MEMBERS_FILE, _SILENT_FILE = "members.json", "silent-schedulers.json"
 _SAVE_MEMBERS_S = 2.0
 _CHECK_S = 1.0
 _LEAVE_S = _INTRODUCE_S = 1.0
@@ -58,9 +58,9 @@ class Site:
     min_incarnation: int = 0  # Above that of an earlier node of its name, whose clock may have been ahead.
 
 
-def _saved_members(disk: Path) -> list[Member]:
+def _saved_members(disk: Path, file: str = MEMBERS_FILE) -> list[Member]:
     try:
-        return msgspec.json.decode(read_if_present(disk / MEMBERS_FILE) or b"[]", type=list[Member])
+        return msgspec.json.decode(read_if_present(disk / file) or b"[]", type=list[Member])
     except msgspec.DecodeError:
         log.warning("the saved membership is damaged, and ignored")
         return []
@@ -106,6 +106,9 @@ class NodeRuntime:
         self.replaced = asyncio.Future[str]()  # Says so, once a later node has taken this one's name.
         members = Table(self.connection, MEMBERS_TABLE)
         self.membership = Membership(me, members, self.io.member_list, self._on_poll)
+        self.membership.silent_schedulers = {
+            each.name: each for each in _saved_members(site.disk, _SILENT_FILE)
+        }
         self.registry: Registration | Watcher
         if site.role in POD_ROLES:
             self.registry = Registration(self.io)
@@ -168,7 +171,7 @@ class NodeRuntime:
             ]
         jobs = [self.membership.follow_until_replaced(), self.membership.beat()]
         if self.site.role == "scheduler":
-            jobs += [self._introduce_without_store(), self.membership.vouch()]
+            jobs += [self._introduce_without_store(), self.membership.vouch(), self._remember_the_silent()]
         if self._is_failure_detector():
             jobs.append(self.membership.detect_failures(self.control))
         return jobs
@@ -222,12 +225,24 @@ class NodeRuntime:
         while True:
             if seen_changes != (changes := self.io.member_list.changes):
                 members = self._needed_without_store()
-                try:
-                    if members != saved:
-                        content = msgspec.json.encode(members)
-                        await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
-                    seen_changes = changes
-                    saved = members
-                except OSError as error:
-                    log.warning("could not save the membership: %s", error)
+                if members == saved or await _save(self._members_file, members):
+                    seen_changes, saved = changes, members
             await asyncio.sleep(_SAVE_MEMBERS_S)
+
+    async def _remember_the_silent(self) -> None:
+        """Whoever revokes a key while the store is away must still be told of them."""
+        saved = _saved_members(self.site.disk, _SILENT_FILE)
+        while True:
+            silent = list(self.membership.silent_schedulers.values())
+            if silent != saved and await _save(self.site.disk / _SILENT_FILE, silent):
+                saved = silent
+            await asyncio.sleep(_SAVE_MEMBERS_S)
+
+
+async def _save(path: Path, members: list[Member]) -> bool:
+    try:
+        await asyncio.to_thread(write_atomically, path, msgspec.json.encode(members), durably=True)
+    except OSError as error:
+        log.warning("could not save the membership: %s", error)
+        return False
+    return True

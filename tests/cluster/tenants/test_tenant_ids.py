@@ -2,13 +2,16 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster.settings.order import marked_as_restored, with_tenant_ids
 from lanternfall.config.errors import InputError
+from lanternfall.config.settings import Settings
 from lanternfall.config.tenants import Tenant, identified, key_digest
 from tests.api.rig import tenant
-from tests.cluster.tenants.rig import TenantWorld, edit
+from tests.cluster.tenants.rig import FLEET, TenantWorld, edit
 from tests.cluster.tenants.test_edits import after, owners, publish
 
 
@@ -89,10 +92,9 @@ def test_the_file_gives_an_added_tenant_a_key_only_beside_one_of_its_own(keys, o
     assert owners(directory, "added", "listed") == ["x", owner]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a drop that is lost looks like a change of keys"
-)
-def test_a_second_holder_keeps_its_id_after_a_restore_to_before_the_first_was_dropped():
-    backup = identified([bob("old")], (), ())
-    (holder,), _ = identified([bob("new")], *identified([], *backup))
-    assert identified([bob("new")], *backup)[0] == (holder,)
+@pytest.mark.parametrize(("keys", "its_id"), [(["new"], "bob.2"), (["old", "new"], "bob")])
+def test_after_a_restore_only_a_key_shows_that_a_name_has_the_same_holder(keys, its_id):
+    backup = msgspec.msgpack.encode(Settings(1, "", (tenant("ada"), bob("old")), FLEET.objectives))
+    restored = msgspec.msgpack.decode(marked_as_restored(backup), type=Settings)
+    fleet, _ = with_tenant_ids(replace(FLEET, tenants=(tenant("ada"), bob(*keys))), restored, b"secret")
+    assert [each.id for each in fleet.tenants] == ["ada", its_id]

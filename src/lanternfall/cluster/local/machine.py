@@ -168,6 +168,8 @@ class Machine:
         await self._until_ready()
         if len(setup.layout.hosts) == 1:
             disks = [setup.directory("disks", store.name) for store in setup.layout.stores]
+            for disk in disks:
+                seed.require_no_unfinished_restore(disk)
             if not any(map(seed.is_present, disks)):
                 mark_if_all_new(disks)
         for spec in reversed(mine):  # Each store dials those after it.

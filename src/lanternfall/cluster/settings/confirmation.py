@@ -12,13 +12,18 @@ from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import (
     StoreAccess,
 )
+from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.cluster.tenants.client import NotDone, TenantClient
 from lanternfall.config.settings import (
     SettingsStatus,
 )
-from lanternfall.protocol.node import Member
+from lanternfall.protocol.node import POD_ROLES, Member
+from lanternfall.runtime.members import MemberRecord
+from lanternfall.runtime.store import Table
 
 _AWAIT_NODES_S, _AWAIT_BUSY_S = 15.0, 600.0
+_REMOVED_KEYS = "removed-keys"  # The digests of keys that are removed, and that some node may still take.
+_MAX_REMOVED_KEYS = 50_000  # So many fit one message.
 
 
 @dataclass
@@ -39,12 +44,45 @@ class Publication:
     unlimited: list[str] = field(default_factory=list)  # Tenants with a limit on a model that it drops.
     new_ids: list[str] = field(default_factory=list)  # Of tenants that take an earlier one's name.
     is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
+    has_pod_doors: bool = False
+    removes_keys: frozenset[str] = frozenset()  # With those of earlier publications that were not confirmed.
+    removals_revision: int = 0
+
+    @property
+    def silent_key_checkers(self) -> list[str]:
+        return sorted(self._key_checkers.intersection(self.unconfirmed).union(self.out_of_touch))
+
+    @property
+    def is_in_force_at_every_key_checker(self) -> bool:
+        others = [*self.refusals, *self.behind, *self.overtaken]
+        return not self.silent_key_checkers and self._key_checkers.isdisjoint(others)
+
+    @property
+    def _key_checkers(self) -> set[str]:
+        roles = ("scheduler", *(POD_ROLES if self.has_pod_doors else ()))
+        return {member.name for member in self.members if member.role in roles}
 
     @property
     def in_force_on(self) -> int:
         return len(self.members) - sum(
             map(len, (self.refusals, self.unconfirmed, self.behind, self.overtaken))
         )
+
+
+async def note_removed_keys(publication: Publication, valid: frozenset[str], table: Table) -> bool:
+    """Stores them first, so that a second run of the command knows of them too. False if it lost a race."""
+    entry = await table.get(_REMOVED_KEYS)
+    publication.removes_keys |= frozenset(entry.value.decode().split()) - valid
+    content = " ".join(sorted(publication.removes_keys)[:_MAX_REMOVED_KEYS]).encode()
+    if not (content or entry.value):
+        return True
+    publication.removals_revision = await table.put(_REMOVED_KEYS, content, revision=entry.revision)
+    return bool(publication.removals_revision)
+
+
+async def forget_removed_keys(publication: Publication, table: Table) -> Publication:
+    await table.put(_REMOVED_KEYS, b"", revision=publication.removals_revision)
+    return publication
 
 
 async def status_of(member: Member, client: AdminClient) -> SettingsStatus | None:
@@ -96,6 +134,13 @@ async def await_nodes(publication: Publication, access: StoreAccess) -> None:
     async with aclosing(AdminClient(access)) as client:
         await asyncio.gather(*map(confirm, publication.members))
         schedulers = [each for each in publication.members if each.role == "scheduler"]
+        if publication.has_pod_doors:  # One that registers after this catches up before it takes a key.
+            listed = await with_pods(
+                [MemberRecord(each, "joined") for each in schedulers], access, asks_all=True
+            )
+            others = [record.member for record in listed if record.member not in publication.members]
+            publication.members += others
+            await asyncio.gather(*map(confirm, others))
         urls = {each.name: each.url for each in schedulers if each.name not in publication.unconfirmed}
         with suppress(NotDone):
             publication.overridden = await TenantClient(client, urls).overridden()

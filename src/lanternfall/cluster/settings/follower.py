@@ -20,6 +20,7 @@ from lanternfall.cluster.settings.copies import SerialMark
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
     is_rival,
+    is_unknown_to,
     moves_cluster_key,
     newer_of,
     with_common_keys,
@@ -69,7 +70,10 @@ class SettingsFollower:
         heard_lately: Callable[[], list[str]],
         on_other_model: Callable[[], None],
         registrar: Callable[[], str] = str,
+        is_served: Callable[[str], bool] = lambda model_digest: False,
     ) -> None:
+        self._is_served = is_served
+        self._rival_model = ""  # The digest of one that was published with no knowledge of this node.
         self._registrar = registrar
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
         self._heard_lately, self._on_other_model = heard_lately, on_other_model
@@ -169,10 +173,16 @@ class SettingsFollower:
             return
         entry = entry or StoreEntry(b"", 0)
         serial = await self._take(entry.value, is_stored=True) if entry.value else 0
-        if serial is not None and serial < self._newest.serial and self._core.io.me.role == "scheduler":
+        if self._core.io.me.role == "scheduler" and self._knows_better(serial, entry.value):
             # Otherwise a node that starts on an empty disk would be given the revoked keys.
             await self._table.put(SETTINGS_KEY, self._content, revision=entry.revision)
         self._seen_revision = entry.revision
+
+    def _knows_better(self, serial: int | None, stored: bytes) -> bool:
+        """A copy that has outlived a restore shows that no later publication was lost."""
+        if stored and serial == self._newest.serial and self._newest.history and not self._newest.is_restored:
+            return msgspec.msgpack.decode(stored, type=Settings).is_restored
+        return serial is not None and serial < self._newest.serial
 
     def ask_peers(self) -> None:
         """A pod asks its registrar.
@@ -203,6 +213,8 @@ class SettingsFollower:
             nonlocal is_store_answering
             while True:
                 is_store_answering = await self.catch_up()
+                if self._rival_model and self._is_served(self._rival_model):
+                    self._on_other_model()
                 await rest(_POLL_S * (0.5 + random()))
 
         async def follow_peers() -> None:
@@ -315,7 +327,10 @@ class SettingsFollower:
         setup = self._setup
         is_redefined = redefined_models(self._core.config.fleet, settings.over(setup.layout.fleet))
         if is_redefined or not models_agree(settings.model_digest, setup.config.model_digest):
-            self._on_other_model()
+            if is_unknown_to(settings, self._newest):  # Nothing could check it against the running nodes.
+                self._rival_model = settings.model_digest
+            else:
+                self._on_other_model()
             raise InputError("they are for another model, tokenizer or chat template")
         if problem := next(problems(settings.over(setup.layout.fleet)), None):
             raise InputError(problem)
@@ -323,5 +338,6 @@ class SettingsFollower:
         if self._reconfigure_api:
             await self._reconfigure_api(fleet)
         self._core.reconfigure(fleet)
+        self._rival_model = ""
         log.info("new settings are in force", extra={"serial": settings.serial})
         self._status = SettingsStatus(settings.serial)

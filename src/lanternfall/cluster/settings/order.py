@@ -8,6 +8,7 @@ refusing a key, and which is the same at every node that works it out.
 
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -30,18 +31,18 @@ def newer_of(one: Settings, other: Settings) -> Settings:
 
 def is_rival(stored: Settings, newest: Settings) -> bool:
     """Whether the store's publication may be the later one, although its serial is not the higher."""
-    return stored.serial <= newest.serial and _is_unknown_to(newest, stored)
+    return stored.serial <= newest.serial and is_unknown_to(newest, stored)
 
 
 def moves_cluster_key(earlier: Settings, later: Settings) -> bool:
     """Whether the later publication gives the cluster's own API key to another tenant, unaware of its owner."""
-    if not _is_unknown_to(later, earlier):
+    if not is_unknown_to(later, earlier):
         return False
     first = later.tenants[0]
     return first.name != earlier.tenants[0].name and first.has_cluster_key is not False
 
 
-def _is_unknown_to(settings: Settings, other: Settings) -> bool:
+def is_unknown_to(settings: Settings, other: Settings) -> bool:
     return bool(settings.history and other.history) and other.history[-1] not in settings.history
 
 
@@ -82,6 +83,13 @@ def followed_by(own_id: int, history: Sequence[int], *latest: int) -> tuple[int,
     return tuple(reversed(backwards[:_MAX_HISTORY]))
 
 
+def marked_as_restored(content: bytes) -> bytes:
+    """Changes nothing else, since any release may have published it."""
+    with suppress(msgspec.DecodeError):
+        return msgspec.msgpack.encode(msgspec.msgpack.decode(content, type=dict) | {"is_restored": True})
+    return content
+
+
 def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
     """The digest of every key that works in that fleet, the cluster's own included."""
     return frozenset(key for tenant in with_cluster_key(fleet, secret).tenants for key in tenant.key_sha256)
@@ -90,7 +98,7 @@ def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
 def with_tenant_ids(fleet: Fleet, last: Settings, secret: bytes) -> tuple[Fleet, tuple[Tenant, ...]]:
     """Returns the fleet as it is published after `last`, and the tenants that are then former ones."""
     new, old = (with_cluster_key(each, secret).tenants for each in (fleet, last.over(fleet)))
-    keyed, former = identified(new, old, last.former_tenants)
+    keyed, former = identified(new, old, last.former_tenants, is_restored=last.is_restored)
     pairs = zip(fleet.tenants, keyed, strict=True)
     return replace(
         fleet, tenants=tuple(replace(each, generation=its.generation) for each, its in pairs)

@@ -30,7 +30,13 @@ from lanternfall.cluster.manifest import (
     retry_in_store,
 )
 from lanternfall.cluster.pod_lists import with_pods
-from lanternfall.cluster.settings.confirmation import Publication, await_nodes, statuses_of
+from lanternfall.cluster.settings.confirmation import (
+    Publication,
+    await_nodes,
+    forget_removed_keys,
+    note_removed_keys,
+    statuses_of,
+)
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
     followed_by,
@@ -123,6 +129,8 @@ class _Publisher:
             await await_nodes(publication, self._access)
         if publication.unconfirmed and not self._fleet.pod_doors:
             await self._retry(partial(self._without_ended_pods, publication), _REREAD_S)
+        if publication.removals_revision and publication.is_in_force_at_every_key_checker:
+            await self._retry(partial(forget_removed_keys, publication), _REREAD_S)
         return publication
 
     async def _without_ended_pods(self, publication: Publication, table: Table) -> Publication:
@@ -181,6 +189,8 @@ class _Publisher:
         statuses = await statuses_of(members, self._access)
         settings = await self._successor(before, wanted, stored_settings.value, statuses, table)
         publication.serial = settings.serial
+        if not await note_removed_keys(publication, keys_of(self._fleet, self._access.secret), table):
+            return None
         if not before.layout.nodes:
             bootstrap = replace(wanted, serial=settings.serial)
             if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
@@ -257,6 +267,10 @@ class _Publisher:
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
+        publication.has_pod_doors = fleet.pod_doors or old_fleet.pod_doors
+        publication.removes_keys = keys_of(old_fleet, self._access.secret) - keys_of(
+            fleet, self._access.secret
+        )
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         new_ids = {tenant.id for tenant in fleet.tenants if tenant.id != tenant.name}
         publication.new_ids = sorted(new_ids - {tenant.id for tenant in old_fleet.tenants})
@@ -327,6 +341,7 @@ def _settings_in(content: bytes, bootstrap: BootstrapConfig, secret: bytes) -> S
         former_tenants=former,
         revoked_sha256=stored.revoked_sha256,
         history=stored.history,
+        is_restored=stored.is_restored,
     )
 
 

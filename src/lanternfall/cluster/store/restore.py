@@ -20,6 +20,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import lock
+from lanternfall.cluster.settings.order import SETTINGS_KEY, marked_as_restored
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import parquet, shelf
 from lanternfall.cluster.store.archive.archiver import MAX_FILE_BYTES, is_intact
@@ -67,12 +68,15 @@ def restore(
     """With `first_wins`, a source that disagrees with an earlier one is left out whole."""
     _require_empty(target)
     lock(target / "lock", f"a store node is running on {target}")
-    folder = target / shelf.FOLDER / shelf.RESTORING
+    folder = target / shelf.FOLDER / shelf.MERGING
     while True:
-        seed.discard(target)
         shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(parents=True)
         try:
             return _Merge(sources, folder, warn).write_to(target)
+        except InputError:
+            shutil.rmtree(folder, ignore_errors=True)
+            raise
         except _Disagreement as disagreement:
             shutil.rmtree(folder, ignore_errors=True)
             earlier, later = disagreement.earlier, disagreement.later
@@ -144,6 +148,8 @@ class _Merge:
             self._warn("usage will be counted again from the records that the sources have")
             for partition in range(PARTITIONS):
                 self._keys.pop(f"{USAGE_TABLE}.{checkpoint_key(partition)}", None)
+        if settings := self._keys.get(subject := f"{CONTROL_TABLE}.{SETTINGS_KEY}"):
+            self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 

@@ -5,6 +5,7 @@ again: they wait in `DISK/archive`, and are read from there under their old numb
 """
 
 import asyncio
+import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -15,6 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.disk import has_data
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import Message
@@ -39,7 +41,20 @@ def is_present(disk: Path) -> bool:
 
 
 def write(disk: Path, configs: list[dict[str, Any]], keys: list[Message]) -> None:
+    """Puts a restore that has been merged in the place of any earlier one."""
+    discard(disk)
+    shutil.rmtree(disk / shelf.FOLDER / shelf.RESTORING, ignore_errors=True)
+    shelf.rename_if_present(disk, shelf.MERGING, shelf.RESTORING)
     write_atomically(disk / _FILE, msgspec.msgpack.encode(Seed(FORMAT_VERSION, configs, keys)), durably=True)
+
+
+def require_no_unfinished_restore(disk: Path) -> None:
+    """Otherwise an empty store would be founded, and what it took could never be merged with the sources."""
+    has_begun = any((disk / shelf.FOLDER / each).exists() for each in (shelf.MERGING, shelf.RESTORING))
+    if has_begun and not (is_present(disk) or has_data(disk)):
+        raise InputError(
+            f"a restore onto {disk} did not finish; run `store restore` again, or empty that folder"
+        )
 
 
 async def plant(connection: StoreConnection, disk: Path) -> None:

@@ -266,4 +266,6 @@ def _find_archives(url: str, root: str, warn: Callable[[str], None]) -> list[Arc
                 f"{earlier} has writes that a rollback undid, which are restored only if it is named instead"
             )
             archives[later].earlier = archives.pop(earlier)
-    return [archive for archive in archives.values() if archive.store_id != shelf.RESTORING]
+    return [
+        archive for archive in archives.values() if archive.store_id not in (shelf.MERGING, shelf.RESTORING)
+    ]

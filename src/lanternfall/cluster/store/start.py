@@ -43,6 +43,7 @@ _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
 def become_store(site: StoreSite) -> NoReturn:
     lock_disk(site.disk)
+    seed.require_no_unfinished_restore(site.disk)
     wait_for_room(site.disk)
     replays = watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
     disk.lift_nested_leftovers(site.disk)

@@ -227,6 +227,12 @@ class TenantClient:
         known = [name for name, url in self.urls.items() if url]
         await asyncio.gather(self._find_others(), *map(confirm, known))
         await asyncio.gather(*(confirm(name) for name in self.urls if name not in known))
+        known = list(self.urls)
+        # A pod that registers after this catches up from its scheduler before it takes a key.
+        for doors in (await self._ask_all("doors", None, dict[str, str])).values():
+            self.kind_of_nodes = "schedulers and pods"
+            self.expect(doors)
+        await asyncio.gather(*(confirm(name) for name in self.urls if name not in known))
 
 
 def _revokes_all(edit: Edit) -> bool:
@@ -252,7 +258,6 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
             yield client
         return
     expected: dict[str, str]
-    left = set[str]()
     if isinstance(where, Path):
         manifest, expected = read_users_manifest(where), {}
     else:
@@ -261,16 +266,14 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
                 "; if the store is down, give `revoke` or `remove` a --scheduler"
             )
         expected = expected_schedulers(manifest.fleet, discovery.records)
-        left = {record.member.name for record in discovery.records if record.state == "left"}
     async with aclosing(AdminClient(manifest)) as admin:
         nodes = [node for node in manifest.nodes if node.running or manifest.is_supervised]
         client = TenantClient(
             admin, {port_owner(node.name): node.url for node in nodes if node.role == "scheduler"}
         )
         client.expect(expected)
-        if manifest.fleet.pod_doors:
+        if manifest.fleet.pod_doors:  # Schedulers of the last release do not name them.
             client.kind_of_nodes = "schedulers and pods"
-            pods = [node for node in manifest.nodes if node.role in POD_ROLES and node.url]
-            client.expect({pod.name: pod.url for pod in pods if pod.running or pod.name not in left})
+            client.expect({node.name: node.url for node in nodes if node.role in POD_ROLES and node.running})
         await client.find_quickest()
         yield client

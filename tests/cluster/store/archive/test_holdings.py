@@ -425,6 +425,31 @@ async def test_a_node_tells_how_long_ago_its_bucket_had_everything(rig, totals, 
     assert name == monitor.UPLOAD_AGE_METRIC and int(age_s) >= 3600
 
 
+async def test_a_bucket_is_only_as_fresh_as_the_last_flush(rig, totals, tmp_path):
+    node = await mirrored(rig, tmp_path / "bucket")
+    flushed_ns = (mark := rig.disk_of(0) / monitor.UPLOADED_MARK).stat().st_mtime_ns
+    await rig.append(50)
+    await node.make_room()
+    assert mark.stat().st_mtime_ns == flushed_ns
+
+
+async def test_a_refused_restore_leaves_the_last_one_and_a_killed_one_founds_no_store(
+    rig, totals, tmp_path, monkeypatch
+):
+    merge(target := tmp_path / "new", rig.disk_of(0))
+    before = sorted(target.rglob("*"))
+    monkeypatch.setattr("lanternfall.cluster.store.restore.lock", lambda *_: None)
+    with pytest.raises(InputError, match="no source has the table"):
+        restore([], target, first_wins=False, warn=print)
+    assert sorted(target.rglob("*")) == before
+    seed.require_no_unfinished_restore(target)
+    monkeypatch.setattr(seed, "write", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        merge(tmp_path / "killed", rig.disk_of(0))
+    with pytest.raises(InputError, match="did not finish"):
+        seed.require_no_unfinished_restore(tmp_path / "killed")
+
+
 async def test_a_backup_passes_over_an_archive_whose_disk_has_stalled(rig, totals, tmp_path, monkeypatch):
     monkeypatch.setattr("lanternfall.cluster.store.backup._FLUSH_S", 2)
     async with rig.archivers[0]._working, rig.archivers[1]._working, asyncio.timeout(90):

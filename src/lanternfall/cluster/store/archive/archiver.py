@@ -12,6 +12,7 @@ import asyncio
 import errno
 import logging
 import math
+import os
 import shutil
 import time
 import zlib
@@ -96,6 +97,7 @@ class Archiver:
         self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
         self._live_from: dict[str, int] = {}
         self._manifest: Manifest = {}  # As of the last flush.
+        self._flushed_at_s = 0.0  # When the last flush that succeeded began.
         self._compared: set[str] = set()  # The tables whose files are known to be of the store's history.
         self._disk = archive.folder.parents[1]
 
@@ -155,6 +157,7 @@ class Archiver:
         A table may say how far a log has been read. So tables are read before the logs and written after them, and
         no archive has a table that is ahead of its log.
         """
+        began_s = time.time()
         async with self._working:
             await asyncio.to_thread(self._archive.forget_vanished)
             states = await self._list_streams()
@@ -175,6 +178,7 @@ class Archiver:
                 await asyncio.to_thread(self._write_table, name, files, states[name])
             await asyncio.to_thread(self._write_manifest, states)
             self._say_if_whole(all(are_whole))
+            self._flushed_at_s = began_s
             return Flushed(all(are_whole), self._tables, {name: states[name].last for name in tables})
 
     async def look(self) -> None:
@@ -195,8 +199,11 @@ class Archiver:
         """Updates the mirror, and drops the oldest released files that it has while the archive is too large."""
         try:
             if self._mirror and self._manifest:
+                as_of_s = self._flushed_at_s
                 await self._mirror.update(self._connection, self._manifest)
-                (self._disk / UPLOADED_MARK).touch()
+                if as_of_s:
+                    with (self._disk / UPLOADED_MARK).open("a") as mark:
+                        os.utime(mark.fileno(), (as_of_s, as_of_s))
         finally:
             while found := await asyncio.to_thread(self._next_to_drop):
                 async with self._working:

@@ -25,6 +25,7 @@ from lanternfall.runtime.process import sync_directory, write_atomically
 FOLDER = "archive"  # On a store node's disk.
 # In place of a store's id: what a restore has gathered, and the same once a store has been founded on it.
 RESTORING, RESTORED = "restoring", "restored"
+MERGING = "merging"  # The same, of a restore that may yet be refused.
 DAMAGED = "damaged"  # The suffix of a file that could not be read.
 _NAME = re.compile(r"(\d{20})-(\d{20})\.(parquet|lost|dropped)")
 _ORDER = attrgetter("last", "first", "kind")
