@@ -96,6 +96,24 @@ def test_no_request_waits_while_an_engine_with_room_changes_hands():
     site.run(story)
 
 
+NAMED_SEED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two agents cannot take turns.")
+
+
+@pytest.mark.parametrize("options", [{}, pytest.param(STAYS, marks=NAMED_SEED)])
+def test_prompts_of_two_agents_kill_no_cpu_engine(options):
+    site = Site(2)
+    site.world.engines[0].prefill_s = 0.2
+
+    async def story(world: World) -> None:
+        prompts = [[int(token)] * 1500 for token in world.alphabet[:4]]
+        await asyncio.wait(
+            [Reader(world, options | {"prompt": each, "max_tokens": 5}).task for each in prompts], timeout=10
+        )
+        assert world.engines[0].calls and not world.engines[0].is_dead
+
+    site.run(story)
+
+
 def test_without_the_store_each_agent_keeps_its_share():
     site = Site(2)
 

@@ -108,6 +108,7 @@ class EngineClient(ABC):
         self.model_source = ""  # The folder or name that it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
         self.window_tokens = 0
+        self.is_alone = True  # No other agent drives the engine just now.
         self.caches_prefixes = True
         self.block_tokens = 1
         self.last_token_s = -inf  # On the monotonic clock.

@@ -83,6 +83,7 @@ class MemoryShare:
             return
         memory, stored = self._memory, self._claims_in(entry)
         self._note_others(stored)
+        self._client.is_alone = not any(claim.percent or claim.takes_work for claim in self._others.values())
         share_percent = self._due_percent()
         memory.share_percent = min(memory.share_percent, share_percent)
         held_percent = ceil(100 * memory.reserved_blocks / memory.capacity_blocks)

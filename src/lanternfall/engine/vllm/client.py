@@ -20,7 +20,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.config.engines import device_in, rank_in, step_tokens_in
+from lanternfall.config.engines import device_in, rank_in, shared_name_in, step_tokens_in
 from lanternfall.engine.remote.client import (
     JSON_HEADERS,
     MAX_REPLY_BYTES,
@@ -119,6 +119,7 @@ class VllmClient(EngineClient):
         self._last_tokens: set[tuple[int, bool]] = set()  # Those for which `_ends_a_reply` has held.
         self._tells_hits = False  # As it does with `--enable-prompt-tokens-details`.
         self._named_device = device_in(url)
+        self._is_shared = bool(shared_name_in(url))
         self._step_tokens = step_tokens_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._takes_requests = asyncio.Event()
@@ -208,8 +209,8 @@ class VllmClient(EngineClient):
 
     @property
     def keeps_seeds(self) -> bool:
-        """`PrefillGuard` needs the prefix cache for a long prompt."""
-        return self.caches_prefixes or not self.is_cpu
+        """`PrefillGuard` needs the prefix cache for a long prompt, and knows nothing of another agent's."""
+        return (self.caches_prefixes and not self._is_shared) or not self.is_cpu
 
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
@@ -288,7 +289,9 @@ class VllmClient(EngineClient):
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         prompt_tokens = len(generation.prompt) // TOKEN_BYTES
-        if not self.keeps_seeds and self._would_split(prompt_tokens, generation.sampling):
+        if self.is_cpu and not (self.is_alone or generation.needs_seed):
+            generation = generation._replace(sends_seed=False)
+        elif not self.caches_prefixes and self._would_split(prompt_tokens, generation.sampling):
             if generation.needs_seed:
                 raise EngineError("a long prompt with a seed would kill it", NO_LONG_SEEDED_PROMPTS)
             generation = generation._replace(sends_seed=False)
