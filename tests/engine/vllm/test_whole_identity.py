@@ -124,7 +124,13 @@ def test_flags_are_compared_by_their_meaning():
         "--kv-cache-dtype",
         "auto",
     ]
-    other = ["--quantization=fp8", "--hf-overrides", '{"rope": {"factor": 8}}', "--enforce-eager"]
+    other = [
+        "--quantization=fp8",
+        "--hf-overrides",
+        '{"rope": {"factor": 8}}',
+        "--enforce-eager",
+        "--response-role=assistant",
+    ]
     assert launch.flags_among(one) == launch.flags_among(other) != launch.flags_among(other[:1])
     assert launch.flags_among([*one, "--config", "more.yaml"]) is None
 

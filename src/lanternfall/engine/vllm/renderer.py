@@ -23,12 +23,13 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
-from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.errors import EngineAway, EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
 from lanternfall.protocol.serving import Render
+from lanternfall.protocol.tokens import TOKEN_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +62,10 @@ class _RenderAnswer(Struct):
 
 class _TokenizeAnswer(Struct):
     tokens: list[int]
+
+
+class _Count(Struct):
+    input_tokens: int
 
 
 class _ChatAnswer(Struct):
@@ -109,8 +114,23 @@ class Renderer:
         if not known.habits:
             one, other = [await self._prompt_of(messages=_with_later_system(text)) for text in ("One", "Two")]
             prompts = [await self._prompt_of(messages=_GREETING, reasoning_effort=each) for each in EFFORTS]
-            known.habits = TemplateHabits(one != other, least_effort_of(prompts))
+            is_in_place = await self._own_count(_with_later_system("One")) in (
+                None,
+                len(one or b"") // TOKEN_BYTES,
+            )
+            known.habits = TemplateHabits(one != other and is_in_place, least_effort_of(prompts))
         return known.habits
+
+    async def _own_count(self, messages: list[Body]) -> int | None:
+        """Its own route for Messages joins system messages for some templates that would take them apart."""
+        try:
+            return (
+                await self._client.post("/v1/messages/count_tokens", {"messages": messages}, _Count)
+            ).input_tokens
+        except EngineAway:
+            raise
+        except EngineError:
+            return None
 
     async def _prompt_of(self, **chat: object) -> bytes | None:
         try:
