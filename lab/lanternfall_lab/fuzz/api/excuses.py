@@ -9,7 +9,7 @@ _FAILURES_FOR_AN_ERROR = 2
 _RECOVERY_S = 6.0  # From the end of a fault until its victims are trusted with work again.
 _MARGIN_S = 2.5  # For admission, and for the error that is sent before a deadline.
 _STORE_RETURNS_S = 3.0
-_DEBT_S = 20.0  # For a tenant to pay off the CPU time that its flood took.
+_DEBT_S = 20.0  # Two tenants may each owe 10 s of the one share of the CPU.
 
 
 def may_fail_in_engines(client: Client) -> bool:

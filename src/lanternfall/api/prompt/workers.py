@@ -98,6 +98,7 @@ class TaskPool:
         self.tasks: set[asyncio.Task[None]] = set()
         self._workers = WeakKeyDictionary[Quota, _Worker]()
         self._turns = WeakKeyDictionary[Quota, asyncio.Lock]()
+        self._backlogs = WeakKeyDictionary[Quota, asyncio.Lock]()
 
     def start(
         self, connection: HttpConnection, usage: PoolUsage, amount: int, handle: Callable[[], Awaitable[None]]
@@ -131,9 +132,14 @@ class TaskPool:
 
     async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
         """As `read`, for a task that has already started."""
-        quota, started_s, cpu_s = connection.quota, time.monotonic(), time.thread_time()
+        quota = connection.quota
         if size_bytes > INLINE_BODY_BYTES:
             return await self._workers.setdefault(quota, _Worker()).run(connection, quota, work)
+        if not quota.cpu.is_free(time.monotonic()):
+            # The gate saw none of this cost, and may have let a whole queue in. So it goes on one turn at a time.
+            async with self._backlogs.setdefault(quota, asyncio.Lock()):
+                await asyncio.sleep(0)
+        started_s, cpu_s = time.monotonic(), time.thread_time()
         try:
             return work()
         finally:
