@@ -81,6 +81,11 @@ def unframe(content: bytes) -> tuple[list[PackedFact], int, int]:
     return facts, intact_bytes, end
 
 
+def _has_its_full_length(tail: bytes) -> bool:
+    """A crash cuts a frame short. One that is all there may have been synced and confirmed, and damaged since."""
+    return len(tail) >= _HEADER.size and 0 < _HEADER.unpack_from(tail)[1] <= len(tail) - _HEADER.size
+
+
 async def leave_for_next_run(disk: Disk, facts: list[PackedFact]) -> None:
     """Adds a segment to a folder that no recorder is using."""
     try:
@@ -159,7 +164,8 @@ class Spool:
         except FileNotFoundError:
             content = b""
         facts, intact_bytes, end = unframe(content)
-        is_whole = intact_bytes == end if segment.is_inherited else intact_bytes >= segment.size_bytes
+        is_at_worst_torn = intact_bytes == end and not _has_its_full_length(content[end:])
+        is_whole = is_at_worst_torn if segment.is_inherited else intact_bytes >= segment.size_bytes
         return facts, is_whole and len(content) >= segment.size_bytes
 
     def drop_from_backlog(self, segment: Segment, *, keep_file: bool = False) -> None:
