@@ -51,6 +51,7 @@ class StrictClient:
     ended_s: float = 0.0
     connection: "tuple[StrictApiServer, Request] | None" = None
     connected_s: float = 0.0
+    times_let_go: "Counter[StrictApiServer]" = field(default_factory=Counter)
 
     @property
     def deadline_s(self) -> float:
@@ -131,6 +132,8 @@ class StrictClients:
         ]
         if client.accepted:
             api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
+            # One that has pods only of other models keeps breaking its connection, so a client ejects it.
+            api_servers = [each for each in api_servers if client.times_let_go[each] < 2] or api_servers
         elif client.ask.scheduler:
             api_servers = [each for each in api_servers if each.host.me.name == client.ask.scheduler]
         api_servers = [
@@ -277,6 +280,7 @@ class StrictApiServer(ApiServerInterface):
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):
             client.connection = None  # The watch connects it again.
+            client.times_let_go[self] += 1
         self.cancel(request)
 
     def deliver(self, rows: Rows) -> None:
