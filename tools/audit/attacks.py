@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from random import Random
+from threading import Event
 from urllib.parse import urlsplit
 
 import psutil
@@ -25,6 +26,7 @@ Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 BROKEN = (OSError, EOFError, asyncio.LimitOverrunError)
 LARGEST_BODY_BYTES = 4 * 2**20
 RESUMABLE = "X-Resumable: 1\r\n"
+_BEGINS_WITHIN_S = 120
 _LONG_HEADERS = b"".join(b"X-%d: %b\r\n" % (number, b"x" * 7900) for number in range(100))
 _LETTERS = bytes(97 + byte % 26 for byte in range(256))
 
@@ -249,8 +251,11 @@ class Attack:
         return f"{self.loop.__name__.replace('_', ' ')} by {self.tenant or 'strangers'}"
 
 
-def carry_out(attacker: Attacker, attacks: list[Attack], seconds: float) -> dict[str, int]:
-    """Runs in a process of its own. Gives the count of connections made, and of each status received."""
+def carry_out(attacker: Attacker, attacks: list[Attack], seconds: float, has_begun: Event) -> dict[str, int]:
+    """Runs in a process of its own. Gives the count of connections made, and of each status received.
+
+    Its time counts from its first connection, since at a low priority it can take longer than that just to start.
+    """
 
     async def repeat(attack: Attack) -> None:
         await asyncio.sleep(attacker.rng.random() * attack.clients / 2000)
@@ -260,11 +265,16 @@ def carry_out(attacker: Attacker, attacks: list[Attack], seconds: float) -> dict
             await asyncio.sleep(0.01)
 
     async def run() -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(seconds), asyncio.TaskGroup() as clients:
-                for attack in attacks:
-                    for _ in range(attack.clients):
-                        clients.create_task(repeat(attack))
+        async with asyncio.TaskGroup() as group:
+            clients = [group.create_task(repeat(attack)) for attack in attacks for _ in range(attack.clients)]
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_BEGINS_WITHIN_S):
+                    while attacks and not attacker.seen:
+                        await asyncio.sleep(0.01)
+            has_begun.set()
+            await asyncio.sleep(seconds)
+            for task in clients:
+                task.cancel()
 
     asyncio.run(run())
     return dict(sorted(attacker.seen.items()))

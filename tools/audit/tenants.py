@@ -20,13 +20,12 @@ from pathlib import Path
 from random import Random
 from time import monotonic
 
-from tools.audit import attacks, client
+from tools.audit import attacks, client, watch
 from tools.audit.attacks import Attack, Attacker
 from tools.audit.doors import laptop_with
 from tools.audit.oracle import Oracle, Reply
 from tools.audit.record import Exchange
 from tools.audit.site import Site, running
-from tools.audit.watch import leftovers
 
 TENANTS = {"honest": "", "greedy": "", "limited": "max_streams = 2\nmax_requests_per_s = 2"}
 MAX_FILES = 6000  # For each node, so that the attackers can open more connections than that.
@@ -129,12 +128,18 @@ async def play(
     site: Site, honest: HonestTenant, attacker: Attacker, each: list[Attack], seconds: float
 ) -> bool:
     loop, context = asyncio.get_running_loop(), multiprocessing.get_context("spawn")
-    if each is ALL_AT_ONCE:
-        loop.call_later(seconds * 0.6, os.kill, site.nodes("scheduler")[1]["pid"], signal.SIGKILL)
-    with ProcessPoolExecutor(1, context, become_attacker) as pool:
-        await loop.run_in_executor(pool, os.getpid)  # It has started.
-        attacking = loop.run_in_executor(pool, attacks.carry_out, attacker, each, seconds + 2)
-        exchanges, seen = await honest.offer(seconds), await attacking
+    with context.Manager() as manager, ProcessPoolExecutor(1, context, become_attacker) as pool:
+        has_begun = manager.Event()
+        attacking = loop.run_in_executor(pool, attacks.carry_out, attacker, each, seconds + 2, has_begun)
+        while not (has_begun.is_set() or attacking.done()):
+            await asyncio.sleep(0.01)
+        if each is ALL_AT_ONCE:
+            loop.call_later(seconds * 0.6, os.kill, site.nodes("scheduler")[1]["pid"], signal.SIGKILL)
+        pid = site.nodes("scheduler")[0]["pid"]
+        waited_before_s = watch.waits_s(pid).get(str(pid), 0)
+        exchanges = await honest.offer(seconds)
+        waited_s = watch.waits_s(pid).get(str(pid), 0) - waited_before_s
+        seen = await attacking
     faults = [fault for exchange in exchanges if (fault := fault_of(exchange))]
     waits_s = sorted(
         next((c.at_s for made in e.attempts for c in made.chunks if c.tokens), float("inf"))
@@ -146,6 +151,9 @@ async def play(
     name = "all at once, and a kill" if each is ALL_AT_ONCE else " and ".join(map(str, each)) or "calm"
     print("kept  " if is_kept else "BROKEN", f"{name}: {good_share:.1%} of {len(exchanges)} good", end="")
     print(f", median TTFT {waits_s[len(waits_s) // 2]:.2f} s", {f: faults.count(f) for f in faults} or "")
+    for message in {made.error["message"] for e in exchanges for made in e.attempts if made.error}:
+        print("         the honest tenant was told:", message)
+    print(f"         its scheduler waited {waited_s:.1f} s for a core")
     print("         the attackers saw", seen, flush=True)
     return is_kept
 
@@ -161,7 +169,7 @@ async def audit(file: Path, keys: dict[str, str], options: argparse.Namespace) -
         kept = [await play(site, honest, attacker, each, options.seconds) for each in rounds]
         if options.only in "all at once":
             kept.append(await play(site, honest, attacker, ALL_AT_ONCE, 2 * options.seconds))
-        held = await leftovers(site, within_s=30)
+        held = await watch.leftovers(site, within_s=30)
     print("BROKEN" if held else "kept  ", "Nothing is held once the load has ended.", held or "")
     return bool(kept) and all(kept) and not held
 
