@@ -1,4 +1,4 @@
-"""The load: at each store node, clients that put new keys, fight over one key, append to the log, and read."""
+"""The load at each store node: new keys and bills, a fight over one key, appends to the log, and reads."""
 
 import asyncio
 import random
@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.records.facts import body_of
-from lanternfall.records.jetstream import StoreLog, live_bytes
+from lanternfall.records.jetstream import StoreLog, UsageTable, live_bytes
 from lanternfall.records.log import Kind
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
@@ -20,10 +20,15 @@ _GAP_S = 0.08
 
 async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, history: History) -> None:
     table, log = Table(connection, TABLE), StoreLog(connection, live_bytes(fleet))
+    usage = UsageTable(connection)
 
     async def put() -> None:
         write = history.send("put")
         await confirm(write, table.put(write.mark, b""))
+
+    async def bill() -> None:
+        write = history.send("bill")
+        await confirm(write, usage.put(f"{TABLE}.{write.mark}", b"1", revision=0))
 
     async def swap() -> None:
         entry = await table.get("contested")
@@ -47,6 +52,8 @@ async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, his
             saw = write.number if is_there else None
         elif write.kind == "put":
             saw = write.number if (await table.get(write.mark)).revision else None
+        elif write.kind == "bill":
+            saw = write.number if (await usage.get(f"{TABLE}.{write.mark}")).revision else None
         else:
             saw = min(marks_in((await table.get("contested")).value), default=None)
         history.reads.append(Read(write.number, node, sent_s, time.time(), saw))
@@ -62,4 +69,4 @@ async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, his
                 await act()
             await rest(_GAP_S)
 
-    await asyncio.gather(*map(repeat, (put, swap, append, read, read)))
+    await asyncio.gather(*map(repeat, (put, bill, swap, append, read, read)))

@@ -13,12 +13,14 @@ from typing import Literal
 
 from msgspec import Struct
 
+WriteKind = Literal["put", "swap", "append", "bill"]
+
 _MARK = re.compile(rb"a0d17([0-9a-f]{8})")
 
 
 class Write(Struct):
     number: int
-    kind: Literal["put", "swap", "append"]
+    kind: WriteKind
     sent_s: float
     replaces: int | None = None  # For a swap, the write that it had read.
     confirmed_s: float | None = None
@@ -46,7 +48,7 @@ class History(Struct):
     destroyed: set[int] = set()  # Writes whose last copy was on a disk that the audit destroyed.
     faults: list[tuple[float, str, int, float]] = []
 
-    def send(self, kind: Literal["put", "swap", "append"], replaces: int | None = None) -> Write:
+    def send(self, kind: WriteKind, replaces: int | None = None) -> Write:
         self.writes.append(Write(len(self.writes), kind, time.time(), replaces))
         return self.writes[-1]
 

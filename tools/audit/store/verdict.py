@@ -7,20 +7,21 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import get_args
 
 from nats.errors import Error as NatsError
 
-from lanternfall.records.jetstream import stream_name
+from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
-from tools.audit.store.history import History, marks_in
+from tools.audit.store.history import History, WriteKind, marks_in
 
 _BATCH, _IN_FLIGHT = 500, 30
 
 
-_STREAMS = [TABLE, *map(stream_name, range(PARTITIONS))]
+_STREAMS = [TABLE, USAGE_TABLE, *map(stream_name, range(PARTITIONS))]
 
 
 def stale_reads(history: History) -> list[str]:
@@ -54,7 +55,7 @@ async def _stuck(connections: Sequence[StoreConnection], history: History, heale
     if absent := [node for node, connection in enumerate(connections) if not connection.is_up]:
         return [f"stuck: nodes {absent} are not admitted"]
     kinds = {write.kind for write in history.writes if write.confirmed_s and write.sent_s > healed_s}
-    if len(kinds) < 3:
+    if kinds != set(get_args(WriteKind)):
         return [f"stuck: only {sorted(kinds)} are confirmed"]
     for stream in (*_STREAMS, "control", "members"):
         info = {}
