@@ -183,8 +183,11 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
         outcomes.never_denies.__doc__,
     }
     assert outcomes.never_denies.__doc__ in judged(before_shipping, status="cancelled", final=False)
-    assert not judged(before_shipping, **unknown)
-    assert judged(after_shipping, **unknown) == {outcomes.is_known.__doc__}
+    assert (
+        judged(before_shipping, **unknown) == judged(after_shipping, **unknown) == {outcomes.is_known.__doc__}
+    )
+    assert not judged(before_shipping, status="unknown", usage_in_doubt=True)
+    assert judged(after_shipping, status="unknown", usage_in_doubt=True) == {outcomes.is_true.__doc__}
     assert judged(before_shipping, transport=None) == {outcomes.is_true.__doc__}
     assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
 

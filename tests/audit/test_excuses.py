@@ -324,8 +324,10 @@ def test_an_orderly_stop_leaves_no_outcome_unknown(what, victim, others, excuses
     record, _ = alone("quitting", done=False, closed="left")
     freeze(record, victim, 2, 14, None)
     record.faults = [Fault(what, 2, 22, [victim]), *others]
-    amend(record, status="unknown", final=False)
-    assert broken(record) == (set() if excuses else {outcomes.is_known.__doc__})
+    amend(record, status="unknown", usage_in_doubt=True)
+    assert broken(record) == (set() if excuses else {outcomes.is_true.__doc__})
+    amend(record, final=False)
+    assert broken(record) == {outcomes.is_known.__doc__}
 
 
 def test_an_sdk_call_that_ends_late_is_excused_only_if_it_cannot_leave_a_frozen_scheduler():
@@ -344,10 +346,7 @@ def test_the_shipped_client_must_complete_a_call_that_is_not_streamed():
     assert list(sdks.shipped_client_completes(record, exchange))
 
 
-@pytest.mark.parametrize(("from_s", "asked_until_s"), [(0, 100), (-580, 246)], ids=["briefly", "at length"])
-async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_and_no_longer(
-    monkeypatch, from_s, asked_until_s
-):
+async def test_an_unknown_outcome_is_asked_for_until_it_is_long_overdue(monkeypatch):
     async def sleep(for_s):
         now_s[0] += max(for_s, 0)
 
@@ -356,13 +355,13 @@ async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_an
 
     (record, exchange), now_s = alone("quitting", done=False, closed="left"), [3]
     record.until_s, record.faults, exchange.lookups = 20, [Fault("partition", 15, 60, [])], []
-    record.from_s, clients = from_s, traffic.Traffic(None, ORACLE, record, Random(0), 40)
+    clients = traffic.Traffic(None, ORACLE, record, Random(0), 40)
     with monkeypatch.context() as patch:
         patch.setattr(traffic, "monotonic", lambda: now_s[0])
         patch.setattr(asyncio, "sleep", sleep)
         patch.setattr(clients, "look_up", look_up)
         await clients.ask_request_log(exchange)
-    assert asked_until_s < now_s[0] <= asked_until_s + 5
+    assert 246 < now_s[0] <= 251
     assert any("had no final outcome" in line for line in outcomes.is_known(record, exchange))
 
 

@@ -25,6 +25,7 @@ BURST_PROMPT_TOKENS = 100_000
 
 async def observe(file: Path, options: argparse.Namespace, record: Record) -> None:
     site = Site(file)
+    record.has_emulated_links = not options.cluster and len(site.listing["fleet"]["regions"]) > 1
     oracle = Oracle.load(site.listing["fleet"]["tokenizer"])
     traffic = Traffic(site, oracle, record, Random(options.seed), options.deadline)
     async with site.http, asyncio.TaskGroup() as tasks:

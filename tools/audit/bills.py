@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
 from time import monotonic
 
 from tools.audit.causes import hindered
@@ -58,7 +59,7 @@ def totals_add_up(record: Record) -> Iterator[str]:
     if record.billed is None:
         yield EXCUSED + "this run did not read it"
         return
-    final, unseen = Counter[str](), Counter[str]()
+    final, unseen, unseen_prompts = Counter[str](), Counter[str](), list[int]()
     for exchange in _sent(record):
         if outcome := final_outcome(exchange):
             usage = outcome["usage"]
@@ -74,9 +75,21 @@ def totals_add_up(record: Record) -> Iterator[str]:
         elif not exchange.attempts[0].request_id:  # It may have been served, and cannot be looked up.
             counts = 1, exchange.prompt_tokens, exchange.prompt_tokens, len(exchange.expected.tokens)
             unseen.update(dict(zip(_TOTALS, counts, strict=True)))
+            unseen_prompts.append(exchange.prompt_tokens)
     for name in _TOTALS:
         if not final[name] <= (billed := record.billed.get(name, 0)) <= final[name] + unseen[name]:
             yield f"it has {billed} {name}, for {final[name]} in outcomes and up to {unseen[name]} unanswered"
+            return
+    requests, tokens = (record.billed.get(name, 0) - final[name] for name in ("requests", "prompt_tokens"))
+    if not _is_sum_of(tokens, requests, unseen_prompts):
+        yield f"it has {tokens} prompt tokens beyond the outcomes, and no {requests} unanswered requests have those"
+
+
+def _is_sum_of(total: int, count: int, amounts: list[int]) -> bool:
+    sums = [1] + [0] * count  # Bit N of the entry at K says whether K of the amounts add up to N.
+    for amount in amounts:
+        sums[1:] = [more | fewer << amount for fewer, more in pairwise(sums)]
+    return bool(sums[count] >> total & 1)
 
 
 def _left_an_open_stream(record: Record, exchange: Exchange) -> bool:

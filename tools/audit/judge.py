@@ -22,9 +22,8 @@ def within_limits(record: Record) -> Iterator[str]:
     """5. No pod reports more memory than it has, and no link's meter a second over its share."""
     yield from dict.fromkeys(record.excesses)
     for meter in LIMITS.keys() - record.meters_read.keys():
-        yield (
-            EXCUSED * (meter == "lanternfall_wire_violations") + f"no node showed {meter}"
-        )  # Only emulated links do.
+        has_none = meter == "lanternfall_wire_violations" and not record.has_emulated_links
+        yield EXCUSED * has_none + f"no node showed {meter}"
 
 
 def schedulers_keep_running(record: Record) -> Iterator[str]:
@@ -48,7 +47,7 @@ def serves_without_a_store(record: Record) -> Iterator[str]:
             yield f"only {served} of {len(sent)} completed"
         for exchange in sent:
             made = exchange.attempts[0]
-            if made.status in (200, 504) or exchange.allowed_s < streams.FAILOVER_S:
+            if made.status in (200, 504) or (made.status == 429 and exchange.allowed_s < streams.FAILOVER_S):
                 continue  # The other checks have the first kind, and the second may be refused for want of time.
             during = made.sent_s - POD_START_S, made.closed_s + PULSE_GAP_S
             is_short = made.status and faults_during(record, *during, "prefill", "decode", "partition")

@@ -5,7 +5,7 @@ from math import ceil, inf
 
 from tools.audit.causes import PULSE_GAP_S, faults_during, hindered, starved_s, strikes
 from tools.audit.record import Attempt, Exchange, Fault, Json, Record
-from tools.audit.streams import EXCUSED, may_not_know_its_hit
+from tools.audit.streams import EXCUSED, delivered, may_not_know_its_hit
 
 REQUEST_LOG_DUE_S = 30  # After the deadline.
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
@@ -64,9 +64,21 @@ def lost_connections(record: Record, exchange: Exchange) -> list[Attempt]:
         for stop in stops
         if made.scheduler in stop.victims
         and stop.until_s >= (made.closed_s if ending else made.sent_s)
-        and never_calm(record, _ended_by_s(exchange, made), stop.from_s)
+        and _may_lose(record, stop, made.scheduler, _ended_by_s(exchange, made))
         and not was_orderly(record, stop)
     ]
+
+
+def _may_lose(record: Record, stop: Fault, scheduler: str, ended_s: float) -> bool:
+    """An end is soon on two disks or in the store, unless its scheduler is hindered. A wipe takes disks too."""
+    saving = ended_s, ended_s + RECEIPT_S
+    is_at_risk = (
+        stop.from_s < saving[1]
+        or "wipe" in stop.what
+        or hindered(record, scheduler, *saving)
+        or store_troubled(record, *saving)
+    )
+    return is_at_risk and never_calm(record, ended_s, stop.from_s)
 
 
 def _lost_its_receipt(record: Record, exchange: Exchange) -> bool:
@@ -104,16 +116,19 @@ def troubled(record: Record, from_s: float, until_s: float) -> bool:
     return bool(schedulers) or store_troubled(record, from_s, until_s)
 
 
-def has_settled(record: Record, at_s: float) -> bool:
-    """Whether the faults ended so long ago that any outcome which is ever to be final must be so by now."""
-    ended_s = max([record.until_s, *(fault.until_s for fault in record.faults)])
-    return at_s > ended_s + RECOVERY_S + REQUEST_LOG_DUE_S
+def _awaits_a_scheduler(record: Record, exchange: Exchange) -> bool:
+    """Whether a scheduler that lost one of its connections is still away. Only its restart settles that."""
+    asked_s = max((lookup.at_s for lookup in exchange.lookups), default=0)
+    return any(
+        max(record.pulses.get(made.scheduler, ()), default=0) < asked_s - REQUEST_LOG_DUE_S
+        for made in lost_connections(record, exchange)
+    )
 
 
 def is_known(record: Record, exchange: Exchange) -> Iterator[str]:
     """Any scheduler has any accepted request's final outcome within 30 s of its deadline, or cause not to know."""
     completed = any(made.completed for made in exchange.attempts)
-    may_stay = any(lookup.unknown for lookup in exchange.lookups) and may_stay_unknown(record, exchange)
+    may_stay = may_stay_unknown(record, exchange) and _awaits_a_scheduler(record, exchange)
     for lookup in exchange.lookups:
         asked = f"{lookup.scheduler}, asked {lookup.at_s - exchange.deadline_s:+.0f} s from the deadline,"
         overdue = (
@@ -151,14 +166,22 @@ def never_denies(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def _too_late_to_fetch(record: Record, exchange: Exchange, resume: Attempt) -> bool:
     left_s, during = exchange.deadline_s - resume.sent_s, (resume.sent_s, resume.closed_s)
-    is_held_up = faults_during(record, resume.sent_s - RECOVERY_S, resume.closed_s) or any(
-        starved_s(record, name, *during) > PULSE_GAP_S / 2 for name in record.pulses
+    schedulers = {made.scheduler for made in exchange.attempts}
+    is_held_up = store_troubled(record, *during) or any(
+        strikes(record, name, resume.sent_s - RECOVERY_S, resume.closed_s)
+        or starved_s(record, name, *during) > PULSE_GAP_S / 2
+        for name in schedulers
     )
     return left_s < (LAST_FETCH_IN_TROUBLE_S if is_held_up else LAST_FETCH_S)
 
 
 def final_outcome(exchange: Exchange) -> Json | None:
     return next((lookup.body for lookup in exchange.lookups if lookup.final), None)
+
+
+def _received(exchange: Exchange, lost: list[Attempt]) -> int:
+    """Returns how far it got on its other connections."""
+    return max((delivered(made)[0].stop for made in exchange.attempts if made not in lost), default=0)
 
 
 def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
@@ -195,6 +218,10 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         whole = {"prompt_tokens": exchange.prompt_tokens, "completion_tokens": len(exchange.expected.tokens)}
         if (usage := outcome["usage"]) and any(usage[name] > most for name, most in whole.items()):
             yield f"its usage is {usage}, though the whole request has {whole}"
+        unserved = [made for made in exchange.attempts if not delivered(made)[1]]
+        had = _received(exchange, lost_connections(record, exchange) + unserved)
+        if usage and usage["completion_tokens"] < had:
+            yield f"its usage is {usage}, and connections that were not lost delivered {had}"
         return
     if status not in possible:
         yield f"it is {status} ({outcome['error']}), not {possible}"
@@ -203,14 +230,7 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     lacks_receipt = status == "completed" and _lost_its_receipt(record, exchange)
     if outcome.get("usage_in_doubt") and not (lost or lacks_receipt):
         yield "its usage is in doubt, though no connection's end was lost"
-    received = max(
-        (
-            (made.after.tokens if made.after else 0) + sum(len(chunk.tokens) for chunk in made.chunks)
-            for made in exchange.attempts
-            if made not in lost
-        ),
-        default=0,
-    )
+    received = _received(exchange, lost)
     if counts[1] < received:
         yield f"its usage is {counts[1]} tokens, and its client has {received}"
     if status == "completed" and counts != (exchange.prompt_tokens, len(exchange.expected.tokens)):
@@ -224,7 +244,7 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         yield f"it finished with {outcome['finish_reason']}"
 
 
-def _cache_hit(usage: Json | None) -> int | None:
+def cache_hit(usage: Json | None) -> int | None:
     hit: int | None = (usage or {}).get("prompt_tokens_details", {}).get("cached_tokens")
     return hit
 
@@ -236,10 +256,10 @@ def hit_is_real(record: Record, exchange: Exchange) -> Iterator[str]:
         return
     # A resume from before the first token may compute that again, and then has a true hit of its own.
     may_differ = [made for made in exchange.attempts if may_not_know_its_hit(exchange, made)]
-    told = [_cache_hit(made.usage) for made in exchange.attempts if made.completed and made not in may_differ]
-    recorded = _cache_hit(outcome["usage"])
+    told = [cache_hit(made.usage) for made in exchange.attempts if made.completed and made not in may_differ]
+    recorded = cache_hit(outcome["usage"])
     if may_differ and _steps(outcome, "resumed"):
-        is_agreed = not first.completed or recorded in [*told, *(_cache_hit(m.usage) for m in may_differ)]
+        is_agreed = not first.completed or recorded in [*told, *(cache_hit(m.usage) for m in may_differ)]
     else:
         is_agreed = recorded in told or not told
     if len(set(told)) > 1 or not is_agreed:

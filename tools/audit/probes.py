@@ -16,6 +16,7 @@ from tools.audit.traffic import Traffic
 from tools.audit.watch import leftovers
 
 PATH = "/v1/completions"
+BLOCK_TOKENS = 128
 
 
 def long_reply(traffic: Traffic) -> Exchange:
@@ -116,6 +117,19 @@ async def lost_endings(traffic: Traffic) -> str | None:
     return next(chain(*complaints), None)
 
 
+async def repeated_prompts(traffic: Traffic) -> str | None:
+    """A prompt that is sent again and again is soon reported as a cache hit."""
+    prompt, scheduler = traffic.oracle.alphabet[:1000], traffic.site.nodes("scheduler")[0]
+    body = traffic.options("quitting") | {"prompt": prompt, "max_tokens": 2}
+    for _ in range(30):
+        exchange = Exchange("plain", PATH, body, len(prompt), traffic.oracle.reply(prompt, body), 60)
+        traffic.record.probed.append(exchange)
+        made = await client.attempt(traffic.site, exchange, scheduler, None, None)
+        if (outcomes.cache_hit(made.usage) or 0) >= len(prompt) - BLOCK_TOKENS:
+            return None
+    return f"its usage is still {made.usage}"
+
+
 PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (
     alphabet,
     bad_input,
@@ -123,4 +137,5 @@ PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (
     forged_ids,
     disconnects,
     lost_endings,
+    repeated_prompts,
 )

@@ -137,6 +137,7 @@ class Record:
     # At each pulse, the time for which that scheduler and the auditor have so far been kept from running.
     starved: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     memory: list[Reading] = field(default_factory=list)
+    has_emulated_links: bool = False  # Only those have meters.
     excesses: list[str] = field(default_factory=list)  # Meters that read over a limit.
     meters_read: dict[str, int] = field(default_factory=dict)
     probes: dict[str, str | None] = field(default_factory=dict)  # Each probe's complaint, if any.

@@ -41,6 +41,7 @@ from tools.audit.watch import scrape
 
 FAULT_EVERY_S, PUBLISH_EVERY_S = 7, 11
 SHORT_S, DEADLINE_S, DEFAULT_DEADLINE_S = 6, 40, 600  # The last is not sent.
+WAKING_S = 2
 
 
 def fleet_file(version: int) -> str:
@@ -143,12 +144,24 @@ def shipped_client_completes(record: Record, exchange: Exchange) -> Iterator[str
 def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
     """Every call ends before its deadline, unless the stock SDK is then waiting for a frozen scheduler."""
     if (late_s := exchange.attempts[0].closed_s - exchange.deadline_s) > 0:
-        is_frozen = faults_during(record, exchange.deadline_s - 1, exchange.deadline_s, "SIGSTOP scheduler")
-        excused = bool(is_frozen) and exchange.manner.startswith("stock")
+        excused = exchange.manner.startswith("stock") and _awaited_a_frozen_scheduler(record, exchange)
         yield (
             EXCUSED * excused
             + f"it ended {late_s:.2f} s late, with {exchange.attempts[0].error or 'its reply'}"
         )
+
+
+def _awaited_a_frozen_scheduler(record: Record, exchange: Exchange) -> bool:
+    """Only its record says which scheduler a proxy chose. One that it reached frozen starts its deadline late."""
+    made = exchange.attempts[0]
+    steps = [step for lookup in exchange.lookups for step in lookup.body.get("timeline", ())]
+    served_by = {step["scheduler"] for step in steps if "scheduler" in step}
+    for freeze in faults_during(record, exchange.deadline_s - 1, exchange.deadline_s, "SIGSTOP scheduler"):
+        was_sent_into_it = made.sent_s > freeze.from_s - WAKING_S
+        is_its_own = was_sent_into_it or not served_by or not served_by.isdisjoint(freeze.victims)
+        if is_its_own and made.closed_s < freeze.until_s + WAKING_S + exchange.allowed_s * was_sent_into_it:
+            return True
+    return False
 
 
 async def observe(file: Path, options: argparse.Namespace, out: Path) -> Record:

@@ -14,6 +14,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import aiohttp
+import msgspec
 
 from tools.audit.record import Json
 
@@ -40,6 +41,9 @@ class Site:
             connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=trust),
             timeout=aiohttp.ClientTimeout(),
             trace_configs=[tracing],
+            json_serialize=lambda body: msgspec.json.encode(
+                body
+            ).decode(),  # Quick enough to overload a fleet.
         )
         self.key = {"Authorization": "Bearer " + self.listing["api_key"]}
 

@@ -5,13 +5,25 @@ A line that begins with `EXCUSED` is a case that the documents name as a limit. 
 
 from collections.abc import Iterator
 
-from tools.audit.causes import PULSE_GAP_S, has_a_pod, hindered, strikes
-from tools.audit.client import bookmarks
+from tools.audit.causes import (
+    POD_START_S,
+    PULSE_GAP_S,
+    faults_during,
+    has_a_pod,
+    hindered,
+    starved_s,
+    strikes,
+)
+from tools.audit.client import SILENCE_S, bookmarks
 from tools.audit.record import Attempt, Exchange, Record
 
 EXCUSED = "(a documented limit) "
 MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler runs.
 FAILOVER_S = 30  # A deadline that leaves time for any of the audit's faults.
+CALM_START_S, TOKEN_S = (
+    5,
+    0.05,
+)  # With no fault, a reply needs only this long to begin, and then for each token.
 
 
 def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
@@ -66,7 +78,7 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
         yield from _late_for_connecting(record, exchange, last)
         return
     troubled = any(
-        hindered(record, made.scheduler, made.sent_s, made.closed_s + PULSE_GAP_S)
+        _was_held_up(record, made)
         for made in exchange.attempts
         if made.closed_s > exchange.deadline_s - 1 or made is last
     )
@@ -80,6 +92,12 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
     )
     is_owed = any_ran and exchange.allowed_s >= MIN_DEADLINE_S
     yield EXCUSED * (troubled and not is_owed) + f"{how}, at {last.scheduler}"
+
+
+def _was_held_up(record: Record, made: Attempt) -> bool:
+    """Whether its scheduler was hindered as it ended. Earlier trouble explains no late or missing ending."""
+    from_s = max(made.sent_s, made.closed_s - SILENCE_S - PULSE_GAP_S)
+    return hindered(record, made.scheduler, from_s, made.closed_s + PULSE_GAP_S)
 
 
 def _late_for_connecting(record: Record, exchange: Exchange, last: Attempt) -> Iterator[str]:
@@ -103,7 +121,8 @@ def answers_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
         return
     # It has only the one scheduler. What befell that counts if it was there when the answer was due, or broke off.
     due_s = min(made.closed_s, exchange.deadline_s)
-    if not hindered(record, made.scheduler, due_s - 1, made.closed_s + PULSE_GAP_S):
+    from_s = max(due_s - 1, made.closed_s - SILENCE_S - PULSE_GAP_S)
+    if not hindered(record, made.scheduler, from_s, made.closed_s + PULSE_GAP_S):
         late_s = made.closed_s - exchange.deadline_s
         yield f"answered {late_s:.2f} s late" if is_answered else f"its connection ended {made.closed}"
     elif is_answered:
@@ -190,10 +209,25 @@ def stays_ended(record: Record, exchange: Exchange) -> Iterator[str]:
 
 
 def fails_over(record: Record, exchange: Exchange) -> Iterator[str]:
-    """A short reply with half a minute or more to spare completes, whatever fails meanwhile."""
+    """A short reply completes if nothing fails and it has the time, or else if it has half a minute."""
     ran_out = (ending := exchange.ending) and not ending.completed
-    if exchange.allowed_s >= FAILOVER_S and (ran_out or exchange.attempts[0].status == 504):
+    if (ran_out or exchange.attempts[0].status == 504) and _had_time(record, exchange):
         yield "it ran out of time"
+
+
+def _had_time(record: Record, exchange: Exchange) -> bool:
+    if exchange.allowed_s >= FAILOVER_S:
+        return True
+    during = exchange.attempts[0].sent_s, exchange.deadline_s
+    faults = faults_during(record, during[0] - POD_START_S, during[1])
+    is_squeezed = any(
+        each.what == "link" and each.from_s < during[1] for each in record.faults
+    )  # That lasts.
+    if is_squeezed or any(not each.what.endswith(("store", "controller")) for each in faults):
+        return False
+    lost_s = sum(starved_s(record, name, *during) for name in {made.scheduler for made in exchange.attempts})
+    tokens = len(exchange.expected.tokens) * len(exchange.attempts)  # A resume may go back to the start.
+    return exchange.allowed_s - lost_s >= CALM_START_S + tokens * TOKEN_S
 
 
 def keeps_alive(record: Record, exchange: Exchange) -> Iterator[str]:

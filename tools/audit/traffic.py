@@ -13,7 +13,7 @@ from time import monotonic
 
 from tools.audit import client
 from tools.audit.oracle import Oracle, state_of
-from tools.audit.outcomes import REQUEST_LOG_DUE_S, has_settled
+from tools.audit.outcomes import REQUEST_LOG_DUE_S
 from tools.audit.record import Bookmark, Exchange, Json, Lookup, Record
 from tools.audit.site import Site
 
@@ -29,8 +29,10 @@ MANNERS = {
 REQUEST_LOG_TIMEOUT_S = 180  # Beyond when an outcome is due, for a store that is away.
 TIGHT_S = 15  # The deadline of two requests in five, so that some fall in the middle of a failover.
 BURST_REFUSALS = 50  # Enough to end a burst.
+_BURST_AT_ONCE = (
+    5  # On a crowded machine, one request for each turn of the loop is too few to overload a fleet.
+)
 _PREFIX_STEP_TOKENS = 32
-_BRIEF_RUN_S = 60  # A longer one has time to see whether an `unknown` turns into something false.
 
 
 def prefixes(tokens: list[int]) -> Iterator[int]:
@@ -80,10 +82,11 @@ class Traffic:
             refused += exchange.attempts[0].status == 429
 
         async with asyncio.TaskGroup() as clients:
-            for _ in range(most):
+            for number in range(most):
                 if refused < BURST_REFUSALS:
                     clients.create_task(send(self.rng.choices(self.oracle.alphabet, k=4)))
-                    await asyncio.sleep(0.01)
+                    if number % _BURST_AT_ONCE == 0:
+                        await asyncio.sleep(0.01 * _BURST_AT_ONCE)
         return None if refused else f"none of {most} was refused, so nothing was shown"
 
     def options(self, manner: str) -> Json:
@@ -194,10 +197,7 @@ class Traffic:
             await self.look_up(exchange)
             if sum(lookup.final for lookup in exchange.lookups) >= 2:
                 return
-            if not (last := exchange.lookups[-1]).final:
-                is_brief = self.record.until_s - self.record.from_s < _BRIEF_RUN_S
-                if is_brief and last.unknown and has_settled(self.record, last.at_s):
-                    return  # The judge says whether it may stay so.
+            if not exchange.lookups[-1].final:
                 await asyncio.sleep(5)
 
     async def look_up(self, exchange: Exchange) -> None:

@@ -24,7 +24,8 @@ PROMISES = {
 }
 
 Breach = tuple[int, str]  # The promise, and how it was broken.
-_MAX_MARGIN_S = 2.5  # Twice the most by which a scheduler may end a stream before its deadline.
+# An error is sent up to 1.25 s early, and a resume is not begun 0.2 s before that. Clocks may differ by 0.25 s.
+_MAX_MARGIN_S = 1.25 + 0.2 + 0.25
 
 
 @dataclass

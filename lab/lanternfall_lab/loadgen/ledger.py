@@ -14,7 +14,7 @@ from lanternfall_lab.workloads.drill import STEP_S
 from lanternfall_lab.workloads.target_traffic import FLOODER
 
 _COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
-# A request that was accepted and did not complete, or was never answered, may be billed for any part of its reply.
+# A request that was accepted and did not complete, or was never answered, may be billed for part of its reply.
 _RECEIVED, _UNFINISHED = "received", "unfinished"
 
 
@@ -36,18 +36,25 @@ def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) 
     fate = f"refused ({attempts[-1].error or 'no answer'})" if verdict == "refused" and attempts else verdict
     key = f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{fate}/{model}"
     add_counts(counters.timeline, [(key, 1)])
+    tokens, has_failed = (
+        len(call.reply),
+        len(attempts) == 1 and attempts[0].status == 200 and attempts[0].error,
+    )
     if verdict in COMPLETED:
         kind, cached_tokens = _RECEIVED, client.transcript.cached_tokens or 0
+    elif has_failed:  # It read all that was written, and is billed for just that.
+        tokens = len(attempts[0].tokens)
+        kind, cached_tokens = _RECEIVED if tokens else _UNFINISHED, 0
     elif any(attempt.status in (200, None) for attempt in attempts):
         kind, cached_tokens = _UNFINISHED, call.prompt_tokens
     else:
         return
     keys = (f"{kind}/{column}/{PREFIX}{arrival.tenant}/{model}" for column in _COLUMNS)
-    amounts = 1, call.prompt_tokens, cached_tokens, len(call.reply)
+    amounts = 1, call.prompt_tokens, cached_tokens, tokens
     add_counts(counters.receipts, zip(keys, amounts, strict=True))
-    # A resume may not learn a hit that is billed. One connection reports what it records, even if its reply moved.
+    # A resume or a failure may not learn a hit that is billed.
     was_resumed = any(attempt.resumed_after is not None for attempt in attempts)
-    if kind == _RECEIVED and was_resumed and client.transcript.cached_tokens is None:
+    if has_failed or (kind == _RECEIVED and was_resumed and client.transcript.cached_tokens is None):
         key = f"{_UNFINISHED}/cached_tokens/{PREFIX}{arrival.tenant}/{model}"
         add_counts(counters.receipts, [(key, call.prompt_tokens)])
 

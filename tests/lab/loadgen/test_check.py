@@ -33,6 +33,7 @@ CASES = {
     "a clean close with no ending": ([CUT_OFF | {"closed_cleanly": True}, RESUMED], {3}),
     "a resume under another id": ([CUT_OFF, RESUMED | {"request_id": "s"}], {3}),
     "a refused resume": ([CUT_OFF, REFUSED | {"resumed_after": 2}, RESUMED], {4}),
+    "an error that is a second too early": ([FAILED | {"ended_s": 7.75}], {4}),
     "an error with most of its time left": ([FAILED | {"ended_s": 2}], {4}),
     "a refusal with no advice": ([REFUSED | {"retry_after": None}], {4}),
     "a crash at admission": ([REFUSED | {"status": 500}], {4}),

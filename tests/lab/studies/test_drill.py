@@ -85,6 +85,18 @@ def test_only_a_resume_may_be_billed_for_a_hit_that_it_was_not_told(resumed_afte
     assert compare_usage(counters.receipts, [row])["cached_tokens"].accounts_that_differ == differing
 
 
+@pytest.mark.parametrize(("billed", "differing"), [(1, 1), (2, 0), (3, 1)])
+def test_a_stream_that_was_read_to_its_error_is_billed_for_just_what_it_had(billed, differing):
+    arrival = SimpleNamespace(at_s=0, region="us-east", tenant="a")
+    client = SimpleNamespace(
+        call=SimpleNamespace(arrival=arrival, prompt_tokens=100, reply=[1, 2, 3, 4]),
+        transcript=ReplyTranscript([Attempt("", 0, None, 200, tokens=[1, 2], error="deadline_exceeded")]),
+    )
+    note(counters := ScoreCounters(0), client, "error", "m")
+    row = replace(Row("1", f"{PREFIX}a", "m", 1, 0, 0, 0, 0, 0, 0), completion_tokens=billed)
+    assert compare_usage(counters.receipts, [row])["completion_tokens"].accounts_that_differ == differing
+
+
 def test_a_bill_that_goes_to_the_wrong_tenant_differs_for_both():
     usage = compare_usage({"received/requests/a/m": 1}, [Row("1", "b", "m", 1, 0, 0, 0, 0, 0, 0)])
     assert usage["requests"].accounts_that_differ == 2
