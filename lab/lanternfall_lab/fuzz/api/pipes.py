@@ -12,7 +12,7 @@ import httptools
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall_lab.fuzz.api.loop import LoopHost
 
-_ESTABLISHED = SimpleNamespace(setsockopt=lambda *_: None, getsockopt=lambda *_: b"\1\0\0\0")
+_ESTABLISHED, _CLOSE_WAIT = b"\1\0\0\0", b"\x08\0\0\0"
 
 
 class Pipe(asyncio.Transport):
@@ -68,7 +68,12 @@ class Pipe(asyncio.Transport):
         return self._is_closing
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        return _ESTABLISHED if name == "socket" and isinstance(self._protocol, HttpConnection) else default
+        if name != "socket" or not isinstance(self._protocol, HttpConnection):
+            return default
+        return SimpleNamespace(setsockopt=lambda *_: None, getsockopt=self._tcp_state)
+
+    def _tcp_state(self, *_: object) -> bytes:
+        return _CLOSE_WAIT if self.other.is_closing() else _ESTABLISHED
 
     def get_write_buffer_size(self) -> int:
         return 0
