@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from threading import Event
 
 import psutil
 
@@ -39,7 +40,9 @@ async def hoarded(site: Site, keys: dict[str, str]) -> AsyncIterator[str]:
         if attack.loop is attacks.unfinished_handshakes and not attacker.ca_file:
             continue
         attacker, before, added_mb = Attacker.of(site, keys), resident_mb(site), (0.0, "")
-        attacking = asyncio.create_task(asyncio.to_thread(attacks.carry_out, attacker, [attack], ATTACK_S))
+        attacking = asyncio.create_task(
+            asyncio.to_thread(attacks.carry_out, attacker, [attack], ATTACK_S, Event())
+        )
         while not attacking.done():
             added_mb = max(added_mb, *((now - before[name], name) for name, now in resident_mb(site).items()))
             await asyncio.sleep(0.2)
