@@ -1,4 +1,4 @@
-"""For real engines a body is parsed in a task, after the gate has let it in, so the gate cannot keep turns short."""
+"""For real engines a body is parsed in a task, whose cost the gate does not see."""
 
 import asyncio
 import time
