@@ -1,4 +1,4 @@
-# Envoy as the front of one region. Replace the addresses at the end, and add TLS to the listener.
+# Envoy as the front of one region. Replace the schedulers' addresses, and add TLS to the first listener.
 #
 #     envoy -c deploy/envoy/front.yaml
 #
@@ -6,9 +6,22 @@
 # region if too few are left here. It cannot resume a stream that has begun: the client does that, through this front.
 static_resources:
   listeners:
+    # After `Connection: close`, the HTTP filter closes its socket at once, and the kernel soon discards what a slow
+    # reader has left of the reply. So the socket belongs to this listener, which keeps it until the client closes.
     - name: front
       address:
         socket_address: {address: 0.0.0.0, port_value: 8000}
+      socket_options: [{description: SO_KEEPALIVE on Linux, level: 1, name: 9, int_value: 1}]
+      filter_chains:
+        - filters:
+            - name: envoy.filters.network.tcp_proxy
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.network.tcp_proxy.v3.TcpProxy
+                stat_prefix: sockets
+                cluster: requests
+                idle_timeout: 172800s  # Raise this if your deadlines are longer than two days.
+    - name: requests
+      address: &requests {pipe: {path: "@lanternfall-envoy"}}  # Two Envoys on one machine need two names.
       filter_chains:
         - filters:
             - name: envoy.filters.network.http_connection_manager
@@ -141,3 +154,9 @@ static_resources:
             lb_endpoints:
               - endpoint: {address: {socket_address: {address: scheduler-0.us-central.example, port_value: 8000}}}
               - endpoint: {address: {socket_address: {address: scheduler-1.us-central.example, port_value: 8000}}}
+    - name: requests
+      circuit_breakers:
+        thresholds: [{max_connections: 400000, max_pending_requests: 50000}]
+      load_assignment:
+        cluster_name: requests
+        endpoints: [{lb_endpoints: [{endpoint: {address: *requests}}]}]

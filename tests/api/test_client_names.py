@@ -2,14 +2,14 @@
 
 import asyncio
 import socket
+import sys
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import httpx2
-import openai
 import pytest
 
 from lanternfall.client import ResumingTransport, connect, connect_async, names
@@ -94,20 +94,25 @@ def test_the_blocking_client_goes_on_to_a_names_next_address(dns, port, monkeypa
     assert reply.id == f"a.test:{port}"
 
 
-def test_no_real_thread_looks_a_name_up_for_a_green_socket(dns, port, monkeypatch):
+def test_a_green_socket_has_its_look_up_timed_by_its_own_library_and_on_no_real_thread(
+    dns, port, monkeypatch
+):
+    limits_s = []
+    gevent = SimpleNamespace(Timeout=lambda seconds, _: nullcontext(limits_s.append(seconds)))
     monkeypatch.setattr(socket.socket, "__module__", "gevent._socket3")
-    monkeypatch.delattr(names, "_look_up")
+    monkeypatch.setitem(sys.modules, "gevent", gevent)
+    monkeypatch.setattr(
+        names, "threading", SimpleNamespace(Event=threading.Event, get_ident=threading.get_ident)
+    )
     assert post(port, deadline_ms=20_000).status_code == 200
+    assert limits_s and max(limits_s) < 20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="there is no way into a transport of another kind"
-)
 def test_the_deadline_covers_a_look_up_by_any_transport(dns, port):
-    dns.takes_s, began_s = 1.5, time.monotonic()
+    dns.takes_s, began_s = 9, time.monotonic()
     with httpx2.HTTPTransport() as own:
         post(port, deadline_ms=500, inner=httpx2.MockTransport(own.handle_request))
-    assert time.monotonic() - began_s < 1.5
+    assert time.monotonic() - began_s < 9
 
 
 def test_a_name_that_does_not_exist_is_an_error_of_connecting(dns, port):
@@ -130,9 +135,6 @@ def test_the_asyncio_client_finds_a_scheduler_though_a_look_up_outlasts_a_probe(
     assert ask_async(port) in (f"a.test:{port}", f"b.test:{port}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=openai.APIConnectionError, reason="a new call gets one round of probes"
-)
 def test_a_new_call_with_no_retries_outlasts_a_slow_look_up(dns, port):
     dns.takes_s = 4.5  # A client that was paused probes three times.
     ask_async(port, max_retries=0)
@@ -151,7 +153,9 @@ def test_a_new_call_with_no_retries_outlasts_a_slow_look_up(dns, port):
             ["failed", "frozen", "frozen", "complete"],
             ["a.test", "::1", "127.0.0.1", "::1"],
             id="after a pause of all",
-            marks=pytest.mark.xfail(strict=True, reason="a brief pause looks like a freeze"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a brief pause looks like a freeze"
+            ),
         ),
         pytest.param(True, ["complete"] * 2, ["a.test"] * 2, id="not if the name has worked meanwhile"),
         pytest.param(False, ["failed"] * 2, ["a.test"] * 2, id="not if it was quick"),
@@ -180,7 +184,6 @@ def test_when_an_address_stands_in_for_its_name(dns, monkeypatch, is_slow, outco
     assert asyncio.run(probes()) == hosts
 
 
-@pytest.mark.xfail(strict=True, raises=httpx2.ReadError, reason="a probe's wait never grows")
 def test_a_scheduler_whose_round_trip_is_over_a_second_is_found():
     def far_away(request):
         if request.extensions["timeout"]["read"] < 1.3:
@@ -189,6 +192,4 @@ def test_a_scheduler_whose_round_trip_is_over_a_second_is_found():
 
     transport = ResumingTransport(["http://a", "http://b"], inner=httpx2.MockTransport(far_away))
     with httpx2.Client(transport=transport) as http:
-        with suppress(httpx2.ReadError):  # As the SDK would try again.
-            http.post("http://a/v1/completions", json={})
         http.post("http://a/v1/completions", json={})

@@ -37,10 +37,11 @@ KEY = {"Authorization": "Bearer ada"}
 def front(folder, *regions):
     """Runs the configuration with only its addresses changed. Takes each region's URLs, and gives the front's."""
     configuration = yaml.safe_load(CONFIGURATION.read_text())
-    (listener,), (cluster,) = configuration["static_resources"].values()
+    (listener, inner), (cluster, _) = configuration["static_resources"].values()
     ports = FreePorts("127.0.0.1")  # It holds the port, or another test could take it first.
     port = ports.take()
     listener["address"]["socket_address"] = {"address": "127.0.0.1", "port_value": port}
+    inner["address"]["pipe"]["path"] += f"-{port}"
     for group, urls in zip(cluster["load_assignment"]["endpoints"], regions, strict=True):
         addresses = [{"address": "127.0.0.1", "port_value": httpx2.URL(url).port} for url in urls]
         group["lb_endpoints"] = [{"endpoint": {"address": {"socket_address": each}}} for each in addresses]
@@ -230,15 +231,8 @@ async def test_a_slow_reader_that_asked_for_its_connection_to_be_closed_gets_its
     assert len(response.partition(b"\r\n\r\n")[2]) == 3_000_000
 
 
-CLOSES_AT_ONCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No setting makes Envoy keep such a socket."
-)
-
-
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's list of sockets")
-@pytest.mark.parametrize(
-    "more", ["", pytest.param("Connection: close\r\n", marks=CLOSES_AT_ONCE)], ids=["kept", "close"]
-)
+@pytest.mark.parametrize("more", ["", "Connection: close\r\n"], ids=["kept", "close"])
 async def test_it_keeps_a_connection_until_its_reply_has_been_read(rig, tmp_path, more):
     site = await rig.start()
     with front(tmp_path, [site.url], [site.url]) as url:

@@ -131,21 +131,24 @@ def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkey
     monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
+    request.extensions["timeout"] = {"connect": 5, "read": 600}
     journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
 
-    def time_out_after(seconds):
+    def time_out_after(seconds, kind=httpx2.ReadTimeout):
         nonlocal now_s
         journey.endpoint = endpoint = endpoints.all[0]
         endpoint.sends_early_heartbeats = True
         limit_s = journey.next_request(endpoint).extensions["timeout"]["read"]
         now_s += seconds + limit_s
-        journey.move_on(httpx2.ReadTimeout("silence"))
+        journey.move_on(kind("silence"))
 
     for _ in range(5):
         time_out_after(60)
-    with pytest.raises(httpx2.ReadTimeout):
+    journey.endpoint = endpoints.all[0]
+    journey.move_on(httpx2.ConnectTimeout("the first silence in a row"))
+    with pytest.raises(httpx2.ConnectTimeout):
         for _ in range(6):
-            time_out_after(0)
+            time_out_after(0, httpx2.ConnectTimeout)
 
 
 def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(monkeypatch):
@@ -166,6 +169,7 @@ def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(m
 
 @pytest.mark.parametrize("upload_s", [9.9, 100])
 def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
+    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
     now_s = time.monotonic()
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
@@ -221,6 +225,7 @@ def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_mos
 
 
 async def test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress(monkeypatch):
+    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
     now_s, tries = time.monotonic(), 0
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)

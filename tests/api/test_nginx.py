@@ -118,16 +118,10 @@ async def test_behind_it_silent_requests_that_time_out_fail_nobody_else(rig, tmp
 
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
 @pytest.mark.parametrize(
-    ("fault", "headers", "statuses"),
-    [
-        ("silent", {"X-Deadline-Ms": "3000"}, {200, 504}),
-        ("silent", {}, {200}),
-        ("dead", {"X-Deadline-Ms": "3000"}, {200}),
-    ],
+    ("fault", "headers"),
+    [("silent", {"X-Deadline-Ms": "30000"}), ("silent", {}), ("dead", {"X-Deadline-Ms": "30000"})],
 )
-async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(
-    rig, tmp_path, fault, headers, statuses
-):
+async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(rig, tmp_path, fault, headers):
     site = await rig.start()
     with socket.socket() as other, socket.socket() as filler:
         other.bind(("127.0.0.1", 0))
@@ -144,7 +138,9 @@ async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(
                 )
                 for _ in range(4)
             ]
-    assert {answer.status_code for answer in answers} == statuses
+    assert {answer.status_code for answer in answers} == {200}
+    if headers and fault == "silent":
+        assert min(int(answer.headers["x-deadline-ms"]) for answer in answers) <= 30_000 - 300
 
 
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
@@ -207,30 +203,31 @@ async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused_before_choos
         assert (await asyncio.wait_for(reader.read(), 20)).startswith(b"HTTP/1.1 405")
 
 
+SENDS_ALL_FIRST = pytest.mark.xfail(
+    strict=True, raises=httpx2.TransportError, reason="httpx reads no answer until it has sent all."
+)
+
+
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="httpx reads no answer until it has sent all.")
-async def test_the_shipped_client_hears_of_too_large_a_body_over_http_2(rig, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_ours", [True, pytest.param(False, marks=SENDS_ALL_FIRST)])
+async def test_a_client_hears_of_too_large_a_body_over_http_2(rig, tmp_path, monkeypatch, is_ours):
     pytest.importorskip("h2")
     ports = FreePorts("127.0.0.1")  # It holds the port, or another test could take it first.
     address = f"127.0.0.1:{ports.take()}"
     text = CONFIGURATION.replace("listen 8000;", f"listen 8000; listen {address} http2;")
     monkeypatch.setitem(globals(), "CONFIGURATION", text)
     site, url = await rig.start(), f"http://{address}"
-    transport = AsyncResumingTransport([url], inner=AsyncPools(http1=False, http2=True))
+    stock = AsyncPools(http1=False, http2=True)
+    transport = AsyncResumingTransport([url], inner=stock) if is_ours else stock
     async with front(tmp_path, [site, site]), httpx2.AsyncClient(transport=transport) as http:
         (await http.get(f"{url}/live")).raise_for_status()
         body, headers = {"prompt": "a" * 6_000_000}, {"X-Deadline-Ms": "2000"}
         assert (await http.post(f"{url}/v1/completions", json=body, headers=headers)).status_code == 413
 
 
-SILENCE_SAYS_NOTHING = pytest.mark.xfail(
-    strict=True, raises=openai.APIStatusError, reason="A proxy that holds the answer back is as silent."
-)
-
-
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
 @pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
-@pytest.mark.parametrize("stream", [True, pytest.param(False, marks=SILENCE_SAYS_NOTHING)])
+@pytest.mark.parametrize("stream", [True, False])
 async def test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answered(rig, tmp_path, stream):
     site = await rig.start()
     with socket.create_server(("127.0.0.1", 0)) as frozen:  # Its kernel still takes requests.
@@ -299,7 +296,9 @@ async def test_what_tells_them_apart_hides_no_event_from_a_gateway_and_adds_none
 
 
 @pytest.mark.xfail(
-    strict=True, reason="An inner nginx that is asked in HTTP/1.0 can end a broken reply only by closing"
+    strict=True,
+    raises=AssertionError,
+    reason="An inner nginx that is asked in HTTP/1.0 can end a broken reply only by closing",
 )
 async def test_a_broken_stream_shows_as_broken_behind_a_proxy_that_can_only_close(rig, send):
     """The inner proxy passes on all that it was sent and then closes, which the outer one takes for the end."""

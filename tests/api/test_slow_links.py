@@ -5,7 +5,7 @@ import socket
 import sys
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -15,8 +15,11 @@ import pytest
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
 from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.silence import Pulse
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
+from tests.api.test_no_worse_than_stock import Path
+from tests.api.test_one_call import ASK, REPLY, call_async, call_sync, text_of
 
 EMPTY = b"HTTP/1.1 %d Said\r\nContent-Length: 0\r\n\r\n"
 PROMPT = "a" * 200_000
@@ -62,28 +65,28 @@ def last_status(is_async, urls, *requests, inner=None):
 def serve():
     """Starts a server that takes little at a time. `answer` is given each POST once its head has been read."""
 
-    def talk(connection, answer):
+    def talk(connection, answer, health):
         with suppress(OSError), connection.makefile("rb", buffering=0) as reader:
             while head := b"".join(iter(lambda: reader.readline().strip(b"\r\n"), b"")):
                 if head.startswith(b"POST"):
                     length = head.lower().partition(b"content-length: ")[2]
                     answer(connection, int(length[: len(length) - len(length.lstrip(b"0123456789"))]))
                 else:
-                    connection.sendall(EMPTY % 200)
+                    connection.sendall(health)
 
-    def accept(listener, answer):
+    def accept(listener, answer, health):
         with suppress(OSError):
             while True:
                 connection = stack.enter_context(listener.accept()[0])
-                threading.Thread(target=talk, args=(connection, answer), daemon=True).start()
+                threading.Thread(target=talk, args=(connection, answer, health), daemon=True).start()
 
-    def start(answer):
+    def start(answer, health=EMPTY % 200):
         listener = stack.enter_context(socket.socket())
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         listener.bind(("127.0.0.1", 0))
         listener.listen()
         stack.callback(listener.shutdown, socket.SHUT_RDWR)
-        threading.Thread(target=accept, args=(listener, answer), daemon=True).start()
+        threading.Thread(target=accept, args=(listener, answer, health), daemon=True).start()
         return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
     with ExitStack() as stack:
@@ -111,17 +114,28 @@ def test_an_upload_that_is_still_arriving_is_made_once_and_outlasts_the_sdks_tim
     assert len(uploads) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-shared-uplink-passed-for-silence.md")
-def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, monkeypatch):
+DIRECT = b"HTTP/1.1 200 OK\r\nX-Early-Heartbeats: 1\r\nContent-Length: 0\r\n\r\n"
+WHOSE_ANSWER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Behind a proxy, another scheduler may have answered the probe"
+)
+
+
+@pytest.mark.parametrize(
+    "health", [DIRECT, pytest.param(EMPTY % 200, marks=WHOSE_ANSWER)], ids=["direct", "proxy"]
+)
+def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, monkeypatch, health):
     monkeypatch.setattr(Wire, "sending", lambda self: None)
-    url = serve(reading(uploads := [], 130_000))
-    assert last_status(False, [url], post(url, deadline_ms=2500)) == 400
+    url = serve(reading(uploads := [], 40_000), health)
+    with ResumingTransport([url], ClientTimeouts(admission_s=3.5)) as transport:
+        assert transport.handle_request(post(url, deadline_ms=60_000)).status_code == 400
     assert len(uploads) == 1
 
 
 @both_clients
 @pytest.mark.parametrize("prompt_bytes", [200_000, 8_000_000])
-def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes):
+def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes, monkeypatch):
+    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
+
     def swallow(connection, length):
         connection.makefile("rb").read(length)
         connection.sendall(EMPTY % 400)
@@ -240,7 +254,9 @@ def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wai
     assert link.now_s - link.began_s == pytest.approx(0.6 * waits, abs=0.1)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-busy-loop-slowed-uploads.md")
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bug-new-a-busy-loop-slowed-uploads.md"
+)
 
 
 @needs_acks
@@ -298,32 +314,35 @@ def test_some_504s_are_still_the_answer(monkeypatch, why):
     assert (last_status(False, ["http://a"], request, inner=httpx2.MockTransport(proxy)), tries) == (504, 1)
 
 
-def silence_after_one_s(
-    *, others_flow=True, is_direct=True, was_paused=False, deadline_ms=60_000, timeout_s=600
+@pytest.mark.parametrize(
+    ("others_scheduler", "deadline_ms", "borne_s"),
+    [("its own", 600_000, 10.5), ("its own", 3000, 1.5), ("another", 600_000, 0.5), ("", 600_000, 0.5)],
+)
+def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind_a_proxy(
+    monkeypatch, others_scheduler, deadline_ms, borne_s
 ):
-    """How long a resume bears silence, after its stream fell silent once."""
-    endpoints = Endpoints.of(["http://a"], Random(0))
-    request = post("http://a", "", deadline_ms=deadline_ms, timeout_s=timeout_s)
-    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
-    accepted = httpx2.Response(200, headers={"X-Heartbeat-Ms": "400", "X-Resume-From": "a"})
-    journey.takes(accepted)
-    journey.sift(b": keep-alive\n\n")
-    (endpoint,), journey.fell_silent = endpoints.all, True
-    endpoint.heard_s = time.monotonic() + (60 if others_flow else -60)
-    endpoint.sends_early_heartbeats = is_direct
-    journey.move_on(was_paused=was_paused)
-    journey.takes(accepted)
-    return journey.silence_s
+    now_s = 0.0
+    for module in ("call", "state", "silence"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
+    shared = Endpoints.of(["http://a"], Random(0)), ClientTimeouts(), ClientState()
+    silent, flowing = (Journey(post("http://a", "", deadline_ms=deadline_ms), *shared) for _ in "ab")
+    for journey, scheduler in (silent, others_scheduler and "its own"), (flowing, others_scheduler):
+        headers = {"X-Heartbeat-Ms": "400", "X-Resume-From": "a", "X-Lanternfall-Instance": scheduler}
+        journey.takes(httpx2.Response(200, headers=headers))
+    for wait_s in silent.waits_for_events(silent.silence_s):
+        now_s += wait_s
+        flowing.sift(b": keep-alive\n")
+    assert now_s == pytest.approx(borne_s, abs=0.03)
 
 
-def test_only_a_stream_that_fell_silent_beside_flowing_ones_waits_longer_next_time():
-    assert silence_after_one_s() == 2.0
-    assert silence_after_one_s(deadline_ms=3000) < 1.0
-    assert silence_after_one_s(timeout_s=3) <= 1.0
-    assert silence_after_one_s(is_direct=None) == 0.5  # With one URL, it may be a proxy's.
-    assert silence_after_one_s(others_flow=False) == silence_after_one_s(was_paused=True) == 0.5
-
-
-@pytest.mark.xfail(strict=True, reason="a full downlink looks like one frozen scheduler behind the proxy")
-def test_a_stream_that_is_crowded_out_behind_a_proxy_waits_longer_next_time():
-    assert silence_after_one_s(is_direct=False) > 0.5
+@pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+@both_clients
+async def test_such_a_stream_keeps_its_connection(site, monkeypatch, is_async):
+    monkeypatch.setattr(Pulse, "heard_s", property(lambda _: time.monotonic() + 5, lambda *_: None))
+    with closing(await Path(site).start()) as path:
+        path.on_midway = lambda: asyncio.sleep(1)
+        call = call_async if is_async else call_sync
+        chunks = await call(
+            [path.url], ASK | {"stream": True}, ClientTimeouts(silence_s=0.1, admission_s=100)
+        )
+    assert (text_of(chunks), path.posts) == (REPLY, 1)

@@ -29,8 +29,9 @@ http {{
 def envoy(folder: Path, urls: list[str]) -> Iterator[str]:
     """The first two schedulers are its region's."""
     configuration, port = yaml.safe_load(ENVOY.read_text()), _free_port()
-    (listener,), (cluster,) = configuration["static_resources"].values()
+    (listener, inner), (cluster, _) = configuration["static_resources"].values()
     listener["address"]["socket_address"] = {"address": "127.0.0.1", "port_value": port}
+    inner["address"]["pipe"]["path"] += f"-{port}"
     for group, some in zip(cluster["load_assignment"]["endpoints"], (urls[:2], urls[2:]), strict=True):
         addresses = [{"address": urlsplit(url).hostname, "port_value": urlsplit(url).port} for url in some]
         group["lb_endpoints"] = [{"endpoint": {"address": {"socket_address": each}}} for each in addresses]

@@ -13,7 +13,7 @@ import msgspec
 
 from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http.headers import client_request_id
+from lanternfall.api.http.headers import client_request_id, deadline_ms_of, tries_before
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import Fields, read_fields
@@ -54,8 +54,6 @@ from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
 
-# Small enough for messages to pods to carry. A deadline this far off is reported as none.
-MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _USUAL_EXTRA_BYTES = 1024
 _ALWAYS_TOKENIZED_TOKENS = 512_000
@@ -205,7 +203,7 @@ class Preprocessor:
         if signed_id := self.resumed_id(http, account):
             allowed_s = (signed_id.deadline_ms - signed_id.arrived_ms) / 1000
             return signed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
-        allowed_s = (_asked_ms(http) or default_deadline_ms(0)) / 1000
+        allowed_s = (deadline_ms_of(http) or default_deadline_ms(0)) / 1000
         return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
     def most_renderings(self, http: HttpRequest, account: Account) -> int:
@@ -228,7 +226,7 @@ class Preprocessor:
         """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
         chat = dialect.is_chat
         options, model, echo, _ = self._read(http, account, dialect, model, read_elsewhere)
-        asked_ms = _asked_ms(http)
+        asked_ms = deadline_ms_of(http)
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
@@ -322,7 +320,7 @@ class Preprocessor:
             client_request_id=client_request_id(http).decode() or options.request_id,
             is_resumable=is_resumable,
             call_key=call_key,
-            tries_before=_tries_before(http),
+            tries_before=tries_before(http),
             # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler, and
             # its resume waits for no other region; not measured. Why off: only the client knows that it has no
             # later event. Turn on: in a client that resumes from its last, as the shipped one does.
@@ -557,23 +555,6 @@ def _call_key(tenant: str, http: HttpRequest, options: RequestOptions) -> bytes:
     asked = msgspec.structs.replace(options, delivered_text="", given={}, needs_relay=False)
     digest = sha256(msgspec.json.encode(asked)).digest()
     return blake2s(b"%b%b\n%b" % (digest, tenant.encode(), key), digest_size=16).digest()
-
-
-def _tries_before(http: HttpRequest) -> int:
-    count = http.headers.get(b"x-sent-before", b"0").strip()
-    return int(count) if count.isdigit() and len(count) < 10 else 1
-
-
-def _asked_ms(http: HttpRequest) -> int | None:
-    if (header := http.headers.get(b"x-deadline-ms")) is None:
-        return None
-    try:
-        allowed_ms = float(header)
-    except ValueError:
-        allowed_ms = 0
-    if not 1 <= allowed_ms < float("inf"):
-        raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
-    return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
 def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str, window_tokens: int) -> int:

@@ -2,7 +2,7 @@
 
     client = lanternfall.client.connect(["http://10.0.0.1:8000", "http://10.0.0.2:8000"], api_key)
 
-`failover` has the rules for waiting and for choosing a scheduler, `journey` applies them to one request, and
+`endpoints` and `silence` say where to go and how long to wait, `call` applies them to one request, and
 `transports` does the I/O, with `wire` to see what becomes of it, and `names` for when DNS is slow.
 """
 

@@ -29,16 +29,19 @@ from lanternfall.client.endpoints import (
     ClientTimeouts,
     Endpoint,
     Endpoints,
+    HealthProbe,
     Hint,
     ProbeT,
     Search,
     delivered_text_header,
     is_worth_moving,
     last_try_s,
+    turn_wait_s,
     with_delivered_text,
 )
 from lanternfall.client.events import (
     DEADLINE_ERROR,
+    TOO_LARGE_ERROR,
     EventSieve,
     ends_whole,
     error_body,
@@ -49,14 +52,27 @@ from lanternfall.client.events import (
     refusal_event,
     text_of,
 )
-from lanternfall.client.probes import root_of
-from lanternfall.client.requests import REPLY_PATHS, allowed_s_of, is_several_prompts, options_of, seconds_in
+from lanternfall.client.probes import note_answer, root_of
+from lanternfall.client.requests import (
+    MAX_BODY_BYTES,
+    REPLY_PATHS,
+    allowed_s_of,
+    is_several_prompts,
+    options_of,
+    seconds_in,
+)
+from lanternfall.client.silence import (
+    MAX_CROWDED_OUT_S,
+    Pulse,
+    Unanswered,
+    pause_before_repeating_s,
+    waits_for_events,
+)
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
-_MAX_CROWDED_OUT_S = 10.0  # On a full link, TCP can leave one connection idle for seconds.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
@@ -134,10 +150,10 @@ class Journey:
         self._failing_since_s, self._short_tries = 0.0, 0  # That time and the next are by the quiet clock.
         self._began_s, self._has_proxy_failed = client.quiet_s, False
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
-        self._lone_silences = 0  # While its scheduler's other streams flowed, as on a full downlink.
+        self._sent_s, self._pulse = monotonic(), Pulse()  # Of the current try.
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
-        self._sieve = EventSieve()
+        self._sieve = EventSieve(is_batch=self._is_batch)
         self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
         self._has_text_in_body = False
         self._may_add_to_body = "content-encoding" not in request.headers
@@ -157,6 +173,13 @@ class Journey:
         return min(self._raise_by_s, self._patient_until_s) - monotonic()
 
     @property
+    def turn_wait_s(self) -> float:
+        """The time that is kept for raising in, and the time that a resume needs, overlap."""
+        return min(
+            turn_wait_s(min(self._deadline_s, self._patient_until_s) - monotonic()), max(self.wait_s, 0.0)
+        )
+
+    @property
     def last_try_s(self) -> float:
         return min(last_try_s(self._deadline_s, self._allowed_s, accepted=self.begun), self._raise_by_s)
 
@@ -168,6 +191,15 @@ class Journey:
     def reads_on(self) -> bool:
         """After an ending, the rest of the response is read so that its connection can be used again."""
         return not (self.is_closed or self._sieve.is_spoiled) and (self.over or self.wait_s > 0)
+
+    @property
+    def _lacks_ids(self) -> bool:
+        return self.begun and not (self._call.event_id or self._is_batch)
+
+    @property
+    def _is_too_large(self) -> bool:
+        """In HTTP/2 the library would wait for room to send it all, and never read a proxy's refusal."""
+        return len(self._request.content) > MAX_BODY_BYTES
 
     @property
     def _can_move(self) -> bool:
@@ -187,7 +219,7 @@ class Journey:
         if self.is_closed:
             raise httpx2.ReadError("the stream or its client was closed")
         now_s = monotonic()
-        if now_s >= self.last_try_s or (self.begun and not self._call.event_id):
+        if now_s >= self.last_try_s or self._lacks_ids or self._is_too_large:
             return False
         if now_s + (_MIN_TRY_S if self._failures else 0.0) >= self._patient_until_s:
             raise httpx2.ReadTimeout("the SDK's timeout has passed")
@@ -226,7 +258,9 @@ class Journey:
         self.end_move()
 
     def no_answer(self) -> httpx2.Response:
-        if self.begun and not self._call.event_id and self.left_s > 0:
+        if self._is_too_large:
+            return json_answer(413, error_body(TOO_LARGE_ERROR))
+        if self._lacks_ids and self.left_s > 0:
             return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
         return json_answer(504, error_body(DEADLINE_ERROR))
 
@@ -295,9 +329,10 @@ class Journey:
         if self._can_move and not self._redirects:
             headers["X-Follows-Hints"] = "1"
         # A caller that gave an event id itself may have had later events.
-        if self.begun and "last-event-id" not in first.headers:
+        is_resume = self.begun and not self._is_batch
+        if is_resume and "last-event-id" not in first.headers:
             headers["X-Is-Latest"] = "1"
-        content = self._ask_to_resume(headers) if self.begun else first.content
+        content = self._ask_to_resume(headers) if is_resume else first.content
         self._timeout = limits
         has_heartbeats = (
             endpoint.sends_early_heartbeats and (self.streamed or self._waits_for_reply) and not self.begun
@@ -311,6 +346,19 @@ class Journey:
             headers=headers,
             content=content,
             extensions={**first.extensions, "timeout": limits},
+        )
+
+    def wire_to(self, endpoint: Endpoint, probe: Callable[[Endpoint], HealthProbe]) -> Wire:
+        self._sent_s = monotonic()
+        waiting = Unanswered(endpoint, self._endpoints, probe, self._sent_s)
+        return Wire(
+            lambda: self.left_s,
+            waits=lambda limit_s: waiting.waits(min(limit_s, max(self.left_s, 0.001)), self.wait_s),
+        )
+
+    def waits_for_events(self, limit_s: float) -> Iterator[float]:
+        return waits_for_events(
+            self._pulse, limit_s, 0.0 if self.over else min(self.wait_s, self._patience_s)
         )
 
     def in_pieces(self, body: bytes, wire: Wire) -> Iterator[bytes | float]:
@@ -344,7 +392,7 @@ class Journey:
         while endpoint and sending and not (sending.is_all_acked if is_last else sending.has_room):
             heard_s = moved_s
             if not sending.is_peer_full:  # If that machine takes other uploads, this one is only crowded out.
-                heard_s = max(moved_s, min(endpoint.acked_s, moved_s + _MAX_CROWDED_OUT_S))
+                heard_s = max(moved_s, min(endpoint.acked_s, moved_s + MAX_CROWDED_OUT_S))
             until_s = heard_s + limit_s
             if sending.is_peer_full and sending.has_answer:
                 until_s = min(until_s, moved_s + self._timeouts.admission_s)
@@ -381,6 +429,8 @@ class Journey:
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
         status, move_to = response.status_code, response.headers.get("x-move-to")
+        if self.endpoint:
+            note_answer(self.endpoint, monotonic() - self._sent_s)
         self._call.unanswered += status >= 500 and not is_from_scheduler(response)
         if move_to and self.endpoint and self._can_move:
             if status == 200:
@@ -423,11 +473,10 @@ class Journey:
         is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
         if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
-        # Each resume would fill that link further. Most of the time left is still kept for another scheduler.
-        spare_s = min(self.left_s, self._patience_s) / 3
-        silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), spare_s))
-        if self._is_batch:  # To leave would only end it.
-            silence_s = max(silence_s, self.left_s)
+        instance = headers.get("x-lanternfall-instance")
+        self._pulse = self._client.pulses.setdefault(instance, Pulse()) if instance else Pulse()
+        if self._is_batch:
+            silence_s = max(silence_s, pause_before_repeating_s(min(self.left_s, self._patience_s)))
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
@@ -460,9 +509,6 @@ class Journey:
         if self.is_closed:
             return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
-        if self.fell_silent and not was_paused and self.endpoint and self.endpoint.is_flowing(now_s):
-            # Behind a proxy, those that flow may be another scheduler's.
-            self._lone_silences += self.endpoint.sends_early_heartbeats is True
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:
@@ -471,7 +517,8 @@ class Journey:
             self._failing_since_s = self._client.quiet_s
         failing_s = self._client.quiet_s - self._failing_since_s
         is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
-        gets_another_round = is_crowded_out or self._may_ask_proxy_again
+        hope = None if self.endpoint else self._endpoints.last_hope()
+        gets_another_round = hope or is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         if isinstance(error, httpx2.TimeoutException):
@@ -487,12 +534,11 @@ class Journey:
         if self.left_s < _NEARLY_DUE_S and not self._has_slot:
             self._has_slot, work_s = True, self._client.work_ahead_s(self._deadline_s)
             self._raise_by_s -= min(work_s, _MAX_WORK_S, _MAX_WORK_SHARE * self._allowed_s)
-        max_silent_s = self._max_silent_s()
-        self.endpoint = self.hint = None
+        self.endpoint, self.hint = hope, None
         if self.begun:
             gives_up = failing_s > self._timeouts.outage_s
-        elif (self.streamed or self._waits_for_reply) and isinstance(error, httpx2.TimeoutException):
-            gives_up = failing_s > max_silent_s
+        elif isinstance(error, httpx2.TimeoutException):
+            gives_up = failing_s > self._max_silent_s(error)
         elif gets_another_round:
             gives_up = False
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
@@ -515,22 +561,17 @@ class Journey:
         if self.begun and self.endpoint and not self.endpoint.sends_early_heartbeats:
             self._short_tries = _SHORT_TRIES
 
-    def _max_silent_s(self) -> float:
-        """How long a new request goes on trying while it hears nothing.
-
-        A proxy passes on no `102`, so behind one a request that waits its turn at admission is just as silent as
-        one at a frozen scheduler. It then has as long as it would have with the stock SDK.
-        """
-        frozen_s = self._timeouts.outage_s / 4
-        if self.endpoint and self.endpoint.sends_early_heartbeats:
-            return frozen_s
-        return max(frozen_s, self._patience_s)
+    def _max_silent_s(self, error: httpx2.TimeoutException) -> float:
+        """A new request that hears nothing goes on trying for at least as long as the stock SDK would wait."""
+        step = "connect" if isinstance(error, httpx2.ConnectTimeout) else "read"
+        stock_s: float = self._request.extensions.get("timeout", {}).get(step) or math.inf
+        return max(self._timeouts.outage_s / 4, stock_s)
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
-        self._mute_connections = 0
+        self._mute_connections, self._pulse.heard_s = 0, monotonic()
         if self.endpoint:
-            self.endpoint.heard_s = monotonic()
+            self.endpoint.heard_s = self._pulse.heard_s
         hint = self._can_move and self._call.event_id and _HINT.search(data)
         if self.endpoint and hint and is_worth_moving(self.left_s):
             self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
@@ -539,7 +580,7 @@ class Journey:
         if confirmed := sieve.sift(data):
             self._call.event_id, self._failures = sieve.event_id, 0
         self.over |= sieve.is_over
-        if confirmed and self.streamed:
+        if confirmed and self.streamed and not self._is_batch:
             self._delivered.append(confirmed)
             if len(self._delivered) > _MAX_EVENTS_KEPT:
                 self._delivered_text()

@@ -143,6 +143,13 @@ class Endpoint:
     is_only_slow: bool = False  # It was ejected on its own advice, and has failed nothing since.
     can_serve: bool = True  # False if its last answer to a probe was that it has no pod.
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
+    probed_s: float = float("-inf")  # When it last answered a probe, whatever it said.
+    mute_s: float = float("-inf")  # When its last probe timed out, if that is how that ended.
+    probe_timeout_s: float = PROBE_TIMEOUT_S
+
+    @property
+    def alive_s(self) -> float:
+        return max(self.heard_s, self.probed_s)
 
     def is_flowing(self, now_s: float) -> bool:
         return now_s - self.heard_s <= _HEARD_IS_FRESH_S
@@ -233,6 +240,23 @@ class Endpoints:
                     return chosen
                 nearest = nearest or chosen
         return nearest
+
+    def last_hope(self) -> Endpoint | None:
+        """For when no probe was answered. One that timed out may only have been slow, so the request goes there."""
+        mute = [endpoint for endpoint in self.all if endpoint.mute_s > endpoint.probed_s]
+        return self._rng.choice(mute) if mute else None
+
+    def is_outdone(self, endpoint: Endpoint, since_s: float, probe: Callable[[Endpoint], object]) -> bool:
+        """Whether it has missed a probe since then, and another has answered one. It sends those."""
+        probe(endpoint)
+        if endpoint.mute_s < since_s:
+            return False
+        others = [each for each in self.all if each is not endpoint]
+        if any(each.can_serve and each.probed_s > max(since_s, each.mute_s) for each in others):
+            return True
+        for each in others:
+            probe(each)
+        return False
 
     def is_worth_leaving(self, endpoint: Endpoint) -> bool:
         """For one that says that it is slow. If most of its tier would then be out, its streams stay."""
@@ -368,8 +392,12 @@ async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
 
 async def take_turn(turns: asyncio.Semaphore, left_s: float) -> bool:
     """Whether the resume has a turn to give back. If not, it has no more time to wait."""
+    return await take_turn_within(turns, turn_wait_s(left_s))
+
+
+async def take_turn_within(turns: asyncio.Semaphore, wait_s: float) -> bool:
     try:
-        async with asyncio.timeout(turn_wait_s(left_s)):
+        async with asyncio.timeout(wait_s):
             return await turns.acquire()
     except TimeoutError:
         return False

@@ -9,6 +9,7 @@ import asyncio
 import ipaddress
 import math
 import socket
+import sys
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,19 +19,42 @@ from typing import Any
 
 import httpx2
 
-from lanternfall.client.wire import current_wire
+from lanternfall.client.wire import Wire, current_wire
 
 _LONGEST_LOOK_UP_S = 300.0  # A resolver gives up sooner, so a call with more time left needs no thread.
 _SLOW_LOOK_UP_S = 0.5
 _KEPT_S = 30.0
 
 
-def connect_by_the_deadline(inner: httpx2.BaseTransport) -> None:
-    """The library has no public way in. A transport of another kind is left as it is."""
+def connect_by_the_deadline(inner: httpx2.BaseTransport) -> bool:
+    """The library has no public way in. Returns False for a transport of another kind, which is left as it is."""
     backend: Any = getattr(getattr(inner, "_pool", None), "_network_backend", None)
     with suppress(AttributeError):
         if not isinstance(backend.connect_tcp, _TimelyConnect):
             backend.connect_tcp = _TimelyConnect(backend.connect_tcp)
+        return True
+    return False
+
+
+def looking_up_first(request: httpx2.Request) -> httpx2.Request:
+    """For a tapped request through a transport of another kind, which can be given only one address or a name."""
+    theirs = request.extensions["trace"]
+
+    def trace(event: str, info: dict[str, Any]) -> None:
+        if event.endswith("connect_tcp.started") and (wire := _hurried_wire(info["host"])):
+            first, *others = _look_up(info["host"], info["port"], wire.left_s()) or [info["host"]]
+            info["host"] = info["host"] if others else first
+            info["timeout"] = min(info["timeout"] or math.inf, max(wire.left_s(), 0.001) / (1 + len(others)))
+        theirs(event, info)
+
+    request.extensions["trace"] = trace
+    return request
+
+
+def _hurried_wire(host: str) -> Wire | None:
+    """The current try's, if a look-up could outlast its deadline."""
+    wire = current_wire()
+    return wire if wire and wire.left_s() <= _LONGEST_LOOK_UP_S and not _is_address(host) else None
 
 
 @dataclass
@@ -38,8 +62,7 @@ class _TimelyConnect:
     connect: Callable[..., Any]
 
     def __call__(self, host: str, port: int, timeout: float | None = None, **options: Any) -> Any:
-        wire = current_wire()
-        if not wire or wire.left_s() > _LONGEST_LOOK_UP_S or _is_address(host) or _is_half_green():
+        if not (wire := _hurried_wire(host)):
             return self.connect(host, port, timeout=timeout, **options)
         *others, last = _look_up(host, port, wire.left_s()) or [host]
         for address in others:
@@ -60,7 +83,11 @@ def _look_up(host: str, port: int, wait_s: float) -> list[str]:
         done.set()
 
     try:
-        threading.Thread(target=ask, name="lanternfall-look-up", daemon=True).start()
+        if library := _half_green_library():
+            with library.Timeout(max(wait_s, 0.0), False):
+                ask()
+        else:
+            threading.Thread(target=ask, name="lanternfall-look-up", daemon=True).start()
     except RuntimeError:  # There are no more threads, or the program is ending.
         ask()
     if not done.wait(max(wait_s, 0.0)):
@@ -141,10 +168,11 @@ def _addresses(found: Sequence[tuple[Any, ...]]) -> list[str]:
     return [f"{at[0]}%{at[3]}" if any(at[3:]) and "%" not in at[0] else at[0] for *_, at in found]
 
 
-def _is_half_green() -> bool:
-    """gevent or eventlet has replaced sockets but not threads. Each real thread would leave an event loop open."""
-    is_green = socket.socket.__module__.startswith(("gevent", "eventlet"))
-    return is_green and threading.get_ident.__module__ == "_thread"
+def _half_green_library() -> Any:
+    """gevent or eventlet, if it has replaced sockets but not threads. Each real thread would leave a loop open."""
+    name = socket.socket.__module__.partition(".")[0]
+    is_half_green = name in ("gevent", "eventlet") and threading.get_ident.__module__ == "_thread"
+    return sys.modules[name] if is_half_green else None
 
 
 def _is_address(host: str) -> bool:

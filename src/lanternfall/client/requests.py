@@ -11,6 +11,7 @@ import httpx2
 from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
 REPLY_PATHS = ("/completions", "/messages", "/responses")
+MAX_BODY_BYTES = 4 * 1024 * 1024  # No scheduler takes more.
 
 
 def options_of(request: httpx2.Request) -> dict[str, object]:

@@ -5,6 +5,9 @@ from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
+from weakref import WeakValueDictionary
+
+from lanternfall.client.silence import Pulse
 
 _BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
@@ -15,6 +18,7 @@ class ClientState:
     """What the journeys of one client share, beside the schedulers."""
 
     is_closed: bool = False
+    pulses: WeakValueDictionary[str, Pulse] = field(default_factory=WeakValueDictionary)  # By scheduler.
     _due_s: deque[float] = field(default_factory=deque)
     _busy_s: float = 0.0
     _acked_s: float = -math.inf

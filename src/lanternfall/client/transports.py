@@ -28,14 +28,13 @@ from lanternfall.client.endpoints import (
     Endpoints,
     PauseDetector,
     finish_search,
-    take_turn,
-    turn_wait_s,
+    take_turn_within,
 )
 from lanternfall.client.events import error_event
-from lanternfall.client.names import SlowNames, connect_by_the_deadline
-from lanternfall.client.probes import note_probe, probe_request
+from lanternfall.client.names import SlowNames, connect_by_the_deadline, looking_up_first
+from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
 from lanternfall.client.state import ClientState
-from lanternfall.client.wire import Wire, tapped, tapped_async, watching
+from lanternfall.client.wire import Wire, tapped, tapped_async, unwatched, watching
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -57,7 +56,7 @@ class ResumingTransport(httpx2.BaseTransport):
     ) -> None:
         self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
-        connect_by_the_deadline(self._inner)
+        self._connects_in_time = connect_by_the_deadline(self._inner)
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
         self.moves, self._state = threading.Semaphore(MAX_MOVES_IN_FLIGHT), ClientState()
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
@@ -104,15 +103,17 @@ class ResumingTransport(httpx2.BaseTransport):
     def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
         """None if that scheduler failed another request while this one waited for its turn."""
         turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and turns.acquire(timeout=turn_wait_s(journey.wait_s))
+        has_turn = journey.begun and turns.acquire(timeout=journey.turn_wait_s)
         try:
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
-            request, wire = tapped(journey.next_request(endpoint)), Wire(lambda: journey.left_s)
+            request, wire = tapped(journey.next_request(endpoint)), journey.wire_to(endpoint, self._probe)
+            if not self._connects_in_time:
+                request = looking_up_first(request)
             if len(request.content) > PIECE_BYTES:
                 request.stream = _Upload(journey, request.content, wire)
             with watching(wire):
-                return self._inner.handle_request(request)
+                return _with_body(self._inner.handle_request(request))
         finally:
             if has_turn:
                 turns.release()
@@ -129,11 +130,13 @@ class ResumingTransport(httpx2.BaseTransport):
 
     def _probe(self, endpoint: Endpoint) -> futures.Future[bool]:
         def ask() -> bool:
-            with suppress(Exception):
+            sent_s = monotonic()
+            try:
                 response = self._inner.handle_request(tapped(probe_request(endpoint)))
                 response.read()
-                return note_probe(endpoint, response)
-            return endpoint.note_probe(monotonic(), answered=False)
+            except Exception as error:
+                return note_failed_probe(endpoint, error)
+            return note_probe(endpoint, response, sent_s)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             # Not an executor, which takes no more work once the program's main thread has returned.
@@ -206,18 +209,18 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
     async def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
         """None if that scheduler failed another request while this one waited for its turn."""
         turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and await take_turn(turns, journey.wait_s)
+        has_turn = journey.begun and await take_turn_within(turns, journey.turn_wait_s)
         try:
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             self._watch_for_pauses()
             request = self._names.spared(tapped_async(journey.next_request(endpoint)))
-            with watching(wire := Wire(lambda: journey.left_s)):
+            with watching(wire := journey.wire_to(endpoint, self._probe)):
                 if len(request.content) <= PIECE_BYTES:
-                    return await self._inner.handle_async_request(request)
+                    return await _with_body_async(await self._inner.handle_async_request(request))
                 request.stream = _Upload(journey, request.content, wire)
                 async with asyncio.timeout(journey.left_s if journey.left_s < math.inf else None):
-                    return await self._inner.handle_async_request(request)
+                    return await _with_body_async(await self._inner.handle_async_request(request))
         finally:
             if has_turn:
                 turns.release()
@@ -248,19 +251,24 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
 
     def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
         async def ask() -> bool:
-            for _ in range(_PROBES_WHILE_PAUSED):
+            for tries in range(_PROBES_WHILE_PAUSED):
                 self._watch_for_pauses()
-                with suppress(Exception):
+                sent_s = monotonic()
+                try:
                     request = self._names.spared(tapped_async(probe_request(endpoint)), is_probe=True)
                     response = await self._inner.handle_async_request(request)
                     await response.aread()
-                    return note_probe(endpoint, response)
-                if not self.pauses.was_paused(monotonic()):
-                    return endpoint.note_probe(monotonic(), answered=False)
+                    return note_probe(endpoint, response, sent_s)
+                except Exception as error:
+                    if not self.pauses.was_paused(monotonic()) or tries == _PROBES_WHILE_PAUSED - 1:
+                        return note_failed_probe(
+                            endpoint, error, was_paused=self.pauses.was_paused(monotonic())
+                        )
             return False
 
         if endpoint not in self._probes or self._probes[endpoint].done():
-            self._probes[endpoint] = asyncio.create_task(ask())
+            # In a context of its own, or it would be taken for the try that is waiting for it.
+            self._probes[endpoint] = asyncio.create_task(ask(), context=unwatched())
         return self._probes[endpoint]
 
 
@@ -385,7 +393,9 @@ class _Events(httpx2.SyncByteStream):
             while journey.reads_on:
                 left_s = journey.wait_s
                 if left_s > journey.silence_s or journey.over:
-                    yield next(chunks)
+                    with watching(Wire(lambda: math.inf, waits=journey.waits_for_events)):
+                        data = next(chunks)
+                    yield data
                     continue
                 timer = threading.Timer(left_s, self._cut_off)
                 timer.start()
@@ -432,21 +442,24 @@ class _AsyncEvents(httpx2.AsyncByteStream):
 
     async def _until_broken(self) -> AsyncGenerator[bytes, None]:
         """Silence is judged in two steps. If this process was paused, what came meanwhile is read between them."""
-        journey, chunks, loop = self.journey, self.response.aiter_bytes(), asyncio.get_running_loop()
+        journey, chunks = self.journey, self.response.aiter_bytes()
         with _until_it_breaks(journey):
             while journey.reads_on:
                 wait_s = journey.silence_s if journey.over else min(journey.silence_s, journey.wait_s)
                 async with asyncio.timeout(None) as timeout:
-                    first_look = loop.call_later(wait_s - _SECOND_LOOK_S, _expire_soon, timeout)
+                    self._look_later(journey.waits_for_events(wait_s - _SECOND_LOOK_S), timeout)
                     try:
                         data = await anext(chunks)
                     finally:
-                        first_look.cancel()
+                        self._next_look.cancel()
                 yield data
 
-
-def _expire_soon(timeout: asyncio.Timeout) -> None:
-    timeout.reschedule(asyncio.get_running_loop().time() + _SECOND_LOOK_S)
+    def _look_later(self, waits: Iterator[float], timeout: asyncio.Timeout) -> None:
+        loop = asyncio.get_running_loop()
+        if (wait_s := next(waits, None)) is None:
+            timeout.reschedule(loop.time() + _SECOND_LOOK_S)
+        else:
+            self._next_look = loop.call_later(wait_s, self._look_later, waits, timeout)
 
 
 @contextmanager
@@ -455,6 +468,25 @@ def _until_it_breaks(journey: Journey) -> Iterator[None]:
         yield
     except Exception as error:
         journey.fell_silent = isinstance(error, TimeoutError | httpx2.TimeoutException)
+
+
+def _is_whole_answer(response: httpx2.Response) -> bool:
+    return response.status_code == 200 and "json" in response.headers.get("content-type", "")
+
+
+def _with_body(response: httpx2.Response) -> httpx2.Response:
+    """An answer that is not streamed is read as part of its try, so that a break in it leads to another."""
+    if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.SyncByteStream):
+        with closing(body):
+            response.stream = httpx2.ByteStream(b"".join(body))
+    return response
+
+
+async def _with_body_async(response: httpx2.Response) -> httpx2.Response:
+    if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.AsyncByteStream):
+        async with aclosing(body):
+            response.stream = httpx2.ByteStream(b"".join([data async for data in body]))
+    return response
 
 
 def _close(response: httpx2.Response) -> None:

@@ -9,12 +9,13 @@ import select
 import socket
 import struct
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from contextvars import Context, ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any
 
+import httpcore2
 import httpx2
 
 # Of Linux's `tcp_info`: state, snd_mss, unacked, bytes_acked, notsent_bytes and snd_wnd, which came with 5.4.
@@ -63,10 +64,14 @@ def sending_of(sock: socket.socket | None) -> Sending | None:
 
 @dataclass(slots=True)
 class Wire:
-    """The connection of one try, until its status line."""
+    """The connection of one try. The library would close it at a timeout, so a read is split into `waits` here."""
 
     left_s: Callable[[], float]
     sock: socket.socket | None = None
+    waits: Callable[[float], Iterator[float]] | None = None  # Takes the read's own timeout.
+
+    def timeouts(self, timeout_s: float | None) -> Iterator[float | None]:
+        return self.waits(timeout_s or math.inf) if self.waits else iter([timeout_s])
 
     def limit_s(self, timeout_s: float | None) -> float | None:
         left_s = max(self.left_s(), _MIN_TIMEOUT_S)
@@ -83,13 +88,20 @@ def current_wire() -> Wire | None:
     return _wire.get()
 
 
+def unwatched() -> Context:
+    context = copy_context()
+    context.run(_wire.set, None)
+    return context
+
+
 @contextmanager
 def watching(wire: Wire) -> Iterator[None]:
     token = _wire.set(wire)
     try:
         yield
     finally:
-        wire.left_s = lambda: math.inf  # A pooled connection keeps this context, and must not keep the body.
+        # A pooled connection keeps this context, and must not keep the body.
+        wire.left_s, wire.waits = lambda: math.inf, None
         with suppress(ValueError):  # An abandoned task is closed in another context.
             _wire.reset(token)
 
@@ -98,7 +110,7 @@ def tapped(request: httpx2.Request) -> httpx2.Request:
     theirs = request.extensions.get("trace")
 
     def trace(event: str, info: dict[str, Any]) -> None:
-        _tap(event, info)
+        _tap(event, info, _patient)
         if theirs:
             theirs(event, info)
 
@@ -110,7 +122,7 @@ def tapped_async(request: httpx2.Request) -> httpx2.Request:
     theirs = request.extensions.get("trace")
 
     async def trace(event: str, info: dict[str, Any]) -> None:
-        _tap(event, info)
+        _tap(event, info, _patient_async)
         if theirs:
             await theirs(event, info)
 
@@ -118,15 +130,35 @@ def tapped_async(request: httpx2.Request) -> httpx2.Request:
     return request
 
 
-def _tap(event: str, info: dict[str, Any]) -> None:
+def _tap(event: str, info: dict[str, Any], patient: Callable[..., Any]) -> None:
     if event.endswith(("connect_tcp.complete", "start_tls.complete")):
         stream = info["return_value"]
         tls = stream.get_extra_info("ssl_object")
         if not (tls and tls.selected_alpn_protocol() == "h2"):  # There, other calls share the connection.
             sock = stream.get_extra_info("socket")
-            stream.read, stream.write = _timed(stream.read, sock), _timed(stream.write, sock)
+            stream.read, stream.write = patient(_timed(stream.read, sock)), _timed(stream.write, sock)
     elif event.endswith("start_tls.started") and (wire := _wire.get()):
         info["timeout"] = wire.limit_s(info.get("timeout"))
+
+
+def _patient(read: Callable[..., bytes]) -> Callable[..., bytes]:
+    def patient(max_bytes: int, timeout: float | None = None) -> bytes:
+        for timeout_s in wire.timeouts(timeout) if (wire := _wire.get()) else [timeout]:
+            with suppress(httpcore2.ReadTimeout):
+                return read(max_bytes, timeout=timeout_s)
+        raise httpcore2.ReadTimeout("timed out")
+
+    return patient
+
+
+def _patient_async(read: Callable[..., Awaitable[bytes]]) -> Callable[..., Awaitable[bytes]]:
+    async def patient(max_bytes: int, timeout: float | None = None) -> bytes:
+        for timeout_s in wire.timeouts(timeout) if (wire := _wire.get()) else [timeout]:
+            with suppress(httpcore2.ReadTimeout):
+                return await read(max_bytes, timeout=timeout_s)
+        raise httpcore2.ReadTimeout("timed out")
+
+    return patient
 
 
 def _timed(step: Callable[..., Any], sock: socket.socket | None) -> Callable[..., Any]:

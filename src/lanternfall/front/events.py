@@ -15,8 +15,8 @@ _ORDINARY = re.compile(
 
 
 class PlainEvents(EventSieve):
-    def __init__(self) -> None:
-        super().__init__()
+    def __init__(self, *, is_batch: bool = False) -> None:
+        super().__init__(is_batch=is_batch)
         self._count = 0
         self._held = b""  # Written together with the next event, as `EventWriter` does.
         self._delivered: list[bytes] = []
@@ -51,7 +51,9 @@ class PlainEvents(EventSieve):
         self._count += events.count(b"\n\n")
         if self._count <= _MAX_EVENTS_KEPT:
             self._delivered.append(events)
-        if self._count == 1 and not self.is_over:  # Benchmarks would take the opening for a token.
+        if (
+            self._count == 1 and self.event_id and not self.is_over
+        ):  # Benchmarks would take the opening for a token.
             self._held += events
             return b""
         return self.after_held(events) if self._held else events

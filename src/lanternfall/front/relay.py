@@ -18,10 +18,12 @@ from msgspec import Raw, Struct
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.headers import inflate_body
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
+from lanternfall.client.silence import crowded_out_s, is_worth_repeating, pause_before_repeating_s
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
 
@@ -39,20 +41,23 @@ _OWN_HEADERS = _HOP_HEADERS | {
     b"x-request-id",
     b"x-early-heartbeats",
 }
-_RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to"])
+_RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to", b"x-lanternfall-instance"])
 # A client that sends one of these resumes by itself.
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 _LIST_OF_PROMPTS = re.compile(rb'\[\s*[\["]')
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
 KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
-_UNPROMISED_SILENCE_S = 5.0
-_PATIENCE_BESIDE_FLOWING = 4.0
 
 
 class Mode(Enum):
     STREAM = auto()
+    BATCH = auto()  # A stream with several prompts. It is not resumed, but sent again.
     WHOLE = auto()  # The client gets one JSON answer, which the front reads as a stream.
     VERBATIM = auto()  # It is not resumed.
+
+    @property
+    def is_streamed(self) -> bool:
+        return self in (Mode.STREAM, Mode.BATCH)
 
 
 class _Options(Struct):
@@ -67,12 +72,15 @@ _decode_prompts = msgspec.json.Decoder(list[Raw]).decode
 def mode_of(http: HttpRequest) -> Mode:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
     try:
-        options = _decode_options(http.body)
+        inflate_body(inflated := replace(http))
+        options = _decode_options(inflated.body)
         is_batch = _LIST_OF_PROMPTS.match(options.prompt) and len(_decode_prompts(options.prompt)) > 1
-    except (ValueError, RecursionError):
+    except (ApiError, ValueError, RecursionError):
         return Mode.VERBATIM
-    if is_batch or _resumes_by_itself(http):
+    if _resumes_by_itself(http):
         return Mode.VERBATIM
+    if is_batch:
+        return Mode.BATCH if options.stream else Mode.VERBATIM
     return Mode.STREAM if options.stream else Mode.WHOLE
 
 
@@ -101,7 +109,7 @@ class Relay:
         self._client = client
         self._http = http
         self._mode = mode
-        self._events = PlainEvents()
+        self._events = PlainEvents(is_batch=mode is Mode.BATCH)
         self._shortcut = partial(self._events.shortcut, client.transport.write) if http.chunked else None
         self._deadline_s = http.arrived_s + (_seconds(http.headers.get(b"x-deadline-ms")) or inf)
         self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
@@ -114,6 +122,7 @@ class Relay:
         # Of the current try.
         self._upstream: Upstream | None = None
         self._turn: asyncio.Semaphore | None = None
+        self._sent_s = http.arrived_s
         self._silence_s = inf
         self._fell_silent = False
         self._status = 0
@@ -134,21 +143,23 @@ class Relay:
     async def _keep_trying(self) -> ApiError | None:
         endpoints = self._schedulers.endpoints
         endpoint = endpoints.choose() or await self._schedulers.find(self._deadline_s - _ENDING_S)
-        failing_since_s = 0.0
+        failing_since_s, refusals = 0.0, 0
         while True:
-            event_id = self._events.event_id
+            progress = self._events.event_id, self._events.next_number
             if endpoint:
                 await self._try(endpoint)
             if self._is_done:
                 return None
-            if not self._failures or self._events.event_id != event_id:
+            if not self._failures or (self._events.event_id, self._events.next_number) != progress:
                 self._failures, failing_since_s = 0, monotonic()
             self._failures += 1
             if monotonic() >= self._deadline_s - _ENDING_S:
                 return errors.DEADLINE.for_a_resume() if self._is_accepted else _NO_SCHEDULER
             if self._is_accepted and monotonic() > failing_since_s + self._schedulers.timeouts.outage_s:
                 return _NOT_RESUMED.for_a_resume()
-            if not self._is_accepted and self._failures > len(endpoints.all):
+            # A client without the front would wait for a paused scheduler, so silence is no reason to give up.
+            refusals += not (endpoint and self._fell_silent)
+            if not self._is_accepted and refusals > len(endpoints.all):
                 return _NO_SCHEDULER
             if self._failures > 1 and self._is_accepted:
                 await asyncio.sleep(min(uniform(0.1, 0.5), self._left_s() / 8))
@@ -171,6 +182,7 @@ class Relay:
             self._upstream = await schedulers.connect(
                 endpoint, max(self._silence_s, 2 * self._schedulers.timeouts.admission_s)
             )
+            self._sent_s = monotonic()
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
             self._note_failure(endpoint, is_timeout=isinstance(error, TimeoutError))
@@ -202,7 +214,7 @@ class Relay:
         headers[b"content-length"] = b"%d" % len(http.body)
         if self._failures and b"x-deadline-ms" in headers and self._deadline_s < inf:
             headers[b"x-deadline-ms"] = b"%d" % max(1000 * self._left_s(), 1)
-        if self._mode is not Mode.VERBATIM:
+        if self._mode in (Mode.STREAM, Mode.WHOLE):
             headers[b"x-resumable" if self._mode is Mode.STREAM else b"x-resumable-whole"] = b"1"
         if not _resumes_by_itself(http):
             headers[b"x-call-key"] = self._call_key
@@ -211,6 +223,7 @@ class Relay:
             self._sent_before += 1
         if self._is_accepted:
             self._events.begin_connection(self._events.event_id)
+        if self._is_accepted and self._mode is not Mode.BATCH:
             headers |= {b"last-event-id": self._events.event_id, b"x-is-resume": b"1", b"x-is-latest": b"1"}
             if text := delivered_text_header(self._events.delivered_text()):
                 headers[b"x-delivered-text"] = text.encode()
@@ -266,7 +279,7 @@ class Relay:
         """Sends the keep-alive that no scheduler has sent."""
         is_flowing = self._upstream and self._has_events and self._upstream.silent_s(now_s) < KEEP_ALIVE_S
         if (
-            self._mode is Mode.STREAM
+            self._mode.is_streamed
             and self._is_accepted
             and not (is_flowing or self._is_done or self._client.congested)
         ):
@@ -281,16 +294,18 @@ class Relay:
             if now_s > self._deadline_s:  # The client has not read its reply in time.
                 self._client.transport.abort()
             return
-        if self._mode is Mode.VERBATIM:  # Some routes have no heartbeats, so the probes must have failed too.
-            if silent_s < _UNPROMISED_SILENCE_S:
-                return
-            is_only_hope = (
-                self._is_accepted and not _resumes_by_itself(self._http) and now_s < self._deadline_s
-            )
-            is_lost = not is_only_hope and self._schedulers.is_unresponsive(upstream.endpoint, now_s)
-        else:
-            is_flowing = upstream.endpoint.is_flowing(now_s)
-            is_lost = not is_flowing or silent_s > _PATIENCE_BESIDE_FLOWING * self._silence_s
+        endpoint, left_s = upstream.endpoint, self._deadline_s - now_s
+        heard_s = max(upstream.heard_s, endpoint.alive_s)
+        is_quiet = now_s - heard_s > self._silence_s
+        if self._mode is not Mode.VERBATIM:
+            is_lost = is_quiet or silent_s > crowded_out_s(self._silence_s, left_s + silent_s)
+        else:  # Some routes have no heartbeats, and to leave a reply that has begun would only end it.
+            is_lost = left_s < 0
+        can_go_on = not self._has_events or _resumes_by_itself(self._http)
+        if can_go_on and not is_lost and now_s - heard_s > KEEP_ALIVE_S:
+            worked_s = 0.0 if self._has_events else heard_s - self._sent_s
+            is_outdone = self._schedulers.is_outdone(endpoint, heard_s)
+            is_lost = is_outdone and is_worth_repeating(worked_s, now_s - heard_s, left_s)
         if is_lost:
             self._fell_silent = True
             upstream.abandon()
@@ -302,6 +317,8 @@ class Relay:
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
         self._silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
+        if self._mode is Mode.BATCH and self._has_events:
+            self._silence_s = max(self._silence_s, pause_before_repeating_s(self._left_s()))
         if self._is_accepted:
             self.on_flow()
             return
@@ -325,7 +342,7 @@ class Relay:
             return
         if not self._has_events:
             self._body += data
-        elif self._mode is Mode.STREAM:
+        elif self._mode.is_streamed:
             data = self._events.plain(data)
             if self._events.is_over:
                 self._is_done = True

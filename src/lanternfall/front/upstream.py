@@ -7,7 +7,6 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from random import Random
 from ssl import SSLContext
 from time import monotonic
@@ -19,14 +18,13 @@ import httpx2
 
 from lanternfall.client.endpoints import (
     MAX_RESUMES_IN_FLIGHT,
-    PROBE_TIMEOUT_S,
     ClientTimeouts,
     Endpoint,
     Endpoints,
     Search,
     finish_search,
 )
-from lanternfall.client.probes import note_probe, probe_request
+from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
 from lanternfall.client.wire import sending_of
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
@@ -144,11 +142,11 @@ class Schedulers:
         }  # Oldest first.
         self._prober = httpx2.AsyncHTTPTransport(verify=ssl)
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
-        self._doubts: dict[Endpoint, tuple[float, asyncio.Task[bool]]] = {}
 
     async def find(self, until_s: float) -> Endpoint | None:
-        """Returns one that has just answered a probe, if any does."""
-        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s))
+        """Returns one that has just answered a probe, or else one that may only be slow."""
+        found = await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s))
+        return found or (self.endpoints.last_hope() if monotonic() < until_s else None)
 
     async def connect(self, endpoint: Endpoint, within_s: float) -> Upstream:
         """Raises `OSError`."""
@@ -174,13 +172,8 @@ class Schedulers:
     def is_any_quiet(self, now_s: float) -> bool:
         return any(count and not endpoint.is_flowing(now_s) for endpoint, count in self.in_use.items())
 
-    def is_unresponsive(self, endpoint: Endpoint, now_s: float) -> bool:
-        """Whether a recent probe has failed. It sends one now and then, for as long as it is asked."""
-        asked_s, probe = self._doubts.get(endpoint, (0.0, None))
-        if not probe or now_s - asked_s > 3 * PROBE_TIMEOUT_S:
-            self._doubts[endpoint] = now_s, self._probe(endpoint)
-            return False
-        return probe.done() and not probe.result()
+    def is_outdone(self, endpoint: Endpoint, since_s: float) -> bool:
+        return self.endpoints.is_outdone(endpoint, since_s, self._probe)
 
     def sweep(self, now_s: float) -> None:
         for endpoint in self.endpoints.due_for_probe(now_s):
@@ -198,11 +191,13 @@ class Schedulers:
 
     def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
         async def ask() -> bool:
-            with suppress(httpx2.HTTPError, OSError):
+            sent_s = monotonic()
+            try:
                 response = await self._prober.handle_async_request(probe_request(endpoint))
                 await response.aread()
-                return note_probe(endpoint, response)
-            return endpoint.note_probe(monotonic(), answered=False)
+            except (httpx2.HTTPError, OSError) as error:
+                return note_failed_probe(endpoint, error)
+            return note_probe(endpoint, response, sent_s)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             self._probes[endpoint] = asyncio.create_task(ask())

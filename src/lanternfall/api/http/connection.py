@@ -77,7 +77,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
     _incoming: HttpRequest
 
     def __init__(self, listener: Listener) -> None:
-        super().__init__()
+        super().__init__(listener.instance)
         self.responder: Responder | None = None
         self.busy = self.congested = self.closing = self.is_unheard = self._is_full = False
         self.responses = 0  # How many responses have been started.

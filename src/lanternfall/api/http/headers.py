@@ -12,12 +12,34 @@ _MAX_ID_BYTES = 512  # As at OpenAI.
 _CLIENT_ID = re.compile(rb"[ -~]{1,%d}" % _MAX_ID_BYTES)
 _HEADER_NAMES = re.compile(rb"[-\w, ]*")
 _GZIP = 16 + zlib.MAX_WBITS
+_SECONDS = re.compile(rb"\d{1,9}(\.\d{1,9})?")
+# Small enough for messages to pods to carry. A deadline this far off is reported as none.
+MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 
 
 def client_request_id(http: HttpRequest) -> bytes:
     """vLLM's callers and proxies send theirs as `X-Request-Id`, which in a response is always ours."""
     name = http.headers.get(b"x-client-request-id") or http.headers.get(b"x-request-id")
     return name.strip() if name and _CLIENT_ID.fullmatch(name) else b""
+
+
+def tries_before(http: HttpRequest) -> int:
+    count = http.headers.get(b"x-sent-before", b"0").strip()
+    return int(count) if count.isdigit() and len(count) < 10 else 1
+
+
+def deadline_ms_of(http: HttpRequest) -> int | None:
+    if (header := http.headers.get(b"x-deadline-ms")) is None:
+        return None
+    try:
+        allowed_ms = float(header)
+    except ValueError:
+        allowed_ms = 0
+    if not 1 <= allowed_ms < float("inf"):
+        raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
+    if spent_s := _SECONDS.fullmatch(http.headers.get(b"x-spent-seconds", b"")):  # In a proxy.
+        allowed_ms = max(allowed_ms - 1000 * float(spent_s[0]), 1)
+    return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
 def problem_with_headers(http: HttpRequest) -> ApiError | None:

@@ -1,5 +1,6 @@
 """The state that all connections of one API server share."""
 
+import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
@@ -29,6 +30,7 @@ class Listener:
     gate: CpuGate = field(default_factory=CpuGate)
     orphans: Orphans = field(default_factory=Orphans)
     draining: bool = False
+    instance: bytes = field(default_factory=lambda: secrets.token_hex(6).encode())
     # Called when a request must wait for CPU time.
     on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
 

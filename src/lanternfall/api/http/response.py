@@ -44,7 +44,9 @@ class ResponseWriter(ABC):
 
     transport: asyncio.Transport
 
-    def __init__(self) -> None:
+    def __init__(self, instance: bytes) -> None:
+        """`instance` tells a client which of its streams share a server, even behind a proxy."""
+        self._instance = instance
         self.chunked = True
         self._is_torn = False
         self._is_padded = False
@@ -81,6 +83,7 @@ class ResponseWriter(ABC):
 
     def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
         headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+        headers += b"X-Lanternfall-Instance: %b\r\n" % self._instance
         head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
         if not self.chunked:
             reset_on_close(self.transport)

@@ -1,0 +1,79 @@
+"""How long one silent connection is waited for.
+
+Silence alone does not show that a scheduler has stopped, since a full link leaves single connections idle for
+seconds. So it is the scheduler's silence that is timed, on all its connections and probes. A call that has no
+heartbeats, and so no limit of its own, leaves once another scheduler has answered a probe that its own has not.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from time import monotonic
+
+from lanternfall.client.endpoints import Endpoint, Endpoints, HealthProbe
+
+MAX_CROWDED_OUT_S = 10.0
+_MIN_UNASKED_S, _MAX_UNASKED_S = 0.4, 2.0  # The silence after which a scheduler is probed.
+_MIN_LOOK_GAP_S = 0.1
+_MAX_PAUSE_S = 60.0
+
+
+@dataclass
+class Pulse:
+    """When one scheduler was last heard, on any stream and through whatever proxy."""
+
+    heard_s: float = -math.inf
+
+
+def crowded_out_s(limit_s: float, left_s: float) -> float:
+    """The longest silence of a connection whose scheduler runs. The connection may be dead, so time is kept."""
+    return max(limit_s, min(limit_s + MAX_CROWDED_OUT_S, left_s / 2))
+
+
+def is_worth_repeating(worked_s: float, silent_s: float, left_s: float) -> bool:
+    """Another scheduler would start the call again, so the further it has come, the longer a pause it bears."""
+    return left_s > worked_s and silent_s > min(worked_s, _MAX_PAUSE_S, (left_s - worked_s) / 2)
+
+
+def pause_before_repeating_s(left_s: float) -> float:
+    """For a stream that cannot be resumed. A second try may not match it, so that is the last resort."""
+    return min(_MAX_PAUSE_S, left_s / 2)
+
+
+def waits_for_events(pulse: Pulse, limit_s: float, left_s: float) -> Iterator[float]:
+    """The waits that make up one read of a stream."""
+    until_s = monotonic() + crowded_out_s(limit_s, left_s)
+    yield limit_s
+    while (wait_s := min(pulse.heard_s + limit_s, until_s) - monotonic()) > 0:
+        yield wait_s
+
+
+@dataclass
+class Unanswered:
+    """A try that has had no status line."""
+
+    endpoint: Endpoint
+    endpoints: Endpoints
+    probe: Callable[[Endpoint], HealthProbe]
+    sent_s: float
+
+    def waits(self, limit_s: float, left_s: float) -> Iterator[float]:
+        """The waits that make up one read."""
+        endpoint, began_s = self.endpoint, monotonic()
+        most_s = began_s + crowded_out_s(limit_s, left_s)
+        yield min(limit_s, _MIN_UNASKED_S)
+        while True:
+            now_s, heard_s = monotonic(), max(began_s, endpoint.alive_s)
+            # Behind a proxy, it may be another scheduler that was heard.
+            until_s = min((heard_s if endpoint.sends_early_heartbeats else began_s) + limit_s, most_s)
+            if now_s >= until_s:
+                return
+            unasked_s = max(min((now_s - began_s) / 4, limit_s / 4, _MAX_UNASKED_S), _MIN_UNASKED_S)
+            if (silent_s := now_s - heard_s) < unasked_s:
+                yield min(heard_s + unasked_s, until_s) - now_s
+                continue
+            if self.endpoints.is_outdone(endpoint, heard_s, self.probe) and is_worth_repeating(
+                heard_s - self.sent_s, silent_s, began_s + left_s - now_s
+            ):
+                return
+            yield min(max(silent_s / 4, _MIN_LOOK_GAP_S), _MAX_UNASKED_S, until_s - now_s)
