@@ -273,7 +273,9 @@ class Relay:
             self._answer(error.status, spelling.body(error))
         else:
             self._is_done = True
-            self._client.end_events(self._events.after_held(spelling.event(error, self._events.next_number)))
+            self._client.end_events(
+                self._events.after_held(spelling.event(error, self._events.next_number, self._request_id))
+            )
 
     def keep_client_alive(self, now_s: float) -> None:
         """Sends the keep-alive that no scheduler has sent."""
