@@ -1,19 +1,21 @@
 # Rolling back part of a small region holds up verdicts
 
-**Status:** open
+**Status:** given up if only `pod-0` stays on the new release, and otherwise fixed
 
-**Found by:** a model that tested the changes to the records
+**Found by:** a model that tested the changes to the records.
 
 **How it showed.** A region had one scheduler and one gate. Both were upgraded, and the scheduler was rolled back to
-`4dbbd817`. A hang-up in another region was not final 70 s after its deadline. It cleared once the gate was rolled back too.
+`4dbbd817`. A hang-up in another region was not final 70 s after its deadline.
 
-**Cause.** [Such a region now has a trio](bug-a-small-region-had-no-recorders.md), which the last release does not know. The
-one recorder that is left stays listed, and cannot mark without a peer.
+**Cause.** [Such a region has a trio](bug-a-small-region-had-no-recorders.md), which that release does not know. The one
+recorder that was left stayed listed, and could not mark without a peer.
 
-**Fix.** None. Roll back that region's scheduler, gate and first pod together. We kept the trio, since this delay ends with
-the rollback, whereas without a trio the region refuses every request whenever it is cut off.
+**Fix.** [It now marks alone, and a pod closes its recorder as it stops](bug-drained-pod-leaves-its-trio-short.md). It also
+says, for a peer that has never been listed, that this has taken nothing.
 
-**Test.** `tests/records/test_recorder.py::test_marks_go_on_while_only_the_gate_of_such_a_region_has_its_trio` is expected to
-fail. It stops two recorders, and does not run the old release.
+**What is given up.** A scheduler and a gate that stop to be rolled back cannot tell that from a restart, and the old release
+writes nothing for them. If they closed at every stop, a region that restarts while the store is away could save no resume.
+That would fail streams for good, to spare a delay that ends when the pod is rolled back too.
 
-**Cost.** None.
+**Test.** `test_marks_go_on_while_two_nodes_are_rolled_back_to_a_release_without_their_trio`, of which one case is expected to
+fail, and the test after it, in `tests/records/test_departures.py`.

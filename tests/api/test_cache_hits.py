@@ -70,7 +70,10 @@ async def test_a_reply_that_is_made_again_from_its_start_reports_no_other_hit_th
     other.core.api_server.placed(other.core.last, PLACEMENT)
     other.core.api_server.measured(other.core.last, 2)
     other.core.emit(7)
-    assert (hit_of(heard.events[-2]), hit_of((await again.until()).events[-2])) == (0, None)
+    assert (hit_of(heard.events[-2]), hit_of((await again.until()).events[-2])) == (
+        0,
+        None if is_cut_off else 0,
+    )
     assert hit_of(await rig.final(first, heard.id)) == 0
 
 
@@ -124,7 +127,7 @@ async def test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one(
     site.core.api_server.placed(site.core.last, COLD)
     await left.until(lambda heard: len(heard.marks) == 2)
     await hang_up_on(site, left)
-    assert await final_hit(site, body, left.marks[-1][0]) == (None, PLACEMENT.cached_tokens)
+    assert await final_hit(site, body, left.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2
 
 
 async def test_nor_does_a_first_plan_that_was_given_up(rig):
@@ -133,14 +136,14 @@ async def test_nor_does_a_first_plan_that_was_given_up(rig):
     site.core.api_server.placed(site.core.last, COLD)
     site.core.emit(1)
     await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[0][0]) == (None, 0)
+    assert await final_hit(site, body, first.marks[0][0]) == (0, 0)
 
 
 async def test_a_first_plan_gives_its_hit_to_the_resume_that_goes_on_with_it(rig):
     site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
     first = await (await site.open(body)).until(lambda heard: heard.marks)
     await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[0][0]) == (None, PLACEMENT.cached_tokens)
+    assert await final_hit(site, body, first.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2
 
 
 @pytest.mark.parametrize("streamed", [True, False])
@@ -155,9 +158,8 @@ async def test_a_plan_that_has_made_a_token_does(rig, streamed):
     assert await final_hit(site, body, first.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the records know which attempt was first")
-async def test_a_resume_from_before_the_first_token_reports_the_hit_that_is_billed(rig):
-    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
-    first = await (await site.open(body)).until(lambda heard: heard.marks)
-    await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2
+async def test_a_resume_does_not_guess_a_hit_that_an_open_connection_could_change(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body = completion(5, stream_options={"include_usage": True})
+    heard = await (await first.open(body)).until(lambda heard: heard.marks)
+    assert (await final_hit(second, body, heard.marks[0][0]))[0] is None

@@ -41,8 +41,7 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
         rest = await second.run(dict(reversed(body.items())), last_event_id=event_id)
         assert (rest.id, rest.tokens, rest.ending) == (whole.id, whole.tokens[position:], whole.ending)
         assert rest.events[-3]["choices"] == whole.events[-3]["choices"]  # With its `stop_reason`.
-        unknown_hit = {} if position else {"prompt_tokens_details": {"cached_tokens": None}}
-        assert rest.events[-2]["usage"] == whole.events[-2]["usage"] | unknown_hit
+        assert rest.events[-2]["usage"] == whole.events[-2]["usage"]
         assert whole.text.endswith(rest.text)
     assert second.core.last.resume.decode_pod == PLACEMENT.decode_pod
     assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
@@ -393,11 +392,13 @@ async def test_a_resume_is_counted_without_reading_records_while_the_first_sched
 ):
     sites = first, other = await rig.start("a", stepping=not has_completed), await rig.start("b")
     heard = await first.open(completion())
-    await (heard.until() if has_completed else heard.until(lambda heard: heard.marks))
+    if not has_completed:
+        first.core.emit(1)
+    await (heard.until() if has_completed else heard.until(lambda heard: heard.tokens))
     await heard.response.aclose()
     await eventually(lambda: not first.core.jobs)
     monkeypatch.setattr(other.records.views, "view", view := AsyncMock(wraps=other.records.views.view))
-    await other.run(completion(), last_event_id=heard.marks[0][0])
+    await other.run(completion(), last_event_id=heard.marks[1][0])
     await other.counted()
     assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
     view.assert_not_called()

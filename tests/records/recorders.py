@@ -68,7 +68,7 @@ class Fleet:
     def platter(self, name):
         return self.platters[name][self.records[name].recorder.trio]
 
-    def start(self, name, *, is_founding=False):
+    def start(self, name, *, is_founding=False, relieves=""):
         role, region = self.nodes.get(name, ("scheduler", HOME))
         me = Member(name, "decode" if role in POD_ROLES else role, region, next(self._numbers))
         host = self.hosts[name] = LoopHost(me, self.clock, self._carry, Random(self.rng.random()))
@@ -89,6 +89,9 @@ class Fleet:
             FleetClock(host.node, host.wall_s, host.now_s),
             self.limits,
         )
+        if relieves:
+            theirs = self.platters[relieves]
+            self.records[name].leave_things_to(lambda folder: MemoryDisk(theirs[folder], lambda: host.alive))
         self.spawn(name, self.records[name].run())
 
     def start_all(self, **options):

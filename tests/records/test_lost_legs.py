@@ -121,3 +121,32 @@ async def test_a_completion_that_comes_after_another_verdict_is_reported_once(ca
         await rig.ship(ended(REF, **RESUME))
     assert [runner._progress.contradicted for runner in runners] == [0, 1, 0]
     assert [record.request for record in caplog.records] == [REF.id]
+
+
+async def test_a_request_that_waited_for_a_trio_settles_once_that_is_retired():
+    rig, far = Rig(), ("x", "y", "z")
+    await rig.mark(NOON_MS, far, far)
+    await rig.ship(ended(REF, ending="cancelled"))
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS + 90_000))
+    await rig.mark(DEADLINE_MS + 10_000)
+    await rig.settle()
+    assert [each.is_in_doubt for each in rig.verdicts().values()] == [True]
+
+
+@pytest.mark.parametrize("ending", ["failed", "cancelled"])
+async def test_a_resumes_ending_is_the_requests_though_the_first_scheduler_stays_away(ending):
+    rig, facts = Rig(), [opened(REF), ended(REF, ending=ending, **RESUME)]
+    early = await rig.look_up(REF, View(facts))
+    assert early["status"] == ("failed" if ending == "failed" else "unknown")
+    rig.now_s = lambda: DEADLINE_MS / 1000 + 1
+    late = await rig.look_up(REF, View(facts))
+    await rig.ship(*facts)
+    for hours in 7, 7.5:
+        await rig.mark(NOON_MS + int(hours * 3600_000))
+    await rig.settle()
+    answers = late, await rig.look_up(REF)
+    assert [(each["status"], each["final"], each.get("usage_in_doubt")) for each in answers] == [
+        (ending, False, True),
+        (ending, True, True),
+    ]
+    assert late["unaccounted_for"] == ["scheduler-0"]

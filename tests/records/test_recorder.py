@@ -174,27 +174,17 @@ def test_a_recorder_that_is_stopped_with_the_store_waits_for_a_scheduler_that_dr
 
 
 def test_what_nothing_took_before_a_scheduler_stopped_is_shipped_at_its_next_start(rig):
-    rig.start("guest")
     rig.cut_off = {"guest"}
-    rig.end("guest", end := an_end(rig), within_s=0.1)
-    rig.finish("guest", rig.records["guest"].drain(2.0))
-    rig.kill("guest")
+    for end in (ends := [an_end(rig), an_end(rig)]):
+        rig.start("guest")
+        rig.end("guest", end, within_s=0.1)
+        rig.finish("guest", rig.records["guest"].drain(2.0))
+        rig.kill("guest")
     rig.cut_off = set()
     rig.start("guest")
     rig.wait(1.0)
-    assert rig.stored() == [end]
+    assert sorted(rig.stored(), key=ends.index) == ends
     assert not any(platter.files for platter in rig.platters["guest"].values())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release does not know that trio")
-def test_marks_go_on_while_only_the_gate_of_such_a_region_has_its_trio():
-    regions = (LAPTOP.regions[0], *(replace(each, schedulers=1, gates=1) for each in LAPTOP.regions[1:]))
-    with running(replace(LAPTOP, regions=regions, controllers=1)) as rig:
-        scheduler, _, pod = planned_trios(rig.fleet)[-1].recorders
-        rig.kill(scheduler, pod)  # Neither runs a recorder once it is rolled back.
-        arrived_ms = rig.now_ms()
-        rig.wait(20.0)
-        assert rig.coverage().covers(arrived_ms, arrived_ms + 5000)
 
 
 def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):

@@ -14,6 +14,7 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
+from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.roster import retirement
 from lanternfall.records.settling import Pace, Progress, partitions_of, settle_own_share
 from lanternfall.records.shipping import Shipper
@@ -459,3 +460,12 @@ async def test_a_dropped_try_that_cannot_be_resumed_waits_until_its_deadline_for
     verdict = rig.verdicts()[REF.id]
     assert (verdict.status, verdict.is_in_doubt, verdict.is_waived) == ("cancelled", False, is_repeated)
     assert [row.requests for row in await rig.usage()] == [1]
+
+
+async def test_a_new_settler_knows_how_far_a_silent_trio_is_behind_though_its_past_has_a_gap():
+    rig = Rig()
+    await rig.mark(NOON_MS, from_ms=NOON_MS - 86_400_000)
+    await rig.mark(NOON_MS + 400_000, "xyz", "xyz")
+    await rig.settle(runner := rig.runner())
+    [lag] = (each for each in SettlerMetrics(runner._progress).collect() if "marks_lag" in each.name)
+    assert [sample.value for sample in lag.samples] == [400]

@@ -23,7 +23,7 @@ from lanternfall.api.models import load_offering
 from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.handover import PortHandover, copy_what_is_known, port_of
+from lanternfall.cluster.handover import PortHandover, copy_what_is_known, port_of, port_owner
 from lanternfall.cluster.key_checkers import schedulers_known_to
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
@@ -294,7 +294,10 @@ async def _run_scheduler(
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     connection = _connection_for_records(setup, runtime)
-    records = live_records(scheduler, connection, site.disk)
+    name = runtime.io.me.name
+    records = live_records(
+        scheduler, connection, site.disk, "" if name == port_owner(name) else port_owner(name)
+    )
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)

@@ -38,7 +38,8 @@ class RecordsStatus(Struct, frozen=True):
     is_disk_failing: bool
 
 
-def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records:
+def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: str = "") -> Records:
+    """An interim names the scheduler that it `relieves`, whose disk lies beside its own."""
     fleet = node.config.fleet
     region = fleet.region_named[node.io.me.region]
     trios = [trio for trio in planned_trios(fleet) if trio.region == region.name]
@@ -49,7 +50,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records
         part = _WRITERS_PART / max(region.schedulers + region.guests, 1)
     bytes_per_s = part * _quota_bytes_per_s(node)
     folder = disk / FOLDER
-    return Records(
+    records = Records(
         node,
         StoreLog(connection, live_bytes(fleet), bytes_per_s),
         UsageTable(connection),
@@ -57,6 +58,9 @@ def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records
         _trios_in(folder),
         entry_bytes=min(ENTRY_BYTES, bytes_per_s * _ENTRY_S),
     )
+    if relieves:
+        records.leave_things_to(lambda name: FolderDisk(disk.with_name(relieves) / FOLDER / name))
+    return records
 
 
 @asynccontextmanager

@@ -24,6 +24,7 @@ from lanternfall.records.views import View
 from lanternfall.runtime.store import StoreAway
 
 _STORE_S = 6.0
+_RECONNECTS_S = 5.0
 _MARKS_TRAIL_MS = TRAIL_MS + 1000 * MARK_EVERY_S  # At most, while a recorder reaches the store.
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
@@ -67,9 +68,23 @@ class Lookups:
         self._pages = pages
         self._view = view
         self._clock = clock
+        self._patient_until_s = 0.0
+
+    def note_woken(self) -> None:
+        """A pause times calls out and breaks the connection, which says nothing of the store."""
+        self._patient_until_s = asyncio.get_running_loop().time() + _RECONNECTS_S
 
     async def describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
         """Raises `Expired`, `NotAccepted`, or `StoreAway` if nothing can be said without the store."""
+        while True:
+            try:
+                return await self._describe(request, ask_running)
+            except StoreAway:
+                if asyncio.get_running_loop().time() >= self._patient_until_s:
+                    raise
+            await asyncio.sleep(self._retry_s)
+
+    async def _describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
         verdict, whole_since_ms = await self._read_verdict(request)
         if verdict:
             return _final(request, verdict)
@@ -93,7 +108,7 @@ class Lookups:
                 return _final(request, verdict)
             with suppress(StoreAway):
                 await self._pages.reopen_if_damaged(view.facts[-1])
-            if answer := _before_verdict(request, found, view, is_running=bool(running)):
+            if answer := self._before_verdict(request, found, view, is_running=bool(running)):
                 return answer
             return _unknown(request, found) | {"unaccounted_for": _missing(view, found, running)}
         if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
@@ -104,7 +119,7 @@ class Lookups:
         if not view.facts:
             raise StoreAway
         found = _outcome_of(view, running)
-        answer = _before_verdict(request, found, view, is_running=bool(running))
+        answer = self._before_verdict(request, found, view, is_running=bool(running))
         if answer and view.facts[0].resumes is Resumes.NEVER:
             # It has one leg, and a verdict does without that leg's end only once marks have passed the deadline.
             is_early = min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms
@@ -117,6 +132,21 @@ class Lookups:
             # Even so, a scheduler that reaches only the store may have completed it too, on other pods.
             raise PartlyKnown(answer)
         raise StoreAway
+
+    def _before_verdict(
+        self, request: RequestRef, found: Outcome, view: View, *, is_running: bool
+    ) -> Answer | None:
+        """Returns `None` if the status is not known."""
+        if is_running and found.status != "completed":
+            is_sole_leg = view.is_complete or found.deciding.resumes is Resumes.NEVER
+            return _unsettled(request, found) | _RUNNING if is_sole_leg else None
+        is_overdue = 1000 * self._clock.now_s() > request.deadline_ms
+        found = outcome(found.legs, view.starts_ms, has_every_leg=view.is_complete, is_overdue=is_overdue)
+        if found.status == "unknown":
+            return None
+        answer = answer_of(request, verdict_of(found), is_final=False)
+        is_doubted = found.is_in_doubt and (found.status == "completed" or found.ends_sent_by_ms is None)
+        return answer | ({"unaccounted_for": _missing(view, found)} if is_doubted else {})
 
     async def _read_verdict(self, request: RequestRef) -> tuple[Verdict | None, int | None]:
         """Also returns the time since which the log is whole, or `None` if the store did not answer."""
@@ -163,19 +193,6 @@ def _final(request: RequestRef, verdict: Verdict) -> Answer:
     if verdict.is_refused:
         raise NotAccepted
     return answer_of(request, verdict, is_final=True)
-
-
-def _before_verdict(request: RequestRef, found: Outcome, view: View, *, is_running: bool) -> Answer | None:
-    """Returns `None` if the status is not known."""
-    if is_running and found.status != "completed":
-        is_sole_leg = view.is_complete or found.deciding.resumes is Resumes.NEVER
-        return _unsettled(request, found) | _RUNNING if is_sole_leg else None
-    found = outcome(found.legs, view.starts_ms, has_every_leg=view.is_complete)
-    if found.status == "unknown":
-        return None
-    answer = answer_of(request, verdict_of(found), is_final=False)
-    is_doubted = found.is_in_doubt and found.status == "completed"
-    return answer | ({"unaccounted_for": _missing(view, found)} if is_doubted else {})
 
 
 def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:

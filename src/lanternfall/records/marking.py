@@ -9,6 +9,8 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
+
+A pod may never come back, so its orderly stop closes its recorder. So it catches up only from the log.
 """
 
 import asyncio
@@ -20,7 +22,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.node import POD_ROLES, NodeIO
 from lanternfall.protocol.records import RecorderBeat
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marks import FOREVER_MS, OPERATOR, Mark, recorders_of
@@ -93,7 +95,10 @@ class Marker:
         self._peers = [name for name in recorders_of(trio) if name != io.me.name]
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
+        self._never_listed: list[str] = []  # The peers that the log has no mark of.
+        self._may_leave = io.me.role in POD_ROLES
         self._highest_mark_ms = 0
+        self._newest_in_log_ms = 0  # Of any trio.
         self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
         self._numbers = dict.fromkeys(recorders_of(trio), 0)  # The highest that is known of each.
         self._inherited: _OnDisk | None = None  # Until it has been compared with the log.
@@ -195,6 +200,7 @@ class Marker:
                 await self._check_log()
                 self._vouch_once_known()
                 await self._mark()
+                await self._vouch_for_absent()
             except (StoreAway, OSError):
                 await asyncio.sleep(BEAT_EVERY_S)
                 continue
@@ -220,7 +226,10 @@ class Marker:
     async def end_run(self) -> None:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
-            await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
+            last = replace(self._kept.mark, is_closing=self._may_leave)
+            await self._write(replace(self._kept, mark=last, stop=_Stop(self.runs, self._remembers_from)))
+            if last.is_closing:
+                await self._shipper.mark(last)
 
     async def close(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
@@ -274,6 +283,8 @@ class Marker:
         return run.started_ms > self._clock.now_ms() + TRAIL_MS
 
     def _catch_up_from_peers(self) -> None:
+        if self._may_leave:
+            return
         if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
             return
         if len(self._beats) == len(self._peers) and self._is_known_as_listed() and self._is_time_confirmed():
@@ -310,6 +321,7 @@ class Marker:
         last = {mark.recorder: mark for mark in sorted(marks, key=_progress)}
         for name in self._peers:
             self._numbers[name] = max(self._numbers[name], _progress(last.get(name))[0])
+        self._never_listed = [name for name in self._peers if name not in last]
         retired_ms = last[OPERATOR].started_ms if OPERATOR in last else 0
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
@@ -326,7 +338,10 @@ class Marker:
     async def _check_log(self) -> None:
         """Lists a new run, unless the log lists the present one and has kept its marks."""
         me = self._io.me.name
-        marks = (await self._source.coverage(0)).marks_of(self._trio)
+        coverage = await self._source.coverage(0)
+        if self._has_stopped:
+            return
+        marks, self._newest_in_log_ms = coverage.marks_of(self._trio), coverage.newest_ms
         was_listed = self._is_known_as_listed() or self.is_caught_up
         last = self._compare_with_log(marks)
         run = self._run
@@ -367,13 +382,21 @@ class Marker:
     async def _mark(self) -> None:
         if not (self._run and self._has_read_log and self._clock.is_settled) or self._has_stopped:
             return
-        now_ms, shipped_ms = self._confirmed_now_ms(), self._shipped_through_ms()
+        # With no peer to confirm the time, it goes only as far as other marks have.
+        now_ms = self._confirmed_now_ms() or min(self._clock.now_ms(), self._newest_in_log_ms + TRAIL_MS)
+        shipped_ms = self._shipped_through_ms()
         through_ms = min(now_ms - TRAIL_MS, shipped_ms)
         if through_ms > self._run.through_ms:
             self._run = replace(self._run, through_ms=through_ms, shipped_ms=min(now_ms, shipped_ms))
             self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
             self._learn_of_mark(through_ms)
             await self._send(self._run)
+
+    async def _vouch_for_absent(self) -> None:
+        """One that is left alone says that a peer with no mark has taken nothing, which holds until its first."""
+        if self._has_read_log and not self._is_time_confirmed():
+            for peer in self._never_listed:
+                await self._shipper.mark(Mark(self._trio, peer, 0, 0, 0, 0, is_closing=True))
 
     async def _send(self, mark: Mark) -> None:
         """The disk must have a mark first, since a trio that restarts without the store has only its disks."""

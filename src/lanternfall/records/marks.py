@@ -189,7 +189,8 @@ class Coverage:
             past = (
                 each for each in marks if _reach_ms(each, marks) >= max(shipped_ms, each.from_ms) + _RESENT_MS
             )
-            return {each.recorder for each in past} >= {*recorders_of(trio)}
+            names = {each.recorder for each in past}
+            return OPERATOR in names or names >= {*recorders_of(trio)}
 
         is_past = self._newest_ms >= shipped_ms
         trios = self._runs.keys() - {NO_TRIO}

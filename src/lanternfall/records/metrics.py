@@ -55,7 +55,7 @@ class SettlerMetrics(Collector):
         yield _by_partition(
             "marks_lag_seconds",
             "How far the slowest trio of recorders is behind that.",
-            {number: settler.marks_lag_ms / 1000 for number, settler in settlers if settler.covered_ms},
+            {number: settler.marks_lag_ms / 1000 for number, settler in settlers},
         )
         yield _by_partition(
             "pending_requests",

@@ -100,12 +100,17 @@ def winning_completion(legs: Iterable[Fact]) -> Fact | None:
 
 
 def outcome(
-    facts: Iterable[Fact], starts_ms: Mapping[str, int] | None = None, *, has_every_leg: bool = True
+    facts: Iterable[Fact],
+    starts_ms: Mapping[str, int] | None = None,
+    *,
+    has_every_leg: bool = True,
+    is_overdue: bool = False,
 ) -> Outcome:
     """Decides what one request's facts add up to. There must be at least one.
 
     `starts_ms` says when each scheduler last started. A leg that it had open before then will never end.
     Unless the caller `has_every_leg`, a resume that it has not seen may have completed the reply.
+    If the request `is_overdue`, no leg is still running.
     """
     recorded = tuple(legs_of(facts))
     legs = standing(with_first_leg(list(recorded)))
@@ -127,8 +132,10 @@ def outcome(
         deciding = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
         tokens = max(leg.position for leg in legs)
         lacks_receipt = may_have_rival = False
-        # The client went on from each leg that was lost. It may have had more tokens there, so usage is in doubt.
-        has_gone_on = all(lost_by_ms) and all(leg.opened_ms <= deciding.opened_ms for leg in unended)
+        # The client went on from each open leg. It may have had more tokens there, so usage is in doubt.
+        left_below = deciding.rank if is_overdue or deciding.ending == "failed" else 0
+        is_over = all(by_ms or leg.rank < left_below for leg, by_ms in zip(unended, lost_by_ms, strict=True))
+        has_gone_on = is_over and all(leg.opened_ms <= deciding.opened_ms for leg in unended)
         is_known = has_gone_on and (has_every_leg or resumes is Resumes.NEVER or deciding.is_refused)
         status = deciding.ending if deciding.ending and is_known else "unknown"
         is_in_doubt = status == "unknown" or bool(unended)

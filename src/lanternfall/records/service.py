@@ -26,8 +26,10 @@ from lanternfall.runtime.store import StoreAway
 
 logger = logging.getLogger(__name__)
 
-# The folder for facts that nothing had taken when their scheduler stopped. It is shipped as a former trio's is.
-_UNSAVED = "unsaved"
+# Folders for facts that nothing had taken when their scheduler stopped. Each is shipped as a former trio's is.
+# An interim has one on the disk of the scheduler that it relieves, and holds its lock for as long as it runs.
+_UNSAVED, _OF_INTERIM = "unsaved-", "left-by-"
+_HAS_RUN = "has-run"
 _LEAVE_S = 2.0
 _STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
@@ -49,10 +51,13 @@ class Records:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
         self._open_disk = open_disk
+        self._limits = limits
         self._trios = planned_trios(node.config.fleet)
         self._shipper = Shipper(log, entry_bytes)
         self.is_store_writable = False  # Only a scheduler keeps this up to date.
         self._store_answered_s = 0.0
+        self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
+        self._relieved_disk: Disk | None = None
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
@@ -62,33 +67,36 @@ class Records:
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
         self.lookups = Lookups(self.pages, self.views.view, self.clock)
 
-        def recorder_of(trio: str) -> Recorder:
-            return Recorder(node, trio, self.clock, open_disk(trio), self._shipper, self.marks, limits)
-
         mine = next((trio.name for trio in self._trios if node.io.me.name in trio.recorders), None)
-        self.recorder = recorder_of(mine) if mine else None
-        self._closing = [recorder_of(trio) for trio in trios_on_disk if trio != mine]
+        self.recorder = self._recorder_of(mine) if mine else None
+        self._closing = [folder for folder in trios_on_disk if folder != mine]
         if self.recorder:
             node.handlers |= self.recorder.handlers
 
     @property
     def has_recorder(self) -> bool:
         """Whether this node keeps facts, for its trio or for one that it was in before."""
-        return bool(self.recorder or self._closing)
+        return bool(self.recorder) or not all(each.startswith(_OF_INTERIM) for each in self._closing)
 
     @property
     def takes_requests(self) -> bool:
         """Whether a new request's open stands a chance of being saved."""
         return not self.writer.is_full and (self.is_store_writable or not self.writer.is_stuck)
 
+    def leave_things_to(self, open_disk: Callable[[str], Disk]) -> None:
+        """Has the scheduler with that disk do what this one's next run would, since an interim has none."""
+        self._relieved_disk = open_disk(_OF_INTERIM + self._node.io.me.name)
+
     async def run(self) -> None:
         """Runs beside the node's core, from before it serves until after `drain`, and ends only if cancelled."""
         me = self._node.io.me
-        jobs = [recorder.close() for recorder in self._closing]
+        jobs = [self._close(folder) for folder in self._closing]
+        if self._relieved_disk:
+            jobs.append(self._hold(self._relieved_disk))
         if self.recorder:
             jobs.append(self.recorder.run())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._mark_start()
+            jobs += self._watch_marks(), self._mark_start(me.name)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -116,7 +124,8 @@ class Records:
         await self.writer.flush(within_s / 2)
         if facts := self.writer.unsaved():
             try:
-                await asyncio.wait_for(leave_for_next_run(self._open_disk(_UNSAVED), facts), _LEAVE_S)
+                disk = self._relieved_disk or self._open_disk(f"{_UNSAVED}{self._node.io.me.incarnation}")
+                await asyncio.wait_for(leave_for_next_run(disk, facts), _LEAVE_S)
                 logger.warning(
                     "some facts stay on this disk until the next start", extra={"facts": len(facts)}
                 )
@@ -127,15 +136,37 @@ class Records:
                 async with asyncio.timeout(within_s / 2):
                     await self.recorder.stop()
 
-    async def _mark_start(self) -> None:
-        """Tells settlers not to wait for the ends of the connections that this scheduler's last run died with."""
+    def _recorder_of(self, trio: str) -> Recorder:
+        disk = self._open_disk(trio)
+        return Recorder(self._node, trio, self.clock, disk, self._shipper, self.marks, self._limits)
+
+    async def _hold(self, disk: Disk) -> None:
+        with suppress(OSError):
+            await disk.lock()
+            await disk.replace(_HAS_RUN, b"")
+
+    async def _close(self, folder: str) -> None:
+        if folder.startswith(_OF_INTERIM):
+            disk = self._open_disk(folder)
+            try:
+                await disk.lock()
+                await self._mark_start(folder.removeprefix(_OF_INTERIM))
+                await disk.remove(_HAS_RUN)
+            except OSError as error:
+                logger.error("an interim scheduler's folder cannot be opened: %s", error)
+            finally:
+                disk.unlock()
+        await self._recorder_of(folder).close()
+
+    async def _mark_start(self, scheduler: str) -> None:
+        """Tells settlers not to wait for the ends of the connections that a scheduler's last run died with."""
         started_s = self._node.io.now_s()
         while True:
             await asyncio.sleep(MARK_EVERY_S)
             if self.is_store_writable and self.clock.is_settled:
                 age_ms = round(1000 * (self._node.io.now_s() - started_s))
                 with suppress(StoreAway):
-                    await self._shipper.mark(start_mark(self._node.io.me.name, self.clock.now_ms() - age_ms))
+                    await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms))
                     return
 
     async def _watch_marks(self) -> None:
@@ -152,11 +183,18 @@ class Records:
         """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
         newest_ms = (await self.marks.coverage(0)).newest_ms
         self.clock.keep_after((newest_ms + TRAIL_MS) / 1000)
+        now_s, through_ms = self._node.io.now_s(), self.clock.now_ms() - TRAIL_MS
+        if newest_ms != self._newest_mark[0]:
+            self._newest_mark = newest_ms, now_s
         if newest_ms > self.clock.now_ms() - _MARKS_STALLED_MS:
             return True
-        if self.clock.is_settled:
-            await self._shipper.mark(Mark(NO_TRIO, "", 0, 0, 0, self.clock.now_ms() - TRAIL_MS))
-        return self.clock.is_settled
+        if not self.clock.is_settled:  # It can still tell how much time has passed since it read a mark.
+            if not newest_ms:
+                return False
+            through_ms = min(through_ms, newest_ms + int(1000 * (now_s - self._newest_mark[1])))
+        await self._shipper.mark(Mark(NO_TRIO, "", 0, 0, 0, through_ms))
+        self._newest_mark = through_ms, now_s
+        return True
 
     async def _retire_earlier_trios(self) -> None:
         """Every node of this fleet was started at once, so no trio of an earlier fleet file is still running."""

@@ -106,8 +106,12 @@ class Settler:
     @property
     def marks_lag_ms(self) -> int:
         """How far the trio that holds verdicts back most is behind the newest mark."""
-        whole_ms = map(self.coverage.whole_through_ms, self.coverage.open_trios())
-        return max(self.now_ms - min([self.covered_ms, *filter(None, whole_ms)]), 0)
+        coverage = self.coverage
+        whole_ms = (
+            coverage.whole_through_ms(trio) or max(mark.started_ms for mark in coverage.marks_of(trio))
+            for trio in coverage.open_trios()
+        )
+        return max(self.now_ms - min(whole_ms, default=self.now_ms), 0)
 
     def lagging_trios(self) -> list[str]:
         coverage, expected_ms = self.coverage, self.now_ms - _MARKS_LAG_MS
@@ -256,7 +260,7 @@ class Settler:
         """Returns the pages that may have a request to settle."""
         self._covered_from.clear()
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
-        for from_ms in (self.covered_ms, self.now_ms - _MARKS_LAG_MS):
+        for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
             if (reached_ms := self.coverage.covered_through_ms(from_ms)) >= from_ms:
                 self.covered_ms = max(self.covered_ms, reached_ms)
         if self.covered_ms >= FOREVER_MS:  # Every trio has closed, but one may yet start again.
@@ -471,7 +475,10 @@ class Settler:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
             if not is_sure:
-                found = outcome(found.legs, self.coverage.starts_ms, has_every_leg=False)
+                is_covered = self._covers(found, covered_ms)
+                found = outcome(
+                    found.legs, self.coverage.starts_ms, has_every_leg=is_covered, is_overdue=True
+                )
             if pending.may_be_counted:
                 return verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING))
             return verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))

@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
+_PAUSE_S, _LONG_PAUSE_S = 5 * SWEEP_S, 1.0
 _CHECK_PATHS_S, _PATHS_AT_ONCE = 0.5, 50
 # Resumes are never refused, so this is what stops one request from becoming many.
 MAX_CONNECTIONS_PER_REQUEST = 4
@@ -100,6 +101,7 @@ class OutputProcessor:
         self._unchecked: list[tuple[ResponseStream, socket]] = []
         self._scan_at_s = 0.0
         self._check_at_s = 0.0
+        self._awake_s = time.monotonic()
         self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._slots: dict[int, ResponseStream] = {}
         self._sse_encoders: dict[int, SseEncoder] = {}  # By slot.
@@ -204,6 +206,7 @@ class OutputProcessor:
 
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
+        self._note_awake(now_s)
         self._check_paths(now_s)
         quiet_since_s = now_s - QUIET_S
         # Reading every SSE encoder is most of a sweep's cost, so only every second sweep does it.
@@ -241,6 +244,16 @@ class OutputProcessor:
             elif stream.accepted and not stream.parsed.has_events:  # Only its deadline needs a punctual look.
                 next_look_s = min(now_s + _CHECK_PATHS_S, stream.sse_encoder.deadline_s)
                 stream.sse_encoder.written_s = next_look_s - QUIET_S
+
+    def _note_awake(self, now_s: float) -> None:
+        """After a pause, pods' tokens may be read before their clients' hang-ups, and would be billed."""
+        if now_s > self._awake_s + _PAUSE_S:
+            for stream in [each for each in self._sockets if each.connection.has_hung_up()]:
+                stream.sse_encoder.write = None
+                stream.connection.transport.abort()
+        if now_s > self._awake_s + _LONG_PAUSE_S:
+            self._services.records.lookups.note_woken()
+        self._awake_s = now_s
 
     def _check_paths(self, now_s: float) -> None:
         """Stops writing, and so billing, to connections that have died in silence, and records each position.
@@ -301,6 +314,7 @@ class OutputProcessor:
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
+        self._note_awake(now_s)
         try:
             unwritten = write_rows(self._sse_encoders, rows, now_s)
         except Exception:  # Which of the rows were written is not known.
@@ -385,6 +399,8 @@ class OutputProcessor:
 
     def _first_token(self, stream: ResponseStream, now_s: float) -> None:
         stream.outcome.note_first_token(now_s)
+        if resolver := self._resolvers.get(stream):
+            resolver.on_first_token()
         if not stream.parsed.streamed:
             stream.renew_id()  # Only now may ids carry the plan's cache hit.
         if stream.accepted:

@@ -15,6 +15,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from enum import IntEnum, auto
+from typing import NamedTuple
 
 from lanternfall.protocol.request import Request
 from lanternfall.records.writer import Wait
@@ -45,6 +46,12 @@ def last_moment_s(request: Request) -> float:
     """Returns when a wait for the record that begins now must end, for the client to hear by its deadline."""
     margin_s = min(max(request.deadline_s - request.give_up_s, TRAVEL_S), LATE_MARGIN_S)
     return request.deadline_s - min(margin_s, (request.deadline_s - time.monotonic()) * _LATE_TRAVEL_SHARE)
+
+
+class HeldEnding(NamedTuple):
+    write: Callable[[], None]
+    since_s: float
+    until_s: float
 
 
 class Staged:

@@ -9,12 +9,12 @@ import asyncio
 import logging
 import time
 from array import array
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from math import inf
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, UNRECORDED, ApiError
@@ -24,7 +24,7 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.source import source_for
-from lanternfall.api.reply.stages import TRAVEL_S, Stage, Staged, last_moment_s
+from lanternfall.api.reply.stages import TRAVEL_S, HeldEnding, Stage, Staged, last_moment_s
 from lanternfall.api.reply.stall import MAX_QUIET_S, StallWatch
 from lanternfall.api.reply.transcript import Diverged
 from lanternfall.api.reply.writer import EventWriter
@@ -60,12 +60,6 @@ class StreamOwner(Protocol):
     def note_ended(self, stream: "ResponseStream") -> None: ...
 
 
-class _HeldEnding(NamedTuple):
-    write: Callable[[], None]
-    since_s: float
-    until_s: float
-
-
 class ResponseStream(Staged):
     """Drives one reply through its stages.
 
@@ -87,9 +81,7 @@ class ResponseStream(Staged):
         self.connection = connection
         self.slot: int | None = None
         self.accepted_s = 0.0  # When it became `OPEN`, if it ever did.
-        self.is_hit_counted = (
-            parsed.resume_token is not None
-        )  # In the metrics, here or at an earlier scheduler.
+        self.is_hit_counted = parsed.resume_token is not None  # In the metrics of any scheduler.
         self.move_to = ""  # A hint that waits for its status line.
         self.source = source_for(parsed)
         self.writer = writer or EventWriter(connection, parsed, services.id_signer)
@@ -102,11 +94,12 @@ class ResponseStream(Staged):
         self._owner = owner
         self._kept = services.kept
         self._holds = 0  # Nothing of the reply is written while there are any.
+        self._awaits_usage = False  # Nor is its ending, while this is set.
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._early_failure: ApiError | None = None  # It came while the open was being saved.
         self._open_record: Wait | None = None  # Of a reply with no events.
-        self._held_ending: _HeldEnding | None = None
+        self._held_ending: HeldEnding | None = None
 
     @property
     def accepted(self) -> bool:
@@ -261,6 +254,15 @@ class ResponseStream(Staged):
         self._holds -= 1
         self.on_flow()
 
+    def end_after(self, learn_usage: Callable[[], Awaitable[None]]) -> None:
+        async def wait() -> None:
+            await learn_usage()
+            self._awaits_usage = False
+            self.on_flow()
+
+        self._awaits_usage = True
+        self.start(wait())
+
     def _save_move(self) -> None:
         """The old attempt may be running on with other tokens, and only this record keeps a resume from those."""
 
@@ -398,7 +400,7 @@ class ResponseStream(Staged):
             self.outcome.record_progress()
 
     def on_flow(self) -> None:
-        if self.stage is not Stage.OPEN or self._holds:
+        if self.stage is not Stage.OPEN or self._holds or (self._awaits_usage and self.source.end):
             return
         has_ended, connection = self.source.end, self.connection
         if has_ended and self._may_have_lost_status_line():
@@ -407,7 +409,7 @@ class ResponseStream(Staged):
         try:
             if has_ended and self.check_path():  # A reply is not completed into a connection that has died.
                 return
-            if has_ended and connection.has_hung_up():
+            if connection.transport.is_closing() or (has_ended and connection.has_hung_up()):
                 # Its client may have been told elsewhere that the request failed, and a completion is final.
                 self.fail(HUNG_UP, "cancelled")
             elif self.parsed.streamed:
@@ -515,18 +517,18 @@ class ResponseStream(Staged):
         now_s = time.monotonic()
         self._close(Stage.SAVING_END)
         self._wait = wait
-        self._held_ending = held = _HeldEnding(
+        self._held_ending = held = HeldEnding(
             write, now_s, min(now_s + longest_s, last_moment_s(self._last_due))
         )
         self._sleep_while_held(held, now_s)
 
-    def _sleep_while_held(self, held: _HeldEnding, now_s: float) -> None:
+    def _sleep_while_held(self, held: HeldEnding, now_s: float) -> None:
         interval_s = self.parsed.request.heartbeat_s / 2
         written_s = self.sse_encoder.written_s if self.parsed.has_events else inf
         beat_s = (now_s if self.connection.congested else written_s) + interval_s
         self._wake_at(min(held.until_s, beat_s), partial(self._while_held, held))
 
-    def _while_held(self, held: _HeldEnding) -> None:
+    def _while_held(self, held: HeldEnding) -> None:
         """The sweep no longer sees this stream, and silence would send its client elsewhere."""
         now_s = time.monotonic()
         if now_s >= held.until_s:

@@ -39,6 +39,7 @@ _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within 
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
 _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
+_UNSETTLED_FOR_S = 30.0  # After its deadline. A later resume would only make a settler read its page again.
 _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept reply too.
 _OUTPOST_ASKS, _ASK_OUTPOSTS_AGAIN_S = 7, 0.04
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
@@ -126,6 +127,10 @@ class Resolver:
             if 0 in pod_runs or len(pod_runs) == 1:  # Otherwise the pod has restarted, which is a fault.
                 self._take_back()
                 self._setbacks.put_nowait(None)
+
+    def on_first_token(self) -> None:
+        if self._stream.outcome.cached_tokens is None and not self._token.position:
+            self._stream.end_after(self._learn_cache_hit)
 
     def on_failure(self, error: ApiError) -> None:
         """Takes the core's word that it has given up. A reply that completed elsewhere may still be had."""
@@ -271,7 +276,9 @@ class Resolver:
         record as completed is owed its end until the deadline.
         """
         stream = self._stream
-        if time.monotonic() > self._request.deadline_s:
+        if (late_s := time.monotonic() - self._request.deadline_s) > 0:
+            if late_s < _UNSETTLED_FOR_S:
+                stream.outcome.record()
             raise TimeoutError
         stream.start(self._open())
         repeat = await self._finish_if_kept(extends_time=True)
@@ -293,6 +300,16 @@ class Resolver:
         if is_overtaken(view.facts):
             self._stream.outcome.is_checked = True
             self._stream.fail(errors.MISMATCH)
+
+    async def _learn_cache_hit(self) -> None:
+        """An event from before the first token has no hit. The records have it, once every other leg has ended."""
+        outcome = self._stream.outcome
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(self._longest_view_s(), self._left_s / 2)):
+                view = await self._services.records.views.view(self._token.signed_id)
+            self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
+            if view.is_complete:
+                outcome.cached_tokens = rules.settled_hit(view.facts, outcome.so_far())
 
     async def _finish_if_slow(self) -> None:
         await asyncio.sleep(_FIRST_TOKEN_S)

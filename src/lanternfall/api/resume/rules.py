@@ -7,10 +7,19 @@ have been sent more, and the client may have those too. So the reply must agree 
 from dataclasses import dataclass
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
 from lanternfall.api.resume.ids import Outline, ResumeToken
 from lanternfall.protocol.attempts import is_first
 from lanternfall.records.facts import Fact
-from lanternfall.records.outcome import latest_rank, legs_of, standing, winning_completion, with_first_leg
+from lanternfall.records.outcome import (
+    latest_rank,
+    legs_of,
+    outcome,
+    standing,
+    winning_completion,
+    with_first_leg,
+)
 
 
 class Refusal(Enum):
@@ -83,6 +92,14 @@ def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> At
     outline = _outline_of(completion) if completion.plans else token.stem.plan
     sent = frozenset([(completion.position, completion.digest)])
     return Attach(completion.attempt or 0, completion.branch or 0, outline, sent, True, True, completion)
+
+
+def settled_hit(facts: list[Fact], own: Fact) -> int | None:
+    """Returns the cache hit that will be billed if this resume completes, unless an open leg could change it."""
+    others = [leg for leg in legs_of(facts) if leg.leg != own.leg]
+    if not all(leg.ending for leg in others):
+        return None
+    return outcome([*others, replace(own, ending="completed")]).cached_tokens
 
 
 def _legs(facts: list[Fact]) -> list[Fact]:

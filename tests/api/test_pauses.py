@@ -1,0 +1,40 @@
+"""What a scheduler records of things that happened while it was paused."""
+
+import asyncio
+import time
+
+from tests.api.rig import completion
+from tests.api.test_outcomes import begun, hang_up, saved
+
+
+async def test_tokens_that_waited_while_their_client_hung_up_are_not_billed(rig):
+    site = await rig.start(stepping=True)
+    heard = await begun(site, 5)
+    connection = site.core.last.client.connection
+    with heard.response.extensions["network_stream"].get_extra_info("socket").dup() as client:
+        client.shutdown(2)
+    time.sleep(0.3)
+    assert connection.has_hung_up()
+    site.core.emit(7)
+    await hang_up(site, heard)
+    await saved(site)
+    assert [(leg.ending, leg.position) for leg in await rig.legs(site, heard.id)] == [("cancelled", 5)]
+
+
+async def test_a_resume_that_is_read_just_after_its_deadline_is_on_record_as_failed(rig):
+    site = await rig.start(stepping=True)
+    await hang_up(site, heard := await begun(site, 5))
+    rig.is_store_away = True  # So that no verdict comes first.
+    await rig.pass_time(600.1)
+    assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
+    await saved(site)
+    assert [leg.ending for leg in await rig.legs(site, heard.id)][-1:] == ["failed"]
+
+
+async def test_a_look_up_waits_for_the_connection_to_the_store_that_a_pause_broke(rig):
+    first, second = await rig.start("a"), await rig.start("b")
+    answer = await rig.final(first, (await first.run(completion())).id)
+    rig.is_store_away = True
+    time.sleep(1.1)
+    asyncio.get_running_loop().call_later(2.0, setattr, rig, "is_store_away", False)
+    assert (await second.look_up(answer["id"])).json() == answer

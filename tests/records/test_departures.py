@@ -1,0 +1,127 @@
+"""Verdicts go on, and no fact is lost, when a node leaves for good."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.records.roster import listed_trios
+from lanternfall.records.trios import planned_trios
+from tests.records.recorders import FIRST, LAPTOP, STORE, Fleet, one_region, running
+
+SMALL = replace(
+    LAPTOP,
+    regions=(LAPTOP.regions[0], *(replace(each, schedulers=1, gates=1) for each in LAPTOP.regions[1:])),
+    controllers=1,
+)
+SCHEDULER, GATE, POD = planned_trios(SMALL)[-1].recorders
+
+
+def stop(rig, *names):
+    for name in names:
+        rig.finish(name, rig.records[name].drain(2.0))
+        rig.kill(name)
+
+
+def is_covered_since(rig, since_ms):
+    rig.wait(20.0)
+    return rig.coverage().covers(since_ms, rig.now_ms() - 10_000)
+
+
+def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
+    with running(SMALL) as rig:
+        since_ms = rig.now_ms()
+        stop(rig, POD)
+        rig.wait(5.0)
+        rig.kill(GATE)
+        rig.start(GATE)
+        assert is_covered_since(rig, since_ms)
+
+
+def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_it():
+    with running(SMALL) as rig:
+        earlier = rig.platter(POD).files.copy()
+        stop(rig, POD)
+        rig.cut_off = {SCHEDULER, GATE, POD}
+        rig.platter(POD).files = earlier
+        rig.start(POD)
+        rig.wait(5.0)
+        rig.cut_off = {SCHEDULER, POD}
+        assert not rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+LEFT_ALONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="They look as if they were restarting."
+)
+
+
+@pytest.mark.parametrize(
+    "gone", [(SCHEDULER, POD), (POD, GATE), pytest.param((SCHEDULER, GATE), marks=LEFT_ALONE)], ids="+".join
+)
+def test_marks_go_on_while_two_nodes_are_rolled_back_to_a_release_without_their_trio(gone):
+    with running(SMALL) as rig:
+        since_ms = rig.now_ms()
+        stop(rig, *gone)
+        assert is_covered_since(rig, since_ms)
+
+
+def test_so_they_do_if_one_of_the_two_was_never_upgraded():
+    rig = Fleet(SMALL)
+    try:
+        for name in sorted(rig.nodes.keys() - {POD}):
+            rig.start(name)
+        rig.wait(5.0)
+        since_ms = rig.now_ms()
+        stop(rig, SCHEDULER)
+        assert is_covered_since(rig, since_ms)
+        rig.start(POD)
+        assert is_covered_since(rig, since_ms)
+        rig.kill(POD)
+        assert not is_covered_since(rig, since_ms)
+    finally:
+        rig.close()
+
+
+def test_the_last_recorder_of_a_former_trio_vouches_for_anothers_crash():
+    with running(one_region(3, 0)) as rig:
+        since_ms, (first, second, last) = rig.now_ms(), rig.schedulers
+        rig.kill(second)
+        rig.wait(3.0)
+        rig.fleet = one_region(2, 0)
+        stop(rig, first)
+        rig.start_all()
+        rig.wait(15.0)
+        stop(rig, last)
+        assert is_covered_since(rig, since_ms)
+
+
+def test_a_scheduler_that_restarts_alone_shows_how_long_its_trio_has_been_silent():
+    with running(one_region(2, 1)) as rig:
+        now_ms = rig.now_ms()
+        rig.kill()
+        rig.wall_errors_s[FIRST] = 3600
+        rig.start(FIRST)
+        rig.wait(100.0)
+        assert rig.records[FIRST].is_store_writable
+        assert listed_trios(rig.coverage())[0].behind_s > 85
+        assert rig.coverage().newest_ms < now_ms + 100_000
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_scheduler_sees_to_the_records_of_its_interim(is_killed):
+    with running() as rig:
+        rig.start("interim", relieves=FIRST)
+        rig.wait(5.0)
+        stop(rig, FIRST)
+        rig.start(FIRST)
+        rig.cut_off = {"interim"}
+        rig.end("interim", end := rig.fact(rig.request(), ending="cancelled"), within_s=10.0)
+        assert rig.coverage().starts_ms["interim"] < end.at_ms
+        if is_killed:
+            rig.kill("interim")
+        else:
+            stop(rig, "interim")
+        rig.cut_off = {STORE}
+        rig.wait(5.0)
+        rig.cut_off = set()
+        rig.wait(10.0)
+        assert rig.coverage().starts_ms["interim"] > end.at_ms
+        assert rig.stored() == ([] if is_killed else [end])
