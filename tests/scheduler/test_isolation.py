@@ -199,10 +199,7 @@ def test_nor_does_a_regions_only_one_once_they_report_to_the_others():
     assert not rig.schedulers()[0].has_pods()
 
 
-_MAY_BE_THE_LAST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is kept to catch up.")
-
-
-@pytest.mark.parametrize("is_length_known", [True, pytest.param(False, marks=_MAY_BE_THE_LAST)])
+@pytest.mark.parametrize("is_length_known", [True, False])
 def test_a_region_that_is_cut_off_lets_go_of_a_resume_that_cannot_catch_up_in_time(is_length_known):
     rig = Rig(decode=1, regions=2)
     rig.faults.strike("r0-pod-0", Slow(factor=40, for_s=inf))
@@ -220,3 +217,20 @@ def test_a_region_that_is_cut_off_lets_go_of_a_resume_that_cannot_catch_up_in_ti
     assert client.connection[0].host.me.name == "r0-scheduler-0"
     rig.finish()
     assert client.outcome in ("length", "stop")
+
+
+@pytest.mark.parametrize(
+    "layout", [{"regions": 2, "decode": 1}, {"schedulers": 4, "cell_pods": 1}], ids=["region", "cell"]
+)
+def test_a_stream_that_is_getting_tokens_stays_though_nobody_relays_its_pods_reports(layout):
+    rig = Rig(models=2, **layout)
+    hosts, own = rig.cluster.hosts, rig.schedulers()[0].io.me
+    models = rig.cluster.config.fleet.model_named.values()
+    clients = [rig.ask(100, 400, model=model, scheduler=own.name) for model in models]
+    rig.run_for(1)
+    assert len({(hosts[pod_of(each)].me.region, hosts[pod_of(each)].me.cell) for each in clients}) == 2
+    for other in [each.io.me for each in rig.schedulers()]:
+        if (other.region, other.cell) != (own.region, own.cell):
+            rig.faults.strike(other.name, Pause(for_s=30))
+    rig.finish()
+    assert [each.outcome for each in clients] == ["length"] * 2 and not rig.clients.seen["resumes"]

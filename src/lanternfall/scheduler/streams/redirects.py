@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from math import ceil, inf
+from typing import NamedTuple
 
 from lanternfall.protocol.control import AskHealth, Ping, Pong, TellHealth
 from lanternfall.protocol.interfaces import ANY_OTHER
@@ -188,6 +189,12 @@ _SLOW_TPOTS = 2  # A pod whose steps are quicker than this many is not worth lea
 _PACE_MARGIN, _MOVING_S = 1.25, 2.0
 _GUESSED_TOKENS = 300  # What is taken to be left of a reply whose length is not known.
 _AVOIDED_S = 10.0  # For a load balancer to notice, and for a client to try the region's other schedulers.
+_LOOKING_SHARE = 0.2  # Of a resume's time. In the last living region, that much is lost.
+
+
+class _Hold(NamedTuple):
+    until_s: float
+    sound_position: float  # A stream that is beyond this by then has a sound pod, whatever is known of that.
 
 
 class Isolation:
@@ -211,7 +218,8 @@ class Isolation:
         self._witnesses = Witnesses(node)
         self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
         self._better_s = -inf  # When any last said that it had one.
-        self._held_until_s: dict[Stream, float] = {}
+        self._holds: dict[Stream, _Hold] = {}
+        self._looks_until_s: dict[str, float] = {}  # By request, for resumes that are catching up.
         self._stranded_since_s = self._avoided_until_s = -inf
 
     @property
@@ -231,9 +239,9 @@ class Isolation:
         if self._pool.availability.can_serve() and (pods := self._slow_pods_if_cut_off()):
             self._let_go_of_the_stranded(pods)
             return
-        self._avoided_until_s = -inf
+        self._avoided_until_s, self._looks_until_s = -inf, {}
         if self._pool.availability.can_serve() or not self._streams():
-            self._held_until_s, self._no_better_s = {}, {}
+            self._holds, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), self._witnesses.names()
         io.broadcast(others, Ping())
@@ -252,12 +260,18 @@ class Isolation:
 
     def _hold(self, streams: list[Stream], since_s: float) -> None:
         now_s = self._node.io.now_s()
-        until_s = now_s + min(max((now_s - since_s) / 4, _MIN_HOLD_S), _MAX_HOLD_S)
-        self._held_until_s = {stream: self._held_until_s.get(stream, until_s) for stream in streams}
+        for_s = min(max((now_s - since_s) / 4, _MIN_HOLD_S), _MAX_HOLD_S)
+        tokens = for_s // (_SLOW_TPOTS * self._pool.cluster_state.fleet.objectives.tpot_s)
+        holds, self._holds = self._holds, {}
+        for stream in streams:
+            position, hold = self._sequencer.position(stream), holds.get(stream)
+            if hold is None or position > hold.sound_position:
+                hold = _Hold(now_s + for_s, position + tokens)
+            self._holds[stream] = hold
 
     def _let_go_of_the_held(self, *, is_guess: bool) -> None:
-        for stream, until_s in self._held_until_s.items():
-            if until_s <= self._node.io.now_s() and self._sequencer.holds(stream):
+        for stream, hold in self._holds.items():
+            if hold.until_s <= self._node.io.now_s() and self._sequencer.holds(stream):
                 stream.running.may_come_back = is_guess
                 self._sequencer.api_server.let_go(stream.request)
                 stream.running.may_come_back = False  # It may be one that cannot be let go.
@@ -277,10 +291,14 @@ class Isolation:
         now_s, pod = self._node.io.now_s(), min(pods, key=_step_s)
         streams = [each for each in self._streams() if self._is_stranded(each, pod)]
         if not self.is_avoided:
-            self._stranded_since_s = now_s
+            self._stranded_since_s, self._looks_until_s = now_s, {}
         if streams:
             self._avoided_until_s = now_s + _AVOIDED_S
-        streams = [each for each in streams if not self._is_catching_up(each) or self._is_hopeless(each, pod)]
+        streams = [
+            each
+            for each in streams
+            if not self._is_catching_up(each) or self._may_look_further(each) or self._is_hopeless(each, pod)
+        ]
         self._hold(streams, self._stranded_since_s)
         self._let_go_of_the_held(is_guess=True)
 
@@ -289,6 +307,12 @@ class Isolation:
         if not (stream.offers and (resume := stream.request.resume)):
             return False
         return bool(stream.silent_until) or self._sequencer.position(stream) <= resume.position
+
+    def _may_look_further(self, stream: Stream) -> bool:
+        """Only its client can find out whether this is the last region. One that keeps coming back has."""
+        now_s, request = self._node.io.now_s(), stream.request
+        for_s = min(_AVOIDED_S, _LOOKING_SHARE * (request.give_up_s - now_s))
+        return now_s < self._looks_until_s.setdefault(request.id, now_s + for_s)
 
     def _is_hopeless(self, stream: Stream, pod: PodState) -> bool:
         """Whether the tokens that it is known to need would be late even if it had that pod to itself, from now."""
