@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.protocol.serving import Declined
-from lanternfall_lab.emulation.events import Partition, Slow
+from lanternfall_lab.emulation.events import Partition, Pause, Slow
 from lanternfall_lab.fuzz import clients as strict
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 from tests.scheduler.test_accepted_work_first import run_until
@@ -252,7 +252,11 @@ def test_where_steps_are_slow_a_stream_that_allowed_its_tpot_for_each_token_does
     assert client.outcome == "length"
 
 
-@pytest.mark.xfail(strict=True, reason="Nobody has its tokens, so the reply is made again from its start")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Nobody has its tokens, so the reply is made again from its start",
+)
 def test_a_reply_that_loses_pod_and_scheduler_near_its_end_completes_without_its_text(
     clients_send_no_text_back,
 ):
@@ -263,3 +267,14 @@ def test_a_reply_that_loses_pod_and_scheduler_near_its_end_completes_without_its
         rig.cluster.kill(name)
     rig.finish()
     assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("layout", [{"regions": 2, "decode": 1}, {"schedulers": 2}], ids=["far", "near"])
+def test_it_does_if_its_scheduler_only_fell_silent(clients_send_no_text_back, layout):
+    rig = Rig(**layout)
+    clients = [rig.ask(100, 1000, deadline_s=36, scheduler="r0-scheduler-0") for _ in range(100)]
+    run_until(rig, lambda: len(clients[0].tokens) > 800)
+    rig.faults.strike("r0-scheduler-0", Pause(for_s=3))
+    rig.cluster.kill(pod_of(clients[0]))
+    rig.finish()
+    assert {client.outcome for client in clients} == {"length"} and rig.clients.seen["resumes"] >= 100

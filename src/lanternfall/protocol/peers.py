@@ -1,10 +1,12 @@
-"""The messages between API servers."""
+"""The messages between schedulers about single requests."""
 
 from typing import Annotated
 
 from msgspec import Meta
 
-from lanternfall.protocol.message import Id, Message
+from lanternfall.protocol.message import Id, Message, TokenCount
+
+MAX_UNFINISHED = 500
 
 
 class AskRunning(Message, tag="AskRunning"):
@@ -54,3 +56,13 @@ class AskReply(Message, tag="AskReply"):
 class TellReply(Message, tag="TellReply"):
     question: Id
     reply: KeepReply | None
+
+
+class AskUnfinished(Message, tag="AskUnfinished"):
+    """Asks for what a scheduler had of those requests' replies, if that goes well beyond these positions."""
+
+    positions: Annotated[dict[str, TokenCount], Meta(max_length=MAX_UNFINISHED)]
+
+
+class TellUnfinished(Message, tag="TellUnfinished"):
+    replies: dict[str, bytes]  # By request, from their first tokens. None of them has ended.

@@ -25,6 +25,7 @@ from lanternfall.protocol.control import (
 from lanternfall.protocol.interfaces import ApiServerInterface
 from lanternfall.protocol.links import LinkReport
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.peers import AskUnfinished, TellUnfinished
 from lanternfall.protocol.reply import (
     ENGINE_DIED,
     Ending,
@@ -73,6 +74,7 @@ from lanternfall.scheduler.streams.replies import Replies
 from lanternfall.scheduler.streams.resumes import Resumes
 from lanternfall.scheduler.streams.sequencer import FrameBatcher, TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream, Waiting
+from lanternfall.scheduler.streams.unfinished import UnfinishedReplies
 from lanternfall.scheduler.streams.watch import WATCH_INTERVAL_S, Watch
 
 
@@ -120,6 +122,7 @@ class Scheduler(Node):
         self.hedging = Hedging(shared, dispatcher)
         self.moves = Moves(shared)
         self.resumes = Resumes(shared, dispatcher)
+        self.unfinished = UnfinishedReplies(shared, dispatcher)
         self.replies = Replies(shared, dispatcher, self.hedging, self.resumes)
         self.frame_batcher = FrameBatcher(io, self.replies.release)
         self.watch = self.watch_kind(shared, dispatcher, self.hedging, self.replies, self.frame_batcher)
@@ -161,6 +164,8 @@ class Scheduler(Node):
             **self.admission.exchange.handlers,
             AskHealth: self.health.on_ask,
             TellHealth: self.health.on_tell,
+            AskUnfinished: self.unfinished.on_ask,
+            TellUnfinished: self.unfinished.on_tell,
             Ping: self.partitions.on_ping,
             Pong: self.partitions.on_pong,
         }
@@ -262,6 +267,7 @@ class Scheduler(Node):
             )
             if is_to_blame := self.health.may_be_losing_clients():
                 self.health.move_budget.try_spend()
+            self.unfinished.keep(stream)
             self.resumes.on_hang_up(stream, is_scheduler_to_blame=is_to_blame)
 
     def count_refusal(self) -> None:
@@ -370,6 +376,7 @@ class Scheduler(Node):
 
     def _each_second(self) -> None:
         self.admission.review(self.pools)
+        self.unfinished.review()
         self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()

@@ -1,0 +1,103 @@
+"""Keeps the tokens of replies whose clients have left, for resumes that have lost their pod too.
+
+The loss of a busy pod can stall its schedulers, whose clients then resume elsewhere. If they send no text back, the
+scheduler that they left has the only copy of their tokens, and to decode those again may take longer than is left.
+No resume names that scheduler, so one that is far behind asks its witnesses.
+"""
+
+from collections import OrderedDict
+
+from lanternfall.protocol.peers import MAX_UNFINISHED, AskUnfinished, TellUnfinished
+from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
+from lanternfall.scheduler.cells.witnesses import Witnesses
+from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.pool import Shared
+from lanternfall.scheduler.streams.stream import Stream
+
+_WORTH_ASKING_TOKENS = 40  # Fewer are decoded in about the time that asking takes.
+_KEPT_S = 60.0
+_MAX_KEPT_BYTES = 32 * 2**20
+_ANSWER_BYTES = 2**18  # An answer takes no further reply beyond this. The rest are asked for again.
+
+
+class UnfinishedReplies:
+    def __init__(self, shared: Shared, dispatcher: Dispatcher) -> None:
+        self._io = shared.node.io
+        self._sequencer = shared.sequencer
+        self._dispatcher = dispatcher
+        self._witnesses = Witnesses(shared.node)
+        self._kept = OrderedDict[str, tuple[float, bytes]]()  # By request, with its expiry. Oldest first.
+        self._kept_bytes = 0
+        self._wanted: dict[str, int] = {}  # The slot of each request that was last asked for.
+
+    def keep(self, stream: Stream) -> None:
+        """Call before a stream whose client has hung up is closed."""
+        request_id = stream.request.id
+        if stream.rules.attempts_may_differ or self._sequencer.position(stream) < _WORTH_ASKING_TOKENS:
+            return
+        tokens = max(self._sequencer.reply(stream), self._forget(request_id), key=len)
+        self._kept[request_id] = self._io.now_s() + _KEPT_S, tokens
+        self._kept_bytes += len(tokens)
+        self._trim()
+
+    def review(self) -> None:
+        """Called each second."""
+        self._trim()
+        behind = [each for each in self._sequencer.by_request.values() if self._is_far_behind(each)]
+        if len(behind) > MAX_UNFINISHED:
+            behind = self._io.rng.sample(behind, MAX_UNFINISHED)
+        self._wanted = {each.request.id: each.slot for each in behind}
+        if behind:
+            ask = AskUnfinished({each.request.id: self._sequencer.position(each) for each in behind})
+            self._io.broadcast(self._witnesses.names(), ask)
+            self.on_tell(self._io.me.name, self._answer(ask))
+
+    def on_ask(self, sender: str, ask: AskUnfinished) -> None:
+        if (tell := self._answer(ask)).replies:
+            self._io.send(sender, tell)
+
+    def on_tell(self, _: str, tell: TellUnfinished) -> None:
+        """The sequencer checks the tokens against the client's digest, as it does a pod's."""
+        for request_id, tokens in tell.replies.items():
+            slot = self._wanted.get(request_id)
+            stream = None if slot is None else self._sequencer.streams[slot]
+            if not (stream and stream.request.id == request_id and self._is_far_behind(stream)):
+                continue
+            if len(tokens) % TOKEN_BYTES or not _is_far_beyond(tokens, self._sequencer.position(stream)):
+                continue
+            self._sequencer.take(stream, 0, tokens, GOES_ON, self._io.now_s())
+            if self._sequencer.holds(stream):
+                self._dispatcher.fail_over(stream, None)
+
+    def _is_far_behind(self, stream: Stream) -> bool:
+        """One that has made no offer may still get its tokens from its old pod."""
+        if not (stream.silent_until and stream.offers) or stream.rules.attempts_may_differ:
+            return False
+        return stream.silent_until >= self._sequencer.position(stream) + _WORTH_ASKING_TOKENS
+
+    def _answer(self, ask: AskUnfinished) -> TellUnfinished:
+        replies, size_bytes = dict[str, bytes](), 0
+        for request_id, position in ask.positions.items():
+            _, tokens = self._kept.get(request_id, (0.0, b""))
+            if _is_far_beyond(tokens, position) and (
+                not replies or size_bytes + len(tokens) <= _ANSWER_BYTES
+            ):
+                replies[request_id] = tokens
+                size_bytes += len(tokens)
+        return TellUnfinished(replies)
+
+    def _trim(self) -> None:
+        while self._kept:
+            request_id, (until_s, _) = next(iter(self._kept.items()))
+            if until_s > self._io.now_s() and self._kept_bytes <= _MAX_KEPT_BYTES:
+                return
+            self._forget(request_id)
+
+    def _forget(self, request_id: str) -> bytes:
+        _, tokens = self._kept.pop(request_id, (0.0, b""))
+        self._kept_bytes -= len(tokens)
+        return tokens
+
+
+def _is_far_beyond(tokens: bytes, position: int) -> bool:
+    return len(tokens) // TOKEN_BYTES >= position + _WORTH_ASKING_TOKENS
