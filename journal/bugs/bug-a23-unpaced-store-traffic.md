@@ -1,15 +1,15 @@
-# A23: Some of the store's traffic crosses links unpaced
+# A23: Some of the store's traffic is not paced
 
-**Status:** open
+**Status:** partly fixed
 
-**Found by:** a model that read the manual for admitted faults
+**Found by:** a model that read the manual
 
-**How it showed.** `docs/links.md` admits it for membership, settings and backups, and for reads of records from a store that has one
-node or was started by hand.
+**How it showed.** Membership, settings and backups cross links unpaced. So did reads of records from a store of one node, or from one that was started by hand.
 
-**Cause.** Only routes, and the relayed connections that `up` sets up for records, pass through the pacer.
+**Cause.** Only a node with peers had a pacer, and only `up` knows which link lies between a store node and its client.
 
-**Fix.** None has been tried. It would send those calls through the pacer, with a quota set aside for membership and settings.
+**Fix.** Under `up`, a lone node of a fleet with several regions has a pacer too, and far readers use it. The rest was not attempted. It needs each store node and each command to know its region, and a quota of its own, so that heartbeats never wait behind a copy.
 
-**Test.** `test_a_lone_node_offers_its_far_readers_a_paced_port` in `tests/cluster/store/test_failing_nodes.py` is expected to fail. It
-shows only the lone node's case.
+**Test.** The last two tests of `tests/cluster/store/test_failing_nodes.py`. The second is expected to fail.
+
+**Cost.** While such a lone node runs an earlier release and a far recorder this one, that recorder cannot ship. So finish a rollback.

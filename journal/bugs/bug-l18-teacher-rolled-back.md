@@ -1,6 +1,6 @@
 # L18: Two nodes waited for ever on a teacher that was rolled back
 
-**Status:** open
+**Status:** given up
 
 **Found by:** the outside review of 0.2.0
 
@@ -22,4 +22,7 @@ from their disks. `test_nobody_is_answered_until_what_only_a_half_learned_disk_h
 **Why it stays.** `teacher_rolled_back_stops_store` exits with 1 again. In its last run the two copies held five confirmed writes, and
 the teacher two. Going on from the teacher would deny three, and NATS cannot lead from a half-made copy. The only other way that we know
 is giving back, which [lost data in three ways](../founding-a-store-once.md), so we tried no new fix.
+
+A restore that the nodes run by themselves was designed, and rejected unbuilt. The script confirms 24 writes, so 19 were on no disk, and the copies' snapshots prove that they existed. Any store that takes a write denies them. A restore also draws a new id, after which a backup or a bucket that has them can never be merged in. Only the operator knows whether there is one, so waiting is the only answer that loses nothing.
+
 `test_two_half_made_copies_and_a_rolled_back_teacher_need_no_operator` in `tests/cluster/store/test_turns.py` is expected to fail.

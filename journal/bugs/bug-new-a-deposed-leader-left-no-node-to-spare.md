@@ -1,6 +1,6 @@
 # New: After a leader was cut off, replacing another disk stopped the store for minutes
 
-**Status:** partly fixed
+**Status:** fixed while every node runs, and given up for a second fault, after the attempt below
 
 **Found by:** an independent tester of the core
 
@@ -20,4 +20,5 @@ An independent tester of the fix saw none of 2,863 completions become final in 1
 peer note its logs in memory, so that it could restart at once. Writes came back within the test's 25 s in 7 of 8 runs. It must wait for an election in every stream before the
 restart, or a Raft log that was damaged unseen could lose a confirmed write, and for another after it. Nor can a container's first process be frozen. It was left out.
 Nor would it help enough to have the leader step down sooner. By arithmetic, at 25 writes a second each second that it takes to notice costs 57 s, and a keeper needs two.
-`test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead`, in the same file, is expected to fail.
+`test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead`, in the same file, is expected to fail. It keeps the link cut until the fault is set up, and no longer skips itself on a slow machine (T9).
+Sending one probe at a time after an unanswered write has the same flaw: a client needs 2 s to notice.

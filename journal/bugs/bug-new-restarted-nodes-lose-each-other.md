@@ -1,6 +1,6 @@
 # New: Two nodes that restarted while the store was away never found each other
 
-**Status:** partly fixed
+**Status:** fixed for a new port, and given up for two new addresses, since no message of either node can then reach the other
 
 **Found by:** an independent tester of the core
 

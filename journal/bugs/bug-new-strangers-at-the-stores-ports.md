@@ -1,6 +1,6 @@
 # Callers with no secret can make a store node grow
 
-**Status:** partly fixed
+**Status:** given up for the port for clients, after the three attempts below. The other ports are fixed
 
 **Found by:** the project's developers; how is not recorded
 

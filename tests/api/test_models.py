@@ -77,7 +77,11 @@ async def test_each_model_has_its_own_template_vocabulary_and_window(site, small
 
 def test_a_pod_gets_its_models_alphabet_without_the_tokenizers_files(small):
     fleet = replace(FLEET, models=(OLD, small))
-    config = ClusterConfig(replace(fleet, alphabets=packed_alphabets(fleet, None)), b"", TOKENIZER.alphabet)
+    config = ClusterConfig(
+        replace(fleet, alphabets=packed_alphabets(fleet, TOKENIZER.alphabet.tobytes())),
+        b"",
+        TOKENIZER.alphabet,
+    )
     for model in fleet.model_named.values():
         assert config.for_model(model).alphabet.tolist() == load_tokenizer(model.tokenizer).alphabet.tolist()
 

@@ -15,14 +15,11 @@ from lanternfall.runtime.cores import Cores
 from tests.cluster.test_publishing import FLEET, write_tokenizer
 
 NEW = Model(name="new")
-OTHER_ALPHABET = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pods start with the first alphabet"
-)
 CASES = {
     "the model in force": (NEW, False, True),
     "another model of its name": (replace(NEW, revision="other"), False, False),
     "a model that was never published": (Model(name="newer"), False, False),
-    "the first had its own tokenizer": pytest.param(NEW, True, True, marks=OTHER_ALPHABET),
+    "the first had its own tokenizer": (NEW, True, True),
 }
 
 
@@ -45,3 +42,5 @@ async def test_a_machine_joins_if_it_means_the_same_by_its_models(
     )
     returning = await lineage.in_running_lineage(setup_of(replace(FLEET, models=(model,))))
     assert (returning.config.model_digest == running.config.model_digest) == joins
+    pods_config = returning.config.for_model(returning.config.fleet.model_named[model.name])
+    assert pods_config.alphabet.tobytes() == load_tokenizer(None).alphabet.tobytes()

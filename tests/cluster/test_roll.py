@@ -90,7 +90,6 @@ def test_a_release_that_cannot_start_leaves_the_cluster_as_it_was(tmp_path):
         assert serves_exactly(cluster, cluster.nodes("scheduler")[0].url)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial adopts no node")
 def test_a_release_that_cannot_adopt_the_nodes_leaves_them_running(tmp_path):
     builds = Builds(tmp_path)
     with running(builds, tmp_path, patient_fleet()) as cluster:

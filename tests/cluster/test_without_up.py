@@ -13,7 +13,8 @@ import openai
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster import manifest
+from lanternfall.cluster import incarnations
+from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.node import last_port
@@ -187,18 +188,15 @@ def test_a_replacement_evicts_a_running_node_of_its_name_whose_clock_was_ahead(b
     eventually(lambda: bare.get("twin", "/health").json()["store"])
 
 
-def test_two_starts_that_read_one_record_from_a_fast_clock_differ_and_the_later_is_the_newer(monkeypatch):
-    now_us = 1_800_000_000 * 10**6
-    listed = now_us + 3600 * 10**6
+def test_each_start_is_newer_than_the_last_whatever_the_clocks_say(tmp_path, monkeypatch):
+    def start_at(clock_s):
+        monkeypatch.setattr(incarnations, "time", SimpleNamespace(time_ns=lambda: clock_s * 10**9))
+        return incarnations.next_incarnation(access, "node")
 
-    async def read_in_store(*_):
-        return listed + 1
-
-    monkeypatch.setattr(manifest, "retry_in_store", read_in_store)
-    monkeypatch.setattr(manifest, "time", SimpleNamespace(time_ns=lambda: now_us * 1000))
-    first = manifest.next_incarnation(access := SimpleNamespace(connection=lambda: None), "pod")
-    now_us += 2000
-    assert listed < first < manifest.next_incarnation(access, "pod")
+    monkeypatch.setattr(incarnations, "_AWAIT_STORE_S", 90)
+    with closing(BareCluster(tmp_path)) as bare:
+        access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+        assert start_at(5000) < start_at(1000) < start_at(1000)
 
 
 def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):

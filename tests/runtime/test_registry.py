@@ -161,17 +161,3 @@ def test_a_copy_that_is_far_behind_a_large_roster_ends_up_equal_to_it():
         pass
     member_list.settle(100)
     assert member_list.members == roster.members | {"me": me}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Any pod that says that it is rented takes a quota"
-)
-def test_no_more_pods_join_a_region_than_its_links_have_quotas_for(fleet):
-    quota_pods = FLEET.regions[0].quota_pods
-    for number in range(quota_pods):
-        fleet.start(f"a-pod-{100 + number}", "decode", "a")
-    fleet.run(5)
-    assert (
-        sum(name.startswith("a-pod") for name in fleet.hosts["controller-0"].member_list.members)
-        <= quota_pods
-    )

@@ -73,12 +73,10 @@ def _digest_of(fleet: Fleet, spec: ModelSpec) -> str:
     return meaning_digest(spec, text_digest(fleet.for_model(spec)))
 
 
-def packed_alphabets(fleet: Fleet, known_tokenizer: str | None) -> dict[str, bytes]:
-    """Returns `Fleet.alphabets` for pods that start with the alphabet of that tokenizer."""
-    paths = dict.fromkeys(
-        [model.tokenizer for model in fleet.served_models if model.tokenizer != known_tokenizer]
-    )
-    return {path or "": pack_alphabet(load_tokenizer(path).alphabet) for path in paths}
+def packed_alphabets(fleet: Fleet, known: bytes) -> dict[str, bytes]:
+    """Returns `Fleet.alphabets` for pods that start with that alphabet."""
+    alphabets = {model.tokenizer: load_tokenizer(model.tokenizer).alphabet for model in fleet.served_models}
+    return {path or "": pack_alphabet(each) for path, each in alphabets.items() if each.tobytes() != known}
 
 
 def load_offering(fleet: Fleet, loaded: Collection[ApiModel] = ()) -> Offering:

@@ -20,14 +20,14 @@ from msgspec import Struct
 
 from lanternfall.cluster.handover import port_owner
 from lanternfall.cluster.local.layout import Layout
-from lanternfall.cluster.pod_lists import last_pod_incarnation, with_pods
+from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.overrides import Overrides
 from lanternfall.config.settings import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
-from lanternfall.runtime.members import MemberRecord, read_members, record_in
+from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
@@ -46,7 +46,6 @@ _AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
 _CHECK_S, _POLL_S, _RETRY_S = 30.0, 1.0, 0.25
 
 
-_HOUR_MS = 3_600_000
 _AWAIT_STORE_S = 5.0
 _CHECKSUM_MARK = b"\xc1"  # No msgpack begins so, and the copies that 0.2.0 saved have no checksum.
 
@@ -372,22 +371,3 @@ async def store_greets(url: str, within_s: float) -> bool:
                 writer.close()
     except (OSError, asyncio.IncompleteReadError):
         return False
-
-
-def next_incarnation(access: StoreAccess, name: str, pods_region: str = "") -> int:
-    """Returns one that makes a node which starts now the newest of its name.
-
-    For a pod, a scheduler is asked too.
-    """
-
-    async def read(table: Table) -> int:
-        members = Table(table.connection, MEMBERS_TABLE)
-        if pods_region:
-            return await last_pod_incarnation(members, name, pods_region, access) + 1
-        record = record_in(await members.get(name))
-        return record.member.incarnation + 1 if record else 1
-
-    least = asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0
-    now_us = time.time_ns() // 1000
-    # If the record is ahead of the clock, two starts that both read it must still differ.
-    return least + now_us // 1000 % _HOUR_MS if least > now_us else least

@@ -118,13 +118,16 @@ class Pacer:
         self._queue: deque[tuple[int, tuple[Any, ...]]] = deque()
         self._queued_bytes = 0
 
-    def make_room_for(self, stated_counts: Iterable[tuple[int, ...]]) -> None:
-        """While a region's nodes count its senders differently, each keeps to a quota that fits them all."""
+    def make_room_for(self, stated_counts: Iterable[tuple[int, ...]], crowding: float = 1.0) -> None:
+        """While a region's nodes count its senders differently, each keeps to a quota that fits them all.
+
+        `crowding` is how many nodes of this kind must share each such quota.
+        """
         quotas = [self._quotas(counts).sender_quota(self._role) for counts in ((), stated_counts)]
         quota = min(quotas, key=lambda each: each.bytes_per_s)
-        self.burst_bytes = quota.burst_bytes
-        self._largest_bytes = quota.largest_bytes if self._transmit_piece else quota.burst_bytes
-        self.bytes_per_s = (quota.bytes_per_s - 2 * quota.burst_bytes) / CLOCK_RATE_MARGIN
+        self.burst_bytes = quota.burst_bytes / crowding
+        self._largest_bytes = quota.largest_bytes if self._transmit_piece else self.burst_bytes
+        self.bytes_per_s = (quota.bytes_per_s - 2 * quota.burst_bytes) / CLOCK_RATE_MARGIN / crowding
 
     def send(self, size_bytes: int, *args: Any) -> None:
         """Calls `transmit(*args)` now, later and in order, or never if there is no room to wait."""

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from lanternfall.config.settings import models_agree
-from lanternfall.protocol.node import Member
+from lanternfall.protocol.node import POD_ROLES, Member
 
 SUSPECT_S = 5.0
 STORE = ""  # As a source. Any other source is named after a scheduler.
@@ -60,9 +60,10 @@ class MemberList:
         self._regions = regions
         self._is_watched = is_watched
         self.members: dict[str, Member] = {}
-        # These three follow `members`. Every pod hears of each change, and must not walk the whole region for it.
+        # These four follow `members`. Every pod hears of each change, and must not walk the whole region for it.
         self.schedulers: dict[str, Member] = {}
         self.sender_counts = Counter[tuple[int, ...]]()  # How many of this region's members state each.
+        self.pods_here = 0  # In this region.
         self._unlisted: set[str] = set()  # By no source.
         self.changes = 0
         self._checked_changes = -1
@@ -196,6 +197,7 @@ class MemberList:
         for each, change in ((self.members.get(name), -1), (member, 1)):
             if each and each.region == self._me.region:
                 self.sender_counts[each.sender_counts] += change
+                self.pods_here += change * (each.role in POD_ROLES)
         if member and member.role == "scheduler":
             self.schedulers[name] = member
         else:

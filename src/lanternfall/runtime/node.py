@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -55,7 +55,7 @@ class Site:
     tls: Tls | None = None
     is_dynamic: bool = False  # The fleet file does not name this node, so it must lease its link quota.
     url: str = ""  # Of its HTTP port, as operators dial it.
-    min_incarnation: int = 0  # Above that of an earlier node of its name, whose clock may have been ahead.
+    incarnation: int = 0  # If it has claimed one in the store.
 
 
 def _saved_members(disk: Path, file: str = MEMBERS_FILE) -> list[Member]:
@@ -64,6 +64,12 @@ def _saved_members(disk: Path, file: str = MEMBERS_FILE) -> list[Member]:
     except msgspec.DecodeError:
         log.warning("the saved membership is damaged, and ignored")
         return []
+
+
+def last_incarnation(disk: Path, name: str) -> int:
+    with suppress(OSError):  # Its start reports that.
+        return max((member.incarnation for member in _saved_members(disk) if member.name == name), default=0)
+    return 0
 
 
 def last_port(disk: Path, name: str) -> int:
@@ -81,12 +87,8 @@ class NodeRuntime:
         self._members_file = site.disk / MEMBERS_FILE
         known = self._last_known()
         # The incarnation must rise. The clock ensures that on an empty disk, and the disk if the clock went back.
-        incarnation = max(
-            [
-                time.time_ns() // 1000,
-                site.min_incarnation,
-                *(m.incarnation + 1 for m in known if m.name == site.name),
-            ]
+        incarnation = site.incarnation or max(
+            time.time_ns() // 1000, last_incarnation(site.disk, site.name) + 1
         )
         me = Member(
             site.name,

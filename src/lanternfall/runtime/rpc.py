@@ -105,6 +105,7 @@ class SocketIO:
         self._outboxes: dict[str, Outbox] = {}
         self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind KV cache.
         remote_regions = self._fleet.region_named.keys() - {me.region}
+        self._crowding = 1.0  # The region's pods, for each that its links have a quota for.
         self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
         self.pacers = {
             region: Pacer(self, self._fleet, region, self._post, self.quota_lease, self._post_piece)
@@ -253,10 +254,13 @@ class SocketIO:
 
     def _divide_links(self) -> None:
         counts = set(+self.member_list.sender_counts)
-        if counts != self._stated_counts:
-            self._stated_counts = counts
+        crowding, region = 1.0, self._fleet.region_named[self.me.region]
+        if self.me.role in POD_ROLES and not self.quota_lease:
+            crowding = max(self.member_list.pods_here / max(region.quota_pods, 1), 1.0)
+        if (counts, crowding) != (self._stated_counts, self._crowding):
+            self._stated_counts, self._crowding = counts, crowding
             for pacer in self.pacers.values():
-                pacer.make_room_for(counts)
+                pacer.make_room_for(counts, crowding)
 
     def _bulk_outbox(self, name: str) -> Outbox | None:
         outboxes = self._bulk_outboxes

@@ -3,20 +3,20 @@
 import asyncio
 import os
 import signal
-import socket
 import threading
 import zlib
 from contextlib import nullcontext
 from unittest.mock import AsyncMock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.cluster.settings.publish import first_publication
 from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
-from lanternfall.cluster.store.server import StoreSite, behind_our_pacer
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.archive import LEAP, LiveLog, LogReader
 from lanternfall.runtime.store import StoreAway, Table
 from tests.cluster.live import eventually, fetch, named, small_fleet
@@ -118,13 +118,17 @@ async def test_writes_that_overlap_or_make_their_table_are_not_taken_for_an_outa
     pytest.fail("the store always seemed to be away")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a node with peers starts a pacer.")
-def test_a_lone_node_offers_its_far_readers_a_paced_port(tmp_path):
-    ports = FreePorts(host := "127.0.0.1")
-    port, paced = ports.take(), ports.take()
-    addresses = [f"{host}:{port}"], [f"{host}:{paced}"]
-    behind_our_pacer(
-        StoreSite("a", 0, *addresses, host, port, paced, tmp_path, b"s", quotas_bytes_per_s=[1e3]), ports
-    )
-    with socket.socket() as reader:
-        assert reader.connect_ex((host, paced)) == 0
+@pytest.mark.live
+def test_a_lone_nodes_far_readers_go_through_its_pacer(start_cluster):
+    cluster = start_cluster(replace(small_fleet(regions=2), stores=1))
+    children = psutil.Process(cluster.nodes("store")[0].pid).children()
+    (pacer,) = (each for each in children if "pacer.py" in " ".join(each.cmdline()))
+    eventually(lambda: any(each.status == psutil.CONN_ESTABLISHED for each in pacer.net_connections()))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Nobody knows which region such a store node is in."
+)
+def test_so_do_those_of_a_store_that_was_started_by_hand():
+    layout = first_publication(replace(small_fleet(regions=2), stores=1)).layout
+    assert any(map(layout.store_relays_from, layout.fleet.region_named))

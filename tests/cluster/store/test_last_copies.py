@@ -386,7 +386,11 @@ def test_a_count_of_nodes_that_cannot_work_is_refused_by_name(tmp_path, nodes):
     assert (refused.returncode, f"names {nodes} nodes" in refused.stderr) == (2, True)
 
 
-@pytest.mark.xfail(strict=True, reason="a node cannot prove that its disk was not rolled back, so it waits")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a node cannot prove that its disk was not rolled back, so it waits",
+)
 async def test_a_node_with_a_whole_disk_restarts_while_another_is_dead(store):
     await store.freeze(2)
     async with store.at(0) as connection:

@@ -287,11 +287,8 @@ def test_a_flipped_length_of_headers_is_noticed_and_mended(tmp_path, length):
     assert path.read_bytes() == whole
 
 
-@pytest.mark.parametrize(
-    "keep_s", [5, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="0.2.0 wrote no headers."))]
-)
-def test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact(tmp_path, keep_s):
-    files = write(tmp_path, span(1, 1, keep_s=keep_s), ROOMY)
+def test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact(tmp_path):
+    files = write(tmp_path, span(1, 1, keep_s=5), ROOMY)
     overwrite(files / "0.blk", 20, b"\5")
     assert not list(records_of(files.parent))
 

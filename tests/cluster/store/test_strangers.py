@@ -15,6 +15,8 @@ import psutil
 import pytest
 
 from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.cluster.store import server
+from lanternfall.cluster.store.pacer import MAX_STRANGERS
 from tests.cluster.live import eventually
 
 pytestmark = pytest.mark.live
@@ -108,8 +110,20 @@ def test_a_signal_to_all_of_a_nodes_processes_does_not_end_it_through_its_monito
 
 
 @pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="NATS bounds each such connection, but not their number"
+    strict=True, raises=AssertionError, reason="NATS bounds each such connection, but not their number"
 )
-def test_nor_can_they_at_the_port_for_clients(node):
-    """It passes only on a machine so slow that the first have timed out before the last has called."""
-    flood(node, "clients", 900, b"CONNECT " + b"a" * 4000, 8 * 2**20)
+async def test_nor_can_they_at_the_port_for_clients(tmp_path, monkeypatch):
+    """No caller is timed out here, so the result does not depend on how fast they come."""
+
+    def without_timeout(site):
+        return (usual := settings(site)) | {"authorization": usual["authorization"] | {"timeout": 3600}}
+
+    settings, greeted = server._settings, 0
+    monkeypatch.setattr(server, "_settings", without_timeout)
+    site = server.StoreSite("a", 0, "a", "a", "127.0.0.1", 0, 0, tmp_path, b"secret")
+    async with server.private_server(site) as running:
+        with ExitStack() as stack, suppress(ConnectionError):
+            for _ in range(2 * MAX_STRANGERS):
+                caller = stack.enter_context(socket.create_connection(running.address.split(":"), 60))
+                greeted += caller.recv(4) == b"INFO"
+    assert greeted <= MAX_STRANGERS

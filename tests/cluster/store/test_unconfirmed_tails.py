@@ -12,6 +12,7 @@ from lanternfall.cluster.store.disk import (
     Record,
     checksum_key,
     checksum_of,
+    committed_indexes,
     cut_log,
     long_tails,
     read_positions,
@@ -92,27 +93,36 @@ async def test_another_disk_may_be_replaced_soon_after_a_leader_was_cut_off(star
 
 @pytest.mark.live
 @pytest.mark.xfail(
-    strict=True, reason="NATS undoes them one by one, and a node that restarted could not come back"
+    strict=True,
+    raises=TimeoutError,
+    reason="NATS undoes them one by one, and a node that restarted could not come back",
 )
 async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead(start_cluster):
+    async def keep_cut(cut):
+        while True:
+            await asyncio.sleep(1)
+            await asyncio.to_thread(cluster.apply, cut)
+
     store = Store(cluster := start_cluster(small_fleet()))
     await store.append(range(1))
-    store.until_all_hold(range(1))
-    deposed = await store.leader_of_log()
-    async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
-        await store.append(range(1, 2), node=deposed)
-        await patiently(cut_off.ask, "log.0", b"")
-        cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=20))
-        give_up_s = asyncio.get_running_loop().time() + 45
-        await write_blindly(cut_off, 150)
-        await store.append(range(2, 3), node=deposed - 1)
-        await write_blindly(other, 200)
-    await store.freeze(deposed - 2)
+    has_a_tail = False
+    while not has_a_tail:  # On a slow machine the leader may step down before it has taken the writes.
+        store.until_all_hold(range(1))
+        deposed = await store.leader_of_log()
+        async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
+            await store.append(range(1, 2), node=deposed)
+            await patiently(cut_off.ask, "log.0", b"")
+            cluster.apply(cut := Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=12))
+            cutting = asyncio.create_task(keep_cut(cut))
+            await write_blindly(cut_off, 150)
+            await store.append(range(2, 3), node=deposed - 1)
+            await write_blindly(other, 200)
+        committed, tails = committed_indexes(store.disks[deposed]), long_tails(store.disks[deposed])
+        if has_a_tail := any(tail.last_index > committed[group] + 50 for group, tail in tails.items()):
+            await store.freeze(deposed - 2)
+        cutting.cancel()
     try:
-        # On a slow machine the link may be back by now, or the leader may have taken no writes.
-        if asyncio.get_running_loop().time() >= give_up_s - 25 or not long_tails(store.disks[deposed]):
-            pytest.skip("the machine was too slow to set the fault up")
-        async with asyncio.timeout_at(give_up_s):
+        async with asyncio.timeout(cut.for_s + 25):
             await store.append(range(3, 4), node=deposed - 1)
     finally:
         store.signal(signal.SIGCONT, deposed - 2)

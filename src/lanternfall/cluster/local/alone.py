@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
+from lanternfall.cluster.incarnations import next_incarnation
 from lanternfall.cluster.local.layout import (
     FreePorts,
     Layout,
@@ -26,14 +27,13 @@ from lanternfall.cluster.manifest import (
     BootstrapConfig,
     StoreAccess,
     fetch,
-    next_incarnation,
 )
 from lanternfall.cluster.roles import run_core
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.node import last_port
+from lanternfall.runtime.node import last_incarnation, last_port
 from lanternfall.runtime.process import (
     allow_many_files,
     log_to,
@@ -75,7 +75,8 @@ def node(
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
     with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
         access = StoreAccess(stores, secret, tls)
-        incarnation = thread.submit(next_incarnation, access, name, region if role in POD_ROLES else "")
+        last = last_incarnation(state / "disks" / name, name)
+        incarnation = thread.submit(next_incarnation, access, name, last, region if role in POD_ROLES else "")
         bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation", is_pod=role in POD_ROLES)
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     if bootstrap.catalog:
@@ -97,11 +98,13 @@ def node(
         settings_serial=bootstrap.serial,
         text_digest=own_text_digest,
         engine_url=engine or "",
-        min_incarnation=incarnation.result(),
+        incarnation=incarnation.result(),
         drain_s=drain_s,
     )
     warn_of_missing_native_modules()
     with relieving(setup, spec, free) if is_running else nullcontext(), saying_why_it_cannot_run(name):
+        if is_running:  # Its predecessor has served until now, and records go by when each began.
+            setup = dataclasses.replace(setup, incarnation=next_incarnation(access, name, setup.incarnation))
         on_starting(setup.url_of(spec))
         run_core(setup, spec, SupervisorPipe())
 

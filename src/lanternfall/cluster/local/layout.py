@@ -223,13 +223,13 @@ class Layout(Struct, frozen=True, dict=True):
         return [self.route_to_store(region, store, store.port) for store in stores]
 
     def store_relays_from(self, region: str) -> dict[str, str]:
-        """Maps the address of each store node in another region to its pacer's. A store of one has no pacer."""
+        """Maps the address of each store node in another region to its pacer's."""
         return {
             self.route_to_store(region, store, store.port): self.route_to_store(
                 region, store, store.route_port
             )
             for store in self.stores
-            if store.region != region and len(self.stores) > 1
+            if store.region != region
         }
 
     def machine_of_pod(self, name: str, region: str) -> int:
@@ -369,7 +369,7 @@ class Setup:
     text_digest: str = ""
     engine_url: str = ""  # For a pod whose engine the fleet file does not list.
     is_founding: bool = False  # As in `ClusterConfig`.
-    min_incarnation: int = 0  # As in `Site`.
+    incarnation: int = 0  # As in `Site`.
     launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.
     pod_model: str = ""  # As in `ClusterConfig`.
     drain_s: float = DRAIN_S  # How long streams have after SIGTERM.
@@ -438,7 +438,7 @@ class Setup:
             self.tls,
             self.is_dynamic,
             self.url_of(spec),
-            self.min_incarnation,
+            0 if spec.relieves else self.incarnation,
         )
 
 

@@ -8,10 +8,11 @@ import dataclasses
 import zlib
 from contextlib import aclosing, suppress
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.api.models import model_digests
+from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.settings.copies import fleet_in_force
@@ -21,15 +22,17 @@ from lanternfall.config.catalog import Catalog, catalog_of, founded, succeeding
 class ModelsServed(Struct, frozen=True):
     catalog: Catalog
     alphabet_checksum: int  # The catalog leaves out the alphabet that pods start with.
+    alphabet: bytes = b""  # Earlier releases give only its checksum.
 
 
 def models_served_by(setup: Setup) -> ModelsServed:
-    return ModelsServed(catalog_of(fleet_in_force(setup)), zlib.crc32(setup.alphabet.tobytes()))
+    alphabet = setup.alphabet.tobytes()
+    return ModelsServed(catalog_of(fleet_in_force(setup)), zlib.crc32(alphabet), alphabet)
 
 
 async def in_running_lineage(setup: Setup) -> Setup:
     """Returns the setup in another machine's lineage, if that one means the same by each of this file's models."""
-    fleet, alphabet_checksum = setup.layout.fleet, zlib.crc32(setup.alphabet.tobytes())
+    fleet = setup.layout.fleet
     for served in await _ask_other_machines(setup):
         lineage = served.catalog.lineage
         if not lineage or lineage.model_digest == setup.config.model_digest:
@@ -38,15 +41,15 @@ async def in_running_lineage(setup: Setup) -> Setup:
             served.catalog.over(fleet),
             founded(fleet, setup.config.model_digest, model_digests(fleet)),
         )
+        alphabet = served.alphabet or setup.alphabet.tobytes()
         if (
-            served.alphabet_checksum == alphabet_checksum
+            served.alphabet_checksum == zlib.crc32(alphabet)
             and own.model_named.keys() <= theirs.model_named.keys()
             and succeeding(theirs, own, is_running=True).lineage == lineage
         ):
-            layout = replace(
-                setup.layout, fleet=replace(fleet, lineage=lineage), basis=setup.layout.settings_basis
-            )
-            return dataclasses.replace(setup, layout=layout)
+            fleet = replace(fleet, lineage=lineage, alphabets=packed_alphabets(fleet, alphabet))
+            layout = replace(setup.layout, fleet=fleet, basis=setup.layout.settings_basis)
+            return dataclasses.replace(setup, layout=layout, alphabet=np.frombuffer(alphabet, np.uint32))
     return setup
 
 

@@ -5,8 +5,10 @@ own command line again, by `exec`. That keeps its pid, its children, its lock an
 Its nodes would die with it, so the new release must first pass a trial, in a process of its own.
 """
 
+import atexit
 import os
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -17,8 +19,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.local.layout import Layout, PortsInUse
-from lanternfall.cluster.local.supervisor import HANDLED, InheritedChild, in_a_child
+from lanternfall.cluster.local.layout import LOOPBACK, Layout, PortsInUse
+from lanternfall.cluster.local.supervisor import HANDLED, InheritedChild, fork, in_a_child
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import write_atomically
 
@@ -94,6 +96,16 @@ async def try_installed_release(inheritance: Inheritance, state: Path) -> str:
             return (await problem).decode(errors="replace").removeprefix("lanternfall: ")
     except InputError as error:
         return str(error)
+
+
+def with_stand_ins(inheritance: Inheritance, state: Path) -> Inheritance:
+    """Returns what a trial can adopt. It has none of the real nodes' pipes or ports, and must not signal them."""
+    pid, pipe = fork(lambda _: signal.pause(), state / "logs" / "supervisor.stderr")
+    atexit.register(os.kill, pid, signal.SIGKILL)
+    with pipe:
+        children = [replace(child, pid=pid, pipe=os.dup(pipe.fileno())) for child in inheritance.children]
+    held = [socket.create_server((LOOPBACK, 0)).detach() for _ in inheritance.ports.held[:1]]
+    return replace(inheritance, children=children, ports=replace(inheritance.ports, held=held))
 
 
 def become_installed_release(inheritance: Inheritance, state: Path) -> NoReturn:

@@ -38,7 +38,7 @@ from lanternfall.cluster.local.layout import (
 )
 from lanternfall.cluster.local.lineage import in_running_lineage
 from lanternfall.cluster.local.machine import Machine, RunDashboard
-from lanternfall.cluster.local.reload import Inheritance
+from lanternfall.cluster.local.reload import Inheritance, with_stand_ins
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
     ClusterManifest,
@@ -206,16 +206,19 @@ def carry_on(
         raise InputError("the secret, the tokenizer or the chat template has changed since `up` started")
     load_offering(fleet_in_force(setup))
     if inheritance.is_trial:
-        return
-    log_to(setup.directory("logs") / "supervisor.log", "supervisor")
-    warn_of_missing_native_modules()
+        inheritance = with_stand_ins(inheritance, state)
+    else:
+        log_to(setup.directory("logs") / "supervisor.log", "supervisor")
+        warn_of_missing_native_modules()
     ports = inheritance.ports.restored(setup.bind_host)
 
     async def run() -> None:
-        await Machine(setup, inheritance, ports, run_dashboard, lambda _: None).run(until_stdin_closes)
+        adopter = Machine(setup, inheritance, ports, run_dashboard, lambda _: None)
+        if not inheritance.is_trial:
+            await adopter.run(until_stdin_closes)
+            (state / _RUN_MARKER).unlink()
 
     asyncio.run(run())
-    (state / _RUN_MARKER).unlink()
 
 
 def stores_kept_in(state: Path) -> int | None:

@@ -134,7 +134,7 @@ class FleetFile:
         fleet = replace(
             self._fleet,
             first_model=first_model,
-            alphabets=packed_alphabets(self._fleet, self._fleet.tokenizer),
+            alphabets=packed_alphabets(self._fleet, self._setup.alphabet.tobytes()),
         )
         return founded(fleet, self._setup.config.model_digest, self._model_digests)
 

@@ -247,8 +247,8 @@ class _Publisher:
         is_running = is_under_up or (bool(members) and not self._force)
         fleet = succeeding(old_fleet, self._as_first.layout.fleet, is_running=is_running)
         fleet, _ = with_tenant_ids(fleet, old, self._access.secret)
-        known_tokenizer = (before.layout.fleet if is_under_up else fleet).tokenizer
-        fleet = replace(fleet, alphabets=packed_alphabets(fleet, known_tokenizer))
+        known = (before if is_under_up else self._as_first).alphabet
+        fleet = replace(fleet, alphabets=packed_alphabets(fleet, known))
         wanted = replace(self._as_first, layout=replace(self._as_first.layout, fleet=fleet))
         changes = changed_keys(old_fleet, fleet)
         # The store's digest may be missing, restored, or of an earlier release. The nodes know what they serve.

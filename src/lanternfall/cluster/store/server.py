@@ -139,7 +139,7 @@ def client_greeting(secret: bytes, pace: int) -> bytes:
 
 def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
     """Starts the process that carries this node's routes. Returns the site with the ends that its servers use."""
-    if not site.peers:
+    if not site.peers and (site.is_by_hand or min(site.quotas_bytes_per_s, default=math.inf) == math.inf):
         return site
     tls = site.tls
     with ExitStack() as stack:
