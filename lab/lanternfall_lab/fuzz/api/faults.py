@@ -200,6 +200,7 @@ class Faults:
         )
         interim = interim_name(name, 1)
         self._note(f"starts {interim}", for_s)
+        world.relieved_by[interim] = name
         world.emulation.boot(interim, "scheduler", region)
         for leaving in name, interim:
             while not {name, interim} <= world.servers.keys():

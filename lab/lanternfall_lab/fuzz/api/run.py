@@ -45,7 +45,8 @@ _FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
 CALM_EVERY = 11  # Seeds. Such a one has no fault, so nothing excuses an error or a doubt.
-_SETTLES_WITHIN_S = 12.0  # Of a request's deadline, unless something about it is lost.
+_SETTLES_WITHIN_S = 12.0  # Of a request's deadline.
+_GAP_S = 3.0  # More, after two recorders have restarted on bad disks.
 # A doubt is settled after six hours, and recorders then get ten minutes to ship.
 _SKIPS_S = (7 * 3600, 15 * 60)
 _SKIP_TAKES_S = 5.0
@@ -241,7 +242,9 @@ async def _story(report: SeedReport, world: World) -> None:
 async def _settle(world: World, clients: list[Client]) -> None:
     """Waits until each client has a final answer, or should have."""
     until_s = (
-        max(max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients) + _SETTLES_WITHIN_S
+        max(max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients)
+        + _SETTLES_WITHIN_S
+        + _GAP_S * bool(world.witness.gaps_s)
     )
     while True:
         is_last_try = time.monotonic() >= until_s

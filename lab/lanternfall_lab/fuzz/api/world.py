@@ -105,6 +105,7 @@ class World:
         self.starts_of_text: dict[tuple[int, ...], set[int]] = defaultdict(set)
         self.repeated_share = 0.9  # The chance that an engine with a reply's KV cache repeats its next token.
         self.retired: set[str] = set()  # Interim schedulers that have exited for good.
+        self.relieved_by: dict[str, str] = {}  # The scheduler that each interim stands in for.
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
@@ -173,6 +174,7 @@ class World:
         with ExitStack() as stack:
             stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
             logging.root.addHandler(handler := _ExceptionLog(self.errors))
+            handler.addFilter(self._is_a_bug)
             stack.callback(self._close, handler)
             self.emulation = _Emulation(self.cluster, lambda role: partial(self._build, role), _AUDIT_S)
             self.faults = VirtualFaults(self.emulation, self.rng)
@@ -182,6 +184,12 @@ class World:
             if self.errors:
                 raise RuntimeError(self.errors[0])
             return task.result()
+
+    def _is_a_bug(self, record: logging.LogRecord) -> bool:
+        """A node rightly logs the error of a disk that is full or stalled."""
+        disk = self.disks.get((current_host() or self.outside).me.name)
+        is_from_io = record.exc_info and isinstance(record.exc_info[1], OSError)
+        return not (is_from_io and disk and (disk.is_full or disk.is_stalled))
 
     def _close(self, handler: logging.Handler) -> None:
         logging.root.removeHandler(handler)
@@ -238,9 +246,12 @@ class World:
 
         platter = self.disks[host.me.name]
         open_disk = partial(MemoryDisk, platter, lambda: host.alive)
-        return Records(
+        records = Records(
             node, MemoryLog(self.store, trip), MemoryTable(self.store, trip), open_disk, platter.folders
         )
+        if relieved := self.relieved_by.get(host.me.name):
+            records.leave_things_to(partial(MemoryDisk, self.disks[relieved], lambda: host.alive))
+        return records
 
     async def _serve(self, host: LoopHost, server: ApiServer) -> None:
         await server.wait_until_connected()
