@@ -8,7 +8,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.client import connect_async
+from lanternfall.client import ClientTimeouts, connect_async
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region, Sizing
 from tests.api.rig import TOKENIZER, expected
@@ -50,7 +50,9 @@ async def ask(client, prompt, deadline_s, on_accepted=lambda at_s: None):
 
 
 def connect(cluster):
-    return connect_async([node.url for node in cluster.nodes("scheduler")], cluster.api_key, max_retries=0)
+    """It outwaits a stall of the machine. Without heartbeats it would still leave, since deferred work waits 5 s."""
+    urls, timeouts = [node.url for node in cluster.nodes("scheduler")], ClientTimeouts(silence_s=4, admission_s=4)
+    return connect_async(urls, cluster.api_key, timeouts, max_retries=0)
 
 
 def metric(cluster, name):
