@@ -50,8 +50,9 @@ async def ask(client, prompt, deadline_s, on_accepted=lambda at_s: None):
 
 
 def connect(cluster):
-    """It outwaits a stall of the machine. Without heartbeats it would still leave, since deferred work waits 5 s."""
-    urls, timeouts = [node.url for node in cluster.nodes("scheduler")], ClientTimeouts(silence_s=4, admission_s=4)
+    """It outwaits a stall. Without heartbeats it would still leave, since deferred work waits for 5 s."""
+    urls = [node.url for node in cluster.nodes("scheduler")]
+    timeouts = ClientTimeouts(silence_s=4, admission_s=4)
     return connect_async(urls, cluster.api_key, timeouts, max_retries=0)
 
 

@@ -94,7 +94,7 @@ def count_for_each_request(monkeypatch, path, body, has_engines):
         watched = None
 
     count_calls(pipes.Pipe, "write", "writes")
-    count_calls(pipes._ESTABLISHED, "getsockopt", "looks")
+    count_calls(pipes.Pipe, "_tcp_state", "looks")
     count_calls(MemoryDisk, "append", "syncs")
     monkeypatch.setattr(LoopHost, "enter", enter)
     world._carry = carry
