@@ -1,4 +1,4 @@
-"""The audit waits for a verdict as long as a crowded machine needs. Virtual time can hold it to its promised speed."""
+"""The audit waits for a verdict as long as a crowded machine needs. Virtual time can check its speed."""
 
 import time
 from random import Random

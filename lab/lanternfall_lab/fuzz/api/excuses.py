@@ -48,7 +48,7 @@ def _lost_an_attempt(client: Client) -> bool:
 def may_time_out(client: Client, reply_tokens: int) -> bool:
     """Whether its last connection had too little time, once its scheduler could reach all that it needed."""
     world, last = client.world, client.connections[-1]
-    if not world.repeats and is_checked(last) and is_in_a_gap(client):
+    if _has_only_a_fast_clock(client) or (not world.repeats and is_checked(last) and is_in_a_gap(client)):
         return True
     strikes = world.witness.between(
         [last.scheduler], world.everyone, last.sent_s - _RECOVERY_S, client.ended_s
@@ -57,6 +57,15 @@ def may_time_out(client: Client, reply_tokens: int) -> bool:
     if "service_tier" in client.body:  # Deferred work may wait for three quarters of its time.
         from_s = max(from_s, client.accepted_s or client.deadline_s - client.allowed_s / 4)
     return client.deadline_s - from_s < _MARGIN_S + reply_tokens * world.token_s
+
+
+def _has_only_a_fast_clock(client: Client) -> bool:
+    """A scheduler that has restarted, and hears no other, cannot tell a fast clock from a late resume."""
+    witness, last, at_s = client.world.witness, client.connections[-1], client.ended_s
+    is_fast = any(from_s <= at_s <= until_s for from_s, until_s in witness.fast_clocks[last.scheduler])
+    peers = set(client.world.schedulers) - {last.scheduler}
+    is_alone = all(witness.between([last.scheduler], [peer], at_s, at_s) for peer in peers)
+    return last.is_resume and is_fast and is_alone and last.scheduler in witness.restarted
 
 
 def is_in_a_gap(client: Client) -> bool:

@@ -272,6 +272,8 @@ class Faults:
         error_s = self._rng.choice((0.5, 5, 100, 30_000)) * self._rng.choice((-1, 1))
         self._note(f"sets the clock of {name} wrong by {error_s} s", for_s)
         self._has_wrong_clock = True
+        if error_s > 0:
+            self._world.witness.fast_clocks[name].append((time.monotonic(), time.monotonic() + for_s))
         self._world.set_wall_clock(name, error_s)
         await asyncio.sleep(for_s)
         self._world.set_wall_clock(name, 0.0)

@@ -346,6 +346,7 @@ class World:
     def kill(self, name: str, *, silently: bool = False) -> None:
         if name in self.schedulers and self.host(name).alive:
             self._note_losses(name)
+        self.witness.restarted.add(name)
         if name not in self._deaths:
             self._deaths[name] = self.witness.stop([name])
         self._kill(name, silently=silently)
