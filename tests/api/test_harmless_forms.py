@@ -1,20 +1,30 @@
 """Requests that vLLM serves though they are unusual, and what common clients look for in an answer."""
 
 import json
+from contextlib import closing, nullcontext
 
+import httpx2
 import pytest
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.options.fields import read_options
+from lanternfall.client import AsyncResumingTransport
+from tests.api.rig import Heard, completion, expected
+from tests.api.test_front import BODIES, PATIENT, Cutter, outline
+from tests.api.test_front import start_front as start_front
+from tests.api.test_quotas import finish
 
 BODY = {"prompt": "Hi", "max_tokens": 3}
 KEY = {"Authorization": "Bearer ada"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only strict JSON in UTF-8 is read")
 @pytest.mark.parametrize(
     "content",
-    [json.dumps(BODY).encode("utf-8-sig"), json.dumps(BODY | {"metadata": {"a": float("nan")}}).encode()],
+    [
+        json.dumps(BODY).encode("utf-8-sig"),
+        json.dumps(BODY | {"prompt": ["a", "b"]}).encode("utf-16"),
+        json.dumps(BODY | {"metadata": {"a": float("nan")}, "user": "Ann \ud83d"}).encode(),
+    ],
 )
 async def test_a_body_that_vllm_reads_is_read(site, content):
     assert (
@@ -22,7 +32,41 @@ async def test_a_body_that_vllm_reads_is_read(site, content):
     ).status_code == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A path is looked up as it came")
+@pytest.mark.parametrize(("name", "value"), [("prompt", "\ud83d"), ("temperature", float("nan"))])
+async def test_what_json_cannot_hold_is_refused_by_name_where_it_would_matter(site, name, value):
+    content = json.dumps(BODY | {name: value})
+    response = await site.http.post(f"{site.url}/v1/completions", content=content, headers=KEY)
+    assert (response.status_code, response.json()["error"]["param"]) == (400, name)
+
+
+@pytest.mark.parametrize(
+    ("target", "status"),
+    [
+        ("/v1/models/", 200),
+        ("http://a/v1%2Fmodels", 200),
+        ("/health/", 200),
+        ("/metrics/", 404),
+        ("/%6detrics", 404),
+    ],
+)
+async def test_a_path_has_other_spellings_unless_proxies_must_block_it(site, target, status):
+    response = await site.http.get(site.url, headers=KEY, extensions={"target": target.encode()})
+    assert response.status_code == status
+
+
+@pytest.mark.parametrize("caller", ["client", "front"])
+async def test_a_stream_that_is_asked_for_in_such_forms_is_resumed(site, start_front, caller):
+    cutter = Cutter()
+    url, cutter.left_bytes = await cutter.start(site.url), 2500
+    transport = AsyncResumingTransport([url], PATIENT) if caller == "client" else None
+    url = url if transport else (await start_front(url)).url
+    content = json.dumps(completion(60, stream="true")).encode("utf-8-sig")
+    with closing(cutter.server):
+        async with httpx2.AsyncClient(transport=transport, timeout=30, trust_env=False) as http:
+            response = await http.post(f"{url}/v1/completions/", content=content, headers=KEY)
+    assert (await Heard(response).until()).tokens == expected([1, 2, 3], 60)
+
+
 async def test_a_path_may_end_in_a_slash(site):
     response = await site.http.post(
         f"{site.url}/v1/completions/", json=BODY, headers=KEY, follow_redirects=True
@@ -30,12 +74,28 @@ async def test_a_path_may_end_in_a_slash(site):
     assert response.status_code == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A waiting stream has only comments")
-async def test_a_waiting_message_has_events(rig):
-    site = await rig.start(stepping=True)
-    body = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 3, "stream": True}
-    heard = await site.open(body, path="/v1/messages", x_resumable="0")
-    assert (await heard.until(lambda heard: heard.events or heard.raw.count(b"keep-alive") > 15)).events
+@pytest.mark.parametrize("has_front", [False, True])
+@pytest.mark.parametrize("route", ["messages", "responses"])
+async def test_a_waiting_stream_has_events_that_change_nothing(
+    rig, start_front, monkeypatch, route, has_front
+):
+    async def hear_more(count):
+        wanted = len(heard.events) + count
+        await heard.until(lambda heard: len(heard.events) >= wanted or heard.raw.count(b"keep-alive") > 40)
+        assert len(heard.events) >= wanted
+
+    monkeypatch.setattr("lanternfall.api.reply.writer.PING_S", 0.0, raising=False)
+    site, other = await rig.start("a", stepping=True), await rig.start("b")
+    server = await start_front(site.url, other.url) if has_front else site
+    ask = {"json": BODIES[route] | {"stream": True}, "headers": KEY}
+    request = rig.http.build_request("POST", f"{server.url}/v1/{route}", **ask)
+    heard = Heard(await rig.http.send(request, stream=True))
+    await hear_more(2)
+    site.core.emit(7)
+    await hear_more(6)
+    rig.kill(site) if has_front else finish(site)
+    undisturbed = await rig.http.post(f"{other.url}/v1/{route}", **ask)
+    assert outline((await heard.until()).raw) == outline(undisturbed.content)
 
 
 @pytest.mark.parametrize("route", ["completions", "chat/completions", "messages", "responses"])
@@ -47,16 +107,36 @@ async def test_a_prompt_that_is_too_long_is_refused_in_the_words_that_clients_lo
     assert "prompt is too long" in response.json()["error"]["message"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Types are checked strictly")
-@pytest.mark.parametrize("fields", [{"max_tokens": "3"}, {"stream": 0}, {"model": ""}])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"max_tokens": "3", "temperature": "0", "n": "1"},
+        {"stream": 0, "model": "", "modalities": []},
+        {"prompt": [9.0, 5.0], "max_tokens": 0, "max_completion_tokens": 3},
+    ],
+)
 async def test_a_loosely_typed_value_is_read(site, fields):
     assert (
         await site.http.post(f"{site.url}/v1/completions", json=BODY | fields, headers=KEY)
     ).status_code == 200
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="Any reference with a colon or a slash is refused")
-def test_a_schema_may_refer_to_itself_by_its_id():
-    schema = {"$id": "urn:order", "$defs": {"a": {}}, "properties": {"a": {"$ref": "urn:order#/$defs/a"}}}
+OUTSIDE = {"$ref": "urn:other#/a"}
+
+
+@pytest.mark.parametrize(
+    ("schema", "is_taken"),
+    [
+        ({"$id": "urn:other", "properties": {"a": OUTSIDE}}, True),
+        ({"properties": {"a": {"examples": [OUTSIDE], "default": OUTSIDE}}}, True),
+        ({"$id": "urn:order", "properties": {"a": OUTSIDE}}, False),
+        ({"properties": {"default": OUTSIDE}}, False),
+        ({"properties": {"a": {"$ref": "#/%65xamples/0"}}, "examples": [OUTSIDE]}, False),
+        ({"x": {"schema": {"$id": "urn:other", "items": OUTSIDE}}}, False),
+        ({"$id": "urn:other", **OUTSIDE}, False),
+    ],
+)
+def test_a_schema_may_refer_only_to_itself(schema, is_taken):
     form = {"type": "json_schema", "json_schema": {"name": "order", "schema": schema}}
-    assert read_options(BODY | {"response_format": form}, 1000, has_real_engines=True).needs_relay
+    with nullcontext() if is_taken else pytest.raises(ApiError):
+        assert read_options(BODY | {"response_format": form}, 1000, has_real_engines=True).needs_relay

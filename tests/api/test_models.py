@@ -1,19 +1,23 @@
 """Several models behind one API server, and aliases that move between them."""
 
+import asyncio
 import json
 from collections import Counter
 from hashlib import sha256
 from itertools import product
 from pathlib import Path
+from random import Random
 from shutil import copytree
 
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.models import ModelDirectory, _draw, load_offering, model_digests, packed_alphabets
+from lanternfall.api.models import ModelDirectory, load_offering, model_digests, packed_alphabets
 from lanternfall.api.options.body import read_fields
 from lanternfall.api.options.fields import read_options
 from lanternfall.api.prompt.tokenizer import forget_files, load_tokenizer
+from lanternfall.config.aliases import model_for
+from lanternfall.config.catalog import catalog_of, founded, succeeding
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.protocol import reference
@@ -183,24 +187,35 @@ def test_a_new_version_with_a_copy_of_the_tokenizer_takes_no_memory_for_it(small
     assert load_offering(fleet, [old]).named[successor.name].tokenizer.stop_tokens == {0: 0}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Rendezvous hashing moves the fewest only if one weight changes",
-)
-def test_no_conversation_leaves_a_model_whose_share_stays():
-    conversations = [each for n in range(200) if _draw({"a": 50, "b": 50}, each := b"%d" % n) == "a"]
-    assert {_draw({"a": 50, "c": 50}, each) for each in conversations} == {"a"}
+def after_publishing(fleet, **keys):
+    new = replace(FLEET, **keys)
+    new = founded(new, "model", model_digests(new))
+    return catalog_of(succeeding(fleet or new, new, is_running=True)).over(FLEET)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a scheduler's memory has the removed models"
-)
+def test_no_model_both_loses_and_gains_conversations_however_the_weights_change():
+    rng, fleet, before = Random(0), None, []
+    random_steps = [[rng.choice([0, 1, 2, 5]) for _ in "abcd"] for _ in range(30)]
+    for step in filter(any, [[50, 50, 0, 0], [50, 0, 50, 0], [0, 50, 50, 0], *random_steps]):
+        weights = dict(zip("abcd", step, strict=True))
+        fleet = after_publishing(fleet, aliases={"chat": weights})
+        after = [model_for(b"%d" % n, weights, fleet.alias_splits.get("chat")) for n in range(1000)]
+        moves = [(old, new) for old, new in zip(before, after, strict=False) if old != new]
+        assert {old for old, _ in moves}.isdisjoint(new for _, new in moves)
+        for name, weight in weights.items():
+            assert after.count(name) == pytest.approx(1000 * weight / sum(step), abs=60 * bool(weight))
+        before = after
+
+
 async def test_a_removed_models_stream_is_resumed_at_a_scheduler_that_started_later(rig):
-    first = await rig.start("a")
+    first, body = await rig.start("a"), completion(model=NEW.name)
     await first.publish(models=(OLD, NEW))
-    heard = await first.run(completion(model=NEW.name))
-    await first.publish(models=(OLD,))
+    event_id, position = (await first.run(body)).marks[1]
+    fleet = after_publishing(after_publishing(None, models=(OLD, NEW)), models=(OLD,))
     later = await rig.start("b")
-    resumed = await later.open(completion(model=NEW.name), last_event_id=heard.marks[1][0])
-    assert resumed.response.status_code == 200
+    await later.publish(removed_models=after_publishing(fleet, models=(OLD,)).removed_models)
+    async with asyncio.timeout(30):
+        while (resumed := await later.open(body, last_event_id=event_id)).response.status_code == 503:
+            await asyncio.sleep(0.05)
+    assert (await resumed.until()).tokens == reply_of(NEW.name)[position:]
+    assert (await later.open(body)).response.status_code == 404

@@ -5,12 +5,12 @@ clients already use. Every scheduler resolves an alias alike from the request al
 a conversation.
 """
 
-import math
+import threading
 import time
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache
-from hashlib import blake2s, sha256
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -21,6 +21,7 @@ from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.template import ChatEncoder, template_for
 from lanternfall.api.prompt.tokenizer import Tokenizer, forget_files, load_tokenizer, text_digest
 from lanternfall.api.resume.ids import model_tag_of
+from lanternfall.config.aliases import model_for
 from lanternfall.config.catalog import meaning_digest
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
@@ -62,6 +63,7 @@ class Offering(NamedTuple):
 
     named: dict[str, ApiModel]  # The default model is first.
     aliases: Aliases
+    fleet: Fleet
 
 
 def model_digests(fleet: Fleet) -> dict[str, str]:
@@ -93,7 +95,7 @@ def load_offering(fleet: Fleet, loaded: Collection[ApiModel] = ()) -> Offering:
         kept = known.get((name, fleet.model_digests.get(name, "")))
         model = replace(kept, spec=spec) if kept else _load_model(fleet, spec, [*loaded, *named.values()])
         named |= {name: model} | {adapter: replace(model, adapter=adapter) for adapter in spec.adapters}
-    return Offering(named, fleet.aliases)
+    return Offering(named, fleet.aliases, fleet)
 
 
 def _load_model(fleet: Fleet, spec: ModelSpec, others: list[ApiModel]) -> ApiModel:
@@ -138,6 +140,7 @@ class ModelDirectory:
         self._engine_window_tokens = engine_window_tokens
         self._created_s = int(time.time())
         self._tagged: dict[int, ApiModel] = {}  # Removed models stay, for the resumes of their last streams.
+        self._tagging, self._recalling = threading.Lock(), threading.Lock()
         self.offer(load_offering(fleet))
 
     @property
@@ -145,14 +148,19 @@ class ModelDirectory:
         return self._tagged.values()
 
     def offer(self, offering: Offering) -> None:
-        self._tagged = self._tagged | {model.tag: model for model in offering.named.values()}
+        self._tag(offering.named.values())
         self._offering = offering
 
+    def _tag(self, models: Collection[ApiModel]) -> None:
+        with self._tagging:
+            self._tagged = self._tagged | {model.tag: model for model in models}
+
     def for_request(self, options: RequestOptions, tenant: str) -> ApiModel:
-        named, aliases = self._offering
+        named, aliases, fleet = self._offering
         name = next(iter(named)) if options.model is None else options.model
         if weights := aliases.get(name):
-            name = _draw(weights, msgspec.msgpack.encode([name, tenant, _opening_of(options)]))
+            conversation = msgspec.msgpack.encode([name, tenant, _opening_of(options)])
+            name = model_for(conversation, weights, fleet.alias_splits.get(name))
         if name not in named:
             raise self._not_found()
         return named[name]
@@ -160,8 +168,23 @@ class ModelDirectory:
     def for_resume(self, tag: int) -> ApiModel:
         """A model that is unknown here may have just been published, so its client is told to try again."""
         if tag not in self._tagged:
+            self._recall(tag)
             raise replace(NO_PODS)
         return self._tagged[tag]
+
+    def _recall(self, tag: int) -> None:
+        """Begins to load a model that was removed before this process started. Its files may be gone."""
+
+        def load(spec: ModelSpec) -> None:
+            with self._recalling, suppress(InputError, OSError):
+                model = _load_model(fleet, spec, list(self.loaded))
+                each_name = [replace(model, adapter=adapter) for adapter in ("", *spec.adapters)]
+                self._tag([each for each in each_name if each.tag not in self._tagged])
+
+        fleet = self._offering.fleet
+        for spec in fleet.removed_specs:
+            if tag in map(model_tag_of, (spec.name, *spec.adapters)) and not self._recalling.locked():
+                threading.Thread(target=load, args=(spec,), daemon=True).start()
 
     def window_tokens(self, model: ApiModel) -> int:
         return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
@@ -176,7 +199,7 @@ class ModelDirectory:
         return [self.card(name) for name in {**self._offering.named, **self._offering.aliases}]
 
     def card(self, name: str) -> dict[str, object]:
-        named, aliases = self._offering
+        named, aliases, _ = self._offering
         card = {"id": name, "object": "model", "created": self._created_s, "owned_by": "lanternfall"}
         if weights := aliases.get(name):
             shares = {target: weight / sum(weights.values()) for target, weight in weights.items() if weight}
@@ -215,14 +238,3 @@ def _opening_of(options: RequestOptions) -> object:
     if isinstance(prompt, list):
         return repr(prompt[:_OPENING_TOKENS])  # The ids have not been validated yet.
     return prompt[:_OPENING_CHARACTERS] if isinstance(prompt, str) else ""
-
-
-def _draw(weights: Mapping[str, float], conversation: bytes) -> str:
-    """Chooses by weighted rendezvous hashing, so raising a weight moves conversations only to that model."""
-    key = sha256(conversation).digest()
-
-    def distance(name: str) -> float:
-        draw = int.from_bytes(blake2s(name.encode(), key=key, digest_size=6).digest())
-        return -math.log((draw + 0.5) / 2**48) / weights[name]
-
-    return min([name for name, weight in weights.items() if weight], key=distance)

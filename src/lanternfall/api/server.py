@@ -35,6 +35,7 @@ from lanternfall.api.http.headers import (
     headers_to_return,
     inflate_body,
     is_preflight,
+    plain_path,
     problem_with_headers,
 )
 from lanternfall.api.http.listener import Listener
@@ -323,7 +324,7 @@ class ApiServer:
     def _route(self, http: HttpRequest) -> Routed:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
         path, _, http.query = http.target.partition(b"?")
-        http.target = path
+        http.target = path = plain_path(path)
         if not (route := self._routes.get(path)):
             prefixes = [prefix for prefix in (outcomes.PATH, _MODEL_PATH) if path.startswith(prefix)]
             route = self._routes[prefixes[0]] if prefixes else None
@@ -422,6 +423,8 @@ class ApiServer:
 
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
         self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
+        if parsed.resume_token:  # Its model may have been removed before this process started.
+            self._metrics.add_models([parsed.request.model])
         self.streams.begin(connection, parsed)
 
     def _complete(

@@ -11,12 +11,9 @@ is therefore asked for in events too, and the SDK is handed the JSON of the last
 import math
 import random
 import re
-import secrets
 import threading
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
-from contextvars import ContextVar
-from dataclasses import dataclass, field
 from time import monotonic
 
 import httpx2
@@ -55,9 +52,10 @@ from lanternfall.client.events import (
 from lanternfall.client.probes import note_answer, root_of
 from lanternfall.client.requests import (
     MAX_BODY_BYTES,
-    REPLY_PATHS,
     allowed_s_of,
     is_several_prompts,
+    is_streamed,
+    makes_reply,
     options_of,
     seconds_in,
 )
@@ -68,7 +66,7 @@ from lanternfall.client.silence import (
     pause_before_repeating_s,
     waits_for_events,
 )
-from lanternfall.client.state import ClientState
+from lanternfall.client.state import ClientState, call_of
 from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
@@ -89,21 +87,6 @@ _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
-@dataclass
-class _Call:
-    """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
-
-    began_s: float
-    key: str = field(default_factory=lambda: secrets.token_hex(16))
-    retries: int = 0
-    unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
-    headers: httpx2.Headers | None = None  # Of its first `200`.
-    event_id: bytes = b""
-
-
-_call: ContextVar[_Call] = ContextVar("call")
-
-
 class Journey:
     """One request, across however many connections it takes."""
 
@@ -117,9 +100,9 @@ class Journey:
         self.over = self.fell_silent = self._was_closed = self._has_slot = False
         self._client = client
         # The deadline runs from here, since a long body takes a while to parse.
-        self._call, self._allowed_s = _call_of(request), allowed_s_of(request)
+        self._call, self._allowed_s = call_of(request), allowed_s_of(request)
         options = options_of(request)
-        self.streamed = options.get("stream") is True
+        self.streamed = is_streamed(options)
         self._may_be_deferred = (
             options.get("service_tier") == "flex" and allowed_s_of(request) >= _DEFERRABLE_DEADLINE_S
         )
@@ -127,9 +110,7 @@ class Journey:
         self._is_batch = is_several_prompts(options.get("prompt"))
         if self._is_batch and not (self.streamed or "x-deadline-ms" in request.headers):
             self._allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
-        self._waits_for_reply = request.url.path.endswith(REPLY_PATHS) and not (
-            self.streamed or self._is_batch
-        )
+        self._waits_for_reply = makes_reply(request) and not (self.streamed or self._is_batch)
         is_silent_for_long = self._waits_for_reply or self._may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
@@ -302,7 +283,7 @@ class Journey:
         wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
         wait_s = max(wait_s, min(self._upload_s, self.left_s / 2))  # It may need as long again to send it.
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
-        if first.url.path.endswith(REPLY_PATHS):
+        if makes_reply(first):
             # A proxy that compresses events holds them back, and the heartbeats with them.
             headers["Accept-Encoding"] = "identity"
             headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "0" if self._is_batch else "1"
@@ -587,12 +568,3 @@ class Journey:
         if self.over:
             self.hint = None
         return confirmed
-
-
-def _call_of(request: httpx2.Request) -> _Call:
-    call = _call.get(None)
-    if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
-        call.retries += 1
-    else:
-        _call.set(call := _Call(monotonic()))
-    return call

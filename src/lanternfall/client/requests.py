@@ -7,6 +7,7 @@ import zlib
 from contextlib import suppress
 
 import httpx2
+import msgspec
 
 from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
@@ -14,8 +15,18 @@ REPLY_PATHS = ("/completions", "/messages", "/responses")
 MAX_BODY_BYTES = 4 * 1024 * 1024  # No scheduler takes more.
 
 
+def makes_reply(request: httpx2.Request) -> bool:
+    return request.url.path.rstrip("/").endswith(REPLY_PATHS)
+
+
+def is_streamed(options: dict[str, object]) -> bool:
+    with suppress(msgspec.ValidationError):
+        return msgspec.convert(options.get("stream", False), bool, strict=False)
+    return False
+
+
 def options_of(request: httpx2.Request) -> dict[str, object]:
-    if not request.url.path.endswith(REPLY_PATHS):
+    if not makes_reply(request):
         return {}
     with suppress(ValueError, OSError, EOFError, zlib.error):  # A scheduler will say what is wrong with it.
         is_gzipped = request.headers.get("content-encoding", "").lower() == "gzip"
@@ -35,7 +46,7 @@ def seconds_in(milliseconds: str | None) -> float | None:
 
 def allowed_s_of(request: httpx2.Request) -> float:
     """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
-    if not request.url.path.endswith(REPLY_PATHS):
+    if not makes_reply(request):
         return math.inf
     header = request.headers.get("x-deadline-ms")
     return DEFAULT_DEADLINE_S if header is None else seconds_in(header) or math.inf

@@ -1,16 +1,44 @@
-"""What all the calls of one client share."""
+"""What all the calls of one client share, and what all the SDK's tries of one call do."""
 
 import math
+import secrets
 from collections import deque
 from contextlib import suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from time import monotonic
 from weakref import WeakValueDictionary
+
+import httpx2
 
 from lanternfall.client.silence import Pulse
 
 _BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
+
+
+@dataclass
+class Call:
+    """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
+
+    began_s: float
+    key: str = field(default_factory=lambda: secrets.token_hex(16))
+    retries: int = 0
+    unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
+    headers: httpx2.Headers | None = None  # Of its first `200`.
+    event_id: bytes = b""
+
+
+_call: ContextVar[Call] = ContextVar("call")
+
+
+def call_of(request: httpx2.Request) -> Call:
+    call = _call.get(None)
+    if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
+        call.retries += 1
+    else:
+        _call.set(call := Call(monotonic()))
+    return call
 
 
 @dataclass

@@ -11,8 +11,9 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from lanternfall.config.aliases import Split, split_after
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import Fleet, RemovedModel
 from lanternfall.config.models import (
     DEFAULT_MODEL,
     DEFAULT_PROFILE,
@@ -22,6 +23,8 @@ from lanternfall.config.models import (
     Model,
     ModelSpec,
 )
+
+_EARLIER_REMOVALS_KEPT = 16
 
 
 class Catalog(Struct, frozen=True, kw_only=True):
@@ -35,6 +38,8 @@ class Catalog(Struct, frozen=True, kw_only=True):
     model_digests: dict[str, str]
     lineage: Lineage | None
     alphabets: dict[str, bytes]
+    removed_models: tuple[RemovedModel, ...] = ()
+    alias_splits: dict[str, Split] = {}
 
     def over(self, fleet: Fleet) -> Fleet:
         fields = asdict(self) | {"profiles": regions_profiles(fleet) | self.profiles}
@@ -52,6 +57,8 @@ def catalog_of(fleet: Fleet) -> Catalog:
         model_digests=fleet.model_digests,
         lineage=fleet.lineage,
         alphabets=fleet.alphabets,
+        removed_models=fleet.removed_models,
+        alias_splits=fleet.alias_splits,
     )
 
 
@@ -104,8 +111,30 @@ def succeeding(old: Fleet, new: Fleet, *, is_running: bool) -> Fleet:
     is_related = is_running or not old.model_named.keys().isdisjoint(new.model_named)
     has_same_frame = old.lineage and new.lineage and old.lineage.frame_digest == new.lineage.frame_digest
     if is_related and has_same_frame and not redefined_models(old, new):
-        return replace(new, lineage=old.lineage, model_digests=_meanings(old) | _meanings(new))
+        return replace(
+            new,
+            lineage=old.lineage,
+            model_digests=_meanings(old) | _meanings(new),
+            removed_models=_removed_models(old, new),
+            alias_splits=_alias_splits(old, new),
+        )
     return new
+
+
+def _removed_models(old: Fleet, new: Fleet) -> tuple[RemovedModel, ...]:
+    offered = {name for model in new.served_models for name in (model.name, *model.adapters)}
+    served = [RemovedModel(model, old.profiles[model.profile_name]) for model in old.served_models]
+    known = [*served, *old.removed_models[:_EARLIER_REMOVALS_KEPT]]
+    return tuple(each for each in known if not offered >= {each.model.name, *each.model.adapters})
+
+
+def _alias_splits(old: Fleet, new: Fleet) -> dict[str, Split]:
+    return {
+        name: split
+        for name, weights in new.aliases.items()
+        if name in old.aliases
+        and (split := split_after(old.aliases[name], weights, old.alias_splits.get(name)))
+    }
 
 
 def redefined_models(old: Fleet, new: Fleet) -> list[str]:

@@ -11,6 +11,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
+from lanternfall.config.aliases import Split
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
 from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Sha256, Size, Url
 from lanternfall.config.models import (
@@ -128,6 +129,13 @@ class Sizing(Struct, frozen=True, kw_only=True):
     miss_share_in_a_minute: Annotated[float, Meta(ge=1e-9, le=1)] = 0.05
 
 
+class RemovedModel(Struct, frozen=True):
+    """A model as it was before it, or one of its adapters, was removed."""
+
+    model: Model
+    profile: Profile
+
+
 class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     name: str
     regions: Annotated[tuple[Region, ...], Meta(min_length=1, max_length=32)]
@@ -184,6 +192,9 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
+    # `publish` fills in these two as well. The models, newest first, are kept for their last streams' resumes.
+    removed_models: tuple[RemovedModel, ...] = ()
+    alias_splits: dict[str, Split] = field(default_factory=dict)
 
     @property
     def top_level_model(self) -> Model:
@@ -195,16 +206,22 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def model_named(self) -> dict[str, ModelSpec]:
-        first_model = self.first_model or self.served_models[0].name
         return {
-            model.name: ModelSpec(
-                **asdict(model),
-                profile=self.profiles[model.profile_name],
-                recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
-                salt=salt_of(model.name, first_model),
-            )
+            model.name: self._spec_of(model, self.profiles[model.profile_name])
             for model in self.served_models
         }
+
+    @cached_property
+    def removed_specs(self) -> list[ModelSpec]:
+        return [self._spec_of(each.model, each.profile) for each in self.removed_models]
+
+    def _spec_of(self, model: Model, profile: Profile) -> ModelSpec:
+        return ModelSpec(
+            **asdict(model),
+            profile=profile,
+            recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
+            salt=salt_of(model.name, self.first_model or self.served_models[0].name),
+        )
 
     @cached_property
     def default_model(self) -> ModelSpec:

@@ -57,7 +57,15 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     fleet = _with_top_level_model(read_settings_file(path, Fleet, f"fleet {name_or_path}"))
     # The file may be a copy of a published fleet.
     tenants = tuple(replace(tenant, generation=1) for tenant in fleet.tenants)
-    fleet = replace(fleet, model_digests={}, lineage=None, alphabets={}, tenants=tenants)
+    fleet = replace(
+        fleet,
+        model_digests={},
+        lineage=None,
+        alphabets={},
+        removed_models=(),
+        alias_splits={},
+        tenants=tenants,
+    )
     if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return checked(fleet.scaled(scale), f"fleet {name_or_path}")

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import re
 import secrets
 from collections.abc import Callable
 from dataclasses import replace
@@ -12,17 +11,16 @@ from math import inf
 from random import uniform
 from time import monotonic
 
-import msgspec
-from msgspec import Raw, Struct
-
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.headers import inflate_body
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
+from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
+from lanternfall.client.requests import is_several_prompts, is_streamed
 from lanternfall.client.silence import crowded_out_s, is_worth_repeating, pause_before_repeating_s
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
@@ -44,7 +42,6 @@ _OWN_HEADERS = _HOP_HEADERS | {
 _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to", b"x-lanternfall-instance"])
 # A client that sends one of these resumes by itself.
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
-_LIST_OF_PROMPTS = re.compile(rb'\[\s*[\["]')
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
 KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
 
@@ -60,28 +57,18 @@ class Mode(Enum):
         return self in (Mode.STREAM, Mode.BATCH)
 
 
-class _Options(Struct):
-    stream: bool | None = None
-    prompt: Raw = Raw()
-
-
-_decode_options = msgspec.json.Decoder(_Options).decode
-_decode_prompts = msgspec.json.Decoder(list[Raw]).decode
-
-
 def mode_of(http: HttpRequest) -> Mode:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
     try:
         inflate_body(inflated := replace(http))
-        options = _decode_options(inflated.body)
-        is_batch = _LIST_OF_PROMPTS.match(options.prompt) and len(_decode_prompts(options.prompt)) > 1
-    except (ApiError, ValueError, RecursionError):
+        fields = read_fields(inflated.body)
+    except ApiError:
         return Mode.VERBATIM
     if _resumes_by_itself(http):
         return Mode.VERBATIM
-    if is_batch:
-        return Mode.BATCH if options.stream else Mode.VERBATIM
-    return Mode.STREAM if options.stream else Mode.WHOLE
+    if is_several_prompts(fields.get("prompt")):
+        return Mode.BATCH if is_streamed(fields) else Mode.VERBATIM
+    return Mode.STREAM if is_streamed(fields) else Mode.WHOLE
 
 
 def _resumes_by_itself(http: HttpRequest) -> bool:

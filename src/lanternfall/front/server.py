@@ -22,6 +22,7 @@ from lanternfall.api.dialects.messages import MESSAGES
 from lanternfall.api.dialects.responses import RESPONSES
 from lanternfall.api.errors import OVER_QUOTA, ApiError
 from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.headers import plain_path
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, ResponseStyle, Routed
 from lanternfall.api.server import REUSE_S
@@ -83,7 +84,7 @@ class Front:
         await self._schedulers.aclose()
 
     def _route(self, http: HttpRequest) -> Routed:
-        path = http.target.partition(b"?")[0]
+        path = plain_path(http.target.partition(b"?")[0])
         credentials = http.headers.get(b"authorization", b""), http.headers.get(b"x-api-key", b"")
         caller = sha256(b"\n".join(credentials)).hexdigest()
         quota = self._known.get(caller, self._newcomers) if any(credentials) else self._quotas.unauthenticated

@@ -195,7 +195,10 @@ class Scheduler(Node):
 
     def _pool_of(self, model: str) -> Pool:
         """A resume may come for a model that was removed, and whose pool has been dropped."""
-        return self.pools.get(model) or self.add_pool(self._dropped[model])
+        if model not in self.pools:
+            removed = {spec.name: spec for spec in self.config.fleet.removed_specs} | self._dropped
+            self.add_pool(removed[model])
+        return self.pools[model]
 
     def engine_window_tokens(self, model: str) -> int:
         """The smallest context window that the model's engines report. Other threads may call this."""

@@ -78,6 +78,9 @@ class Encoder(Protocol):
 
     def event(self, event: ReplyEvent, usage: Usage) -> Frame: ...
 
+    def ping(self) -> Frame | None:
+        """Returns an event that only shows that the stream is alive, if the dialect has one."""
+
     def ending(self, finish: Finish, usage: Usage) -> bytes:
         """Returns all that follows a completed stream's last `event`."""
 

@@ -5,6 +5,7 @@ that begin or end one are written together with the next that has an id, and a r
 """
 
 from abc import ABC, abstractmethod
+from array import array
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections.abc import Collection
 from enum import StrEnum
@@ -113,6 +114,10 @@ class BlockEncoder(ABC):
         # Clients drop comments, so tokens whose text is hidden or held back must show that the stream is alive.
         is_wanted = event.tokens or self._options.is_resumable or self._options.with_token_ids
         return Frame(self._empty_pattern(event, usage) if is_wanted else b":\n\n", b"", b"".join(before))
+
+    def ping(self) -> Frame:
+        self.tokenless_events += 1
+        return Frame(self._empty_pattern(Text(array("I"), ""), Usage(0, 0, 0)), b"")
 
     def ending(self, finish: Finish, usage: Usage) -> bytes:
         events = [] if self._blocks else self._begin(Block(0, Kind.TEXT, end=0))

@@ -51,6 +51,9 @@ class CompletionsEncoder:
         self._pattern = self._pattern_of(self._streamed_content())
         self.text_pattern = None if options.with_running_usage else self._pattern
 
+    def ping(self) -> None:
+        """Benchmarks would take any chunk for a token, and vLLM sends none."""
+
     def opening(self, usage: Usage, *, is_first: bool) -> Frame | None:
         if not (is_first and self._options.echo):
             return None

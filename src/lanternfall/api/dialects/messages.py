@@ -18,19 +18,21 @@ from lanternfall.api.options.conversation import (
     tool_choice_of,
     tool_fields,
 )
-from lanternfall.api.options.fields import MAX_MESSAGES, Limit
+from lanternfall.api.options.fields import MAX_MESSAGES
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.reply import Finish, ReplyEvent, Usage
 
 # Requests.
 
-_KEEP_ALL_THINKING = {"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]}
+_KEEP_ALL_THINKING = [
+    {"edits": [{"type": "clear_thinking_20251015", "keep": keep}]} for keep in ("all", {"type": "all"})
+]
 _REFUSED = CHAT_ONLY | {
     **dict.fromkeys(("container", "mcp_servers"), Refused("no tool runs on the server", ([],))),
     **dict.fromkeys(("thread", "resumption", "diagnostics"), Refused("no conversation is stored")),
     **dict.fromkeys(
         ("context_management", "compaction"),
-        Refused("the server never edits a conversation", ({}, {"edits": []}, _KEEP_ALL_THINKING)),
+        Refused("the server never edits a conversation", ({}, {"edits": []}, *_KEEP_ALL_THINKING)),
     ),
     **dict.fromkeys(("fallbacks", "fallback_credit_token"), Refused("only the named model answers", ([],))),
     "billing_policy": Refused("all requests are billed alike"),
@@ -100,7 +102,7 @@ class _ToolChoice(Struct):
 
 class _ThinkingConfig(Struct):
     type: Literal["enabled", "disabled", "adaptive"]
-    budget_tokens: Limit | None = None
+    budget_tokens: Annotated[int, Meta(ge=0)] | None = None
 
 
 class _Format(Struct):
@@ -212,7 +214,7 @@ def _tool_messages(result: _ToolResult) -> list[Fields]:
 
 
 def _chat_tool(tool: _Tool, number: int) -> Fields:
-    if tool.type not in (None, "custom"):
+    if tool.type not in (None, "custom", "function"):
         raise unsupported(
             f"tools[{number}].type", "only tools with an `input_schema` of their own are served"
         )

@@ -3,6 +3,7 @@
 import re
 import zlib
 from collections.abc import Collection
+from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
@@ -15,6 +16,14 @@ _GZIP = 16 + zlib.MAX_WBITS
 _SECONDS = re.compile(rb"\d{1,9}(\.\d{1,9})?")
 # Small enough for messages to pods to carry. A deadline this far off is reported as none.
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
+_ORIGIN = re.compile(rb"\Ahttps?://[^/]*", re.IGNORECASE)
+_PUBLIC = (b"/v1/", b"/tokenize", b"/health", b"/live")
+
+
+def plain_path(path: bytes) -> bytes:
+    """Without an origin, escapes or a last slash. A path that proxies must block has only one spelling."""
+    plain = unquote_to_bytes(_ORIGIN.sub(b"", path)).rstrip(b"/")
+    return quote_from_bytes(plain).encode() if plain != path and plain.startswith(_PUBLIC) else path
 
 
 def client_request_id(http: HttpRequest) -> bytes:
@@ -45,7 +54,7 @@ def deadline_ms_of(http: HttpRequest) -> int | None:
 def problem_with_headers(http: HttpRequest) -> ApiError | None:
     if b"x-client-request-id" in http.headers and not client_request_id(http):
         return invalid("X-Client-Request-Id", f"must be 1 to {_MAX_ID_BYTES} printable ASCII characters")
-    if _encoding(http) not in (b"", b"identity", b"gzip"):
+    if _encoding(http) not in (b"", b"identity", b"gzip", b"utf-8"):
         return ApiError(
             415, "unsupported_encoding", "`Content-Encoding` must be gzip, or none.", "Content-Encoding"
         )

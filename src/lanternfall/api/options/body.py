@@ -1,7 +1,8 @@
 """Reads a request's JSON at a bounded cost, and checks its parts with errors that name the place."""
 
+import json
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import isinf
 from typing import Any, NamedTuple, TypeVar
 
@@ -19,6 +20,7 @@ MAX_BRACKETS = 150_000
 MAX_DIGITS = 1_600_000  # The same for long integers. A prompt of 262,144 token ids has fewer.
 # msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
+_NEVER_READ = ("user", "metadata", "client_metadata", "safety_identifier", "session_id", "prompt_cache_key")
 
 
 class Refused(NamedTuple):
@@ -31,12 +33,33 @@ class Refused(NamedTuple):
 def read_fields(body: bytes | bytearray) -> Fields:
     """Returns the fields of a body that are not null."""
     try:
-        fields = read_json(body)
+        try:
+            fields = read_json(body)
+        except ValueError:
+            fields = _read_as_vllm_does(body)
     except (ValueError, RecursionError) as error:
         raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
     if not isinstance(fields, dict):
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
     return without_nulls(fields)
+
+
+def _read_as_vllm_does(body: bytes | bytearray) -> Any:
+    """Python's slower parser also takes a byte-order mark, UTF-16, `NaN` and halves of surrogate pairs.
+
+    Those last two cannot be passed on as JSON, so a field that has one is refused unless nothing reads it.
+    """
+    fields = json.loads(body, parse_float=_fraction_reader())
+    if isinstance(fields, dict):
+        for name, value in list(fields.items()):
+            try:
+                json.dumps([name, value], ensure_ascii=False, allow_nan=False).encode()
+            except ValueError:
+                if name not in _NEVER_READ:
+                    problem = "holds `NaN`, an infinity or half of a surrogate pair"
+                    raise invalid(ascii(name)[1:-1][:100], problem, "invalid_json") from None
+                del fields[name]
+    return fields
 
 
 def without_nulls(fields: Fields) -> Fields:
@@ -52,6 +75,10 @@ def read_json(text: bytes | bytearray) -> Any:
         raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
     if len(text) > MAX_DIGITS and len(text) - len(text.translate(None, b"0123456789")) > MAX_DIGITS:
         raise ApiError(400, "invalid_json", f"The body has over {MAX_DIGITS} digits.")
+    return msgspec.json.Decoder(float_hook=_fraction_reader()).decode(text)
+
+
+def _fraction_reader() -> Callable[[str], float]:
     fractions = 0
 
     def read_fraction(digits: str) -> float:
@@ -63,7 +90,7 @@ def read_json(text: bytes | bytearray) -> Any:
             raise ApiError(400, "invalid_json", "The body has too many numbers that are not whole.")
         return number
 
-    return msgspec.json.Decoder(float_hook=read_fraction).decode(text)
+    return read_fraction
 
 
 def _count(text: bytes | bytearray, character: str) -> int:
@@ -74,7 +101,7 @@ def _count(text: bytes | bytearray, character: str) -> int:
 def convert(value: Any, kind: type[T], field: str = "") -> T:
     """Checks `value`, which stood at `field` in the body. An error names the exact place."""
     try:
-        return msgspec.convert(value, kind)
+        return msgspec.convert(value, kind, strict=False)
     except msgspec.ValidationError as error:
         problem, _, path = str(error).rpartition(" - at `$")
         param = (field + path.rstrip("`")).lstrip(".") if problem else field

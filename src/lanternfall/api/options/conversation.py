@@ -1,16 +1,16 @@
 """The messages and tools of a chat, as vLLM's chat route takes them."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from lanternfall.api.errors import unsupported
 from lanternfall.api.options.body import Fields, read_json, without_nulls
 
 
 class TextPart(Struct, tag="text", gc=False):
-    text: str
+    text: str | None  # As in vLLM, a part with null is skipped.
     prompt_cache_breakpoint: None = None
 
 
@@ -64,13 +64,18 @@ class ToolCall(Struct):
     type: Literal["function"] = "function"
 
 
+class _NoCall(Struct):
+    name: Literal[""] = ""
+    arguments: Literal[""] = ""
+
+
 class ChatMessage(Struct):
     role: str  # A model may have roles of its own.
     content: str | list[Part] | None = None
     tool_calls: list[ToolCall] | None = None
-    function_call: None = None
+    function_call: _NoCall | None = None
     audio: None = None
-    tools: None = None
+    tools: Annotated[list[Any], Meta(max_length=0)] | None = None
     # The chat template decides what becomes of these.
     refusal: str | None = None
     name: str | None = None
@@ -87,7 +92,8 @@ class ChatMessage(Struct):
     @property
     def texts(self) -> list[str]:
         parts = [self.content] if isinstance(self.content, str) else self.content or []
-        return [part if isinstance(part, str) else part.text for part in parts]
+        texts = [part if isinstance(part, str) else part.text for part in parts]
+        return [text for text in texts if text is not None]
 
 
 def arguments_of(call: ToolCall) -> dict[str, Any]:

@@ -4,16 +4,18 @@ An option is honoured, passed on to a real engine, or refused by name. One that 
 silently ignored.
 """
 
-import re
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from itertools import chain
 from typing import Annotated, Any, Literal
 
+import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.api.errors import invalid
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, is_neutral, read_json
 from lanternfall.api.options.conversation import ChatMessage, arguments_of
+from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
@@ -58,7 +60,7 @@ _REFUSED = {
     ),
     **dict.fromkeys(
         ("audio", "modalities", "prompt_embeds", "media_io_kwargs", "mm_processor_kwargs", "mm_payload"),
-        Refused("only text is served", (["text"], {}, "tensors")),
+        Refused("only text is served", (["text"], [], {}, "tensors")),
     ),
     **dict.fromkeys(
         ("chat_template", "logits_processors", "vllm_xargs", "lora_path", "watermarking"),
@@ -182,11 +184,22 @@ class RequestOptions(Struct):
 
 _DERIVED = {"given", "passed_on", "needs_relay"}
 KNOWN_FIELDS = frozenset({*RequestOptions.__struct_fields__, *LABELS, *_PASSED_ON, *_REFUSED} - _DERIVED)
+_TYPES = {
+    each.name: each.type
+    for each in msgspec.structs.fields(RequestOptions)
+    if each.name not in ("model", "prompt")
+}
 
 
 def read_options(fields: Fields, size_bytes: int, *, has_real_engines: bool = False) -> RequestOptions:
     """Checks the fields of a body of that size. None of them may be null."""
-    given = {name: _whole_if_integer(value) for name, value in fields.items() if name not in _DERIVED}
+    given = {name: _in_its_type(name, value) for name, value in fields.items() if name not in _DERIVED}
+    if given.get("model") == "":
+        del given["model"]
+    if given.get("max_tokens") == 0 and "max_completion_tokens" in given:
+        del given["max_tokens"]
+    if "best_of" in given and given["best_of"] == given.get("n"):
+        del given["best_of"]
     check_refused(given, _REFUSED)
     asking = [
         name
@@ -225,8 +238,11 @@ def read_options(fields: Fields, size_bytes: int, *, has_real_engines: bool = Fa
     return options
 
 
-def _whole_if_integer(value: Any) -> Any:
-    """Some clients write every number as a float."""
+def _in_its_type(name: str, value: Any) -> Any:
+    """Some clients write every number as a float, or every value as a string."""
+    if name in _TYPES and (type(value) is str or (type(value) is int and value in (0, 1))):
+        with suppress(msgspec.ValidationError):
+            return msgspec.convert(value, _TYPES[name], strict=False)
     return int(value) if type(value) is float and value.is_integer() and abs(value) < 2**53 else value
 
 
@@ -247,13 +263,11 @@ def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:
 
 
 _WITH_SCHEMAS = ("tools", "response_format", "structured_outputs")
-_ELSEWHERE = re.compile(r"[^#]*[:/\\]")  # A reference that leads out of its own schema.
-_IMPORT = re.compile(r"%import\s*(?!\s|common\b)")  # In a Lark grammar.
 
 
 def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
     for name in unknown:
-        if any("/" in text or "\\" in text for pair in _texts(given[name]) for text in pair):
+        if holds_a_slash(given[name]):
             problem = "is not a known field, and holds what may be a path or a URL"
             raise invalid(name[:100], problem, "unsupported_parameter")
     if not isinstance(
@@ -261,29 +275,14 @@ def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
     ):  # vLLM answers 500, which is tried again.
         raise invalid("structured_outputs", "must be an object")
     for name in given.keys() & _WITH_SCHEMAS:
-        for key, text in _texts([given[name], *_schemas_in_strings(given[name])]):
-            is_reference = key in ("$ref", "$dynamicRef", "$recursiveRef") and _ELSEWHERE.match(text)
-            if is_reference or (key == "grammar" and _IMPORT.search(text)):
-                raise invalid(name, "may not refer to anything outside itself", "unsupported_parameter")
+        if refers_elsewhere([given[name], *_schemas_in_strings(given[name])]):
+            raise invalid(name, "may not refer to anything outside itself", "unsupported_parameter")
 
 
 def _schemas_in_strings(field: Any) -> Iterator[Any]:
     for key in ("json", "structural_tag") if isinstance(field, dict) else ():
         if isinstance(text := field.get(key), str):
             try:
-                yield read_json(text.encode())
+                yield {key: read_json(text.encode())}
             except (ValueError, RecursionError):  # The engine's own parser might take it.
                 raise invalid(f"structured_outputs.{key}", "is not valid JSON") from None
-
-
-def _texts(value: Any) -> Iterator[tuple[str, str]]:
-    """Each string at any depth, with its nearest key."""
-    left = [("", value)]
-    while left:
-        key, value = left.pop()
-        if isinstance(value, dict):
-            left += value.items()
-        elif isinstance(value, list):
-            left += [(key, each) for each in value]
-        elif isinstance(value, str):
-            yield key, value

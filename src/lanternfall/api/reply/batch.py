@@ -37,7 +37,8 @@ MakeStream = Callable[[StreamOwner, ReplyServices, HttpConnection, ParsedRequest
 
 
 def may_be_batch(http: HttpRequest) -> bool:
-    return _LIST_OF_PROMPTS.search(http.body) is not None
+    is_utf_16 = 0 in http.body[:4]
+    return is_utf_16 or _LIST_OF_PROMPTS.search(http.body) is not None
 
 
 def split_batch(http: HttpRequest, max_streams: int | None) -> list[HttpRequest]:

@@ -183,7 +183,8 @@ class ResponseStream(Staged):
             is_first = not parsed.resume_token or parsed.resume_token.is_unopened
             frame = self._encoder.opening(self.outcome.usage(self.sse_encoder.position), is_first=is_first)
             opening = self._empty_event(frame) if frame or parsed.is_resumable else b""
-            self.writer.begin(self._reply_headers() + self._owner.health_headers, opening, is_first=is_first)
+            headers = self._reply_headers() + self._owner.health_headers
+            self.writer.begin(headers, opening, self._encoder, is_first=is_first)
         self.on_flow()
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:

@@ -4,19 +4,20 @@ import time
 from array import array
 from typing import Protocol
 
-from lanternfall.api.dialects.base import Frame
+from lanternfall.api.dialects.base import Encoder, Frame
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import IdSigner, Stem
 from lanternfall.native.events import HOLE, NUMBER, SseEncoder, digest_of
-from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
 KEEP_ALIVE = b": keep-alive\n"
 # vLLM's benchmark strips the line ends from each read, and so would read all that follows a comment as part of
 # it. So where there are no ids, the next event is written together with this, which ends the comment.
 END_OF_COMMENT = b":\n\n"
+PING_S = 5.0  # Some clients drop comments, and time the gaps between events.
 
 
 class EventResponse(Protocol):
@@ -46,6 +47,9 @@ class EventWriter:
         self._id_line = b""
         self._preamble = b""  # What must be written together with the next event.
         self._written: tuple[int, int, int, bytes] | None = None  # As of `hold_back`.
+        self._encoder: Encoder | None = None  # While it may be asked for a ping.
+        self._source_mark, self._has_ended = "", False
+        self._quiet = -1, 0.0  # At which position, and since when.
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
         self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
@@ -58,7 +62,7 @@ class EventWriter:
             self._stem, self._around_marks = stem, stem.around_marks(self._parsed.request.id)
         elif marks == self._marks:
             return False
-        self._marks = marks
+        self._marks, self._source_mark = marks, source_mark
         spelled = marks.join(self._around_marks).encode("ascii", "replace")
         self._id_line = b"id: %b%b\n" % (spelled, HOLE)
         self.sse_encoder.key = self._id_signer.event_key(self._parsed.fingerprint, spelled)
@@ -76,7 +80,7 @@ class EventWriter:
 
     def event(self, frame: Frame, tokens: "array[int]", end: int) -> bytes:
         """Returns the event's bytes. From now on its tokens count as sent."""
-        self.sse_encoder.write = None
+        self.sse_encoder.write, self._has_ended = None, end != GOES_ON
         self.sse_encoder.pattern = self._id_line + frame.pattern
         before = frame.before and self._numbered(frame.before)
         return self._after_preamble(
@@ -106,9 +110,10 @@ class EventWriter:
             return False
         return digest_of(reply[:sent_bytes], self._digest_key) == self.sse_encoder.digest
 
-    def begin(self, headers: bytes, opening: bytes, *, is_first: bool) -> None:
+    def begin(self, headers: bytes, opening: bytes, encoder: Encoder, *, is_first: bool) -> None:
         """Writes the `200`."""
         parsed = self._parsed
+        self._encoder = encoder if parsed.streamed else None
         headers += b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
         if parsed.is_resumable:  # A client that has its `200` can then resume, whatever else is lost.
             first_id = opening[len(b"id: ") : opening.index(b"\n")] + b"-" * is_first
@@ -120,10 +125,26 @@ class EventWriter:
 
     def send_keep_alive(self, now_s: float) -> None:
         self.sse_encoder.written_s = now_s
+        if ping := self._ping_if_due(now_s):
+            self._connection.send(ping)
+            return
         self._connection.send(KEEP_ALIVE)
         if not (self._parsed.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
             self._preamble = END_OF_COMMENT + self._preamble
             self.sse_encoder.write = None
+
+    def _ping_if_due(self, now_s: float) -> bytes:
+        """Its id stands for the same place in the reply as the last one did."""
+        position, encoder = self.sse_encoder.position, self._encoder
+        if position != self._quiet[0]:
+            self._quiet = position, now_s
+        is_due = now_s > self._quiet[1] + PING_S and not (self._written or self._has_ended)
+        if not (is_due and encoder and (frame := encoder.ping())):
+            return b""
+        self._quiet = position, now_s
+        if self._stem:
+            self.sign(self._stem, self._source_mark, encoder.mark)
+        return self.event(frame, array("I"), GOES_ON)
 
     def end(self, last_events: bytes) -> None:
         self._response.end_events(self._after_preamble(self._numbered(last_events)))
