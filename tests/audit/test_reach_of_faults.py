@@ -99,3 +99,9 @@ def test_an_unanswered_request_does_not_hide_a_double_bill(prompt_tokens, is_nam
     )
     record.billed = {"requests": 2, "prompt_tokens": prompt_tokens, "completion_tokens": 8}
     assert any(judge.totals_add_up(record)) == is_named
+
+
+def test_a_request_that_was_sent_to_a_dead_scheduler_is_owed_no_outcome():
+    record, exchange = alone("steady", status=None, done=False, closed="broken")
+    record.faults, exchange.lookups = [Fault("SIGKILL scheduler", -1, 4, ["a"])], []
+    assert not any(outcomes.is_known(record, exchange))

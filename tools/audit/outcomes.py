@@ -36,14 +36,10 @@ def was_orderly(record: Record, stop: Fault) -> bool:
 
 def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
     """Whether a connection's end was lost, and its client did not go on from there to one whose end is safe."""
-    lost, served = (
-        lost_connections(record, exchange),
-        [made for made in exchange.attempts if made.status == 200],
-    )
-    if lost and exchange.manner in (
-        "steady",
-        "hurried",
-    ):  # They never go back, so their last try is known as such.
+    lost = lost_connections(record, exchange)
+    served = [made for made in exchange.attempts if made.status == 200]
+    # These never go back, so their last try is known as such.
+    if lost and served and exchange.manner in ("steady", "hurried"):
         return any(made.sent_s >= served[-1].sent_s for made in lost) or not any(
             c.tokens for c in served[-1].chunks
         )
