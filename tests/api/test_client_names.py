@@ -153,9 +153,6 @@ def test_a_new_call_with_no_retries_outlasts_a_slow_look_up(dns, port):
             ["failed", "frozen", "frozen", "complete"],
             ["a.test", "::1", "127.0.0.1", "::1"],
             id="after a pause of all",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a brief pause looks like a freeze"
-            ),
         ),
         pytest.param(True, ["complete"] * 2, ["a.test"] * 2, id="not if the name has worked meanwhile"),
         pytest.param(False, ["failed"] * 2, ["a.test"] * 2, id="not if it was quick"),

@@ -213,3 +213,13 @@ async def test_a_stream_has_keep_alives_while_no_scheduler_answers(rig, start_fr
         rig.kill(site)
         heard = await Heard(response).until(lambda heard: heard.raw.count(b": keep-alive") == 3)
     assert heard.raw.count(b": keep-alive") == 3
+
+
+async def test_a_failure_that_the_front_sends_itself_names_the_response(rig, start_front):
+    site = await rig.start(stepping=True)
+    front = await start_front(site.url, timeouts=replace(PATIENT, outage_s=0.2))
+    ask = {"json": BODIES["responses"] | {"stream": True}, "headers": {"Authorization": "Bearer ada"}}
+    async with rig.http.stream("POST", f"{front.url}/v1/responses", **ask) as response:
+        rig.kill(site)
+        heard = await Heard(response).until()
+    assert heard.events[-2]["response"]["id"] == site.core.last.id

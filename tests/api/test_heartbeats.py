@@ -17,6 +17,7 @@ from lanternfall.client.endpoints import Endpoints
 from lanternfall.client.state import ClientState
 from lanternfall.client.transports import AsyncResumingTransport, ResumingTransport
 from lanternfall.protocol.reply import Refusal
+from lanternfall.protocol.request import deadline_margin_s
 from tests.api.rig import completion, eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -332,3 +333,19 @@ def test_streams_that_break_just_before_their_deadlines_are_each_given_time_to_r
         spare_s.append(left_s - journey.left_s)
     assert all(each >= 0.002 * count for count, each in enumerate(spare_s))
     assert not journey.may_send(has_turn=False) and not journey.may_try()
+
+
+@pytest.mark.parametrize("allowed_s", [2, 2.3, 2.9, 10, 600])
+def test_none_of_them_gives_up_before_a_scheduler_would(monkeypatch, allowed_s):
+    now_s = 0.0
+    for module in ("call", "state"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
+    shared = Endpoints.of(["http://near", "http://far"], Random(0)), ClientTimeouts(), ClientState()
+    headers = {"X-Deadline-Ms": str(1000 * allowed_s)}
+    request = httpx2.Request("POST", "http://near/v1/completions", json=completion(), headers=headers)
+    journeys = [Journey(request, *shared) for _ in range(1000)]
+    now_s = allowed_s - deadline_margin_s(allowed_s) - 0.001
+    for journey in journeys:
+        journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+        journey.move_on()
+        assert journey.may_try() and journey.turn_wait_s > 0

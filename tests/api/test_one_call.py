@@ -408,3 +408,13 @@ async def test_a_whole_reply_outwaits_a_proxy_that_passes_on_only_the_headers_un
     timeouts = ClientTimeouts(silence_s=0.1, admission_s=100)
     assert text_of(await call([proxy.url], ASK, timeouts, max_retries=0)) == REPLY
     assert proxy.posts <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=openai.APIStatusError, reason="A wait at admission is as silent")
+async def test_a_whole_reply_leaves_a_scheduler_that_freezes_behind_a_proxy_before_it_accepts(proxy):
+    async def freeze(head, far, near):
+        proxy.answer = proxy.pass_on
+        await asyncio.sleep(60)
+
+    proxy.answer = freeze
+    await call_async([proxy.url], ASK | {"extra_headers": {"X-Deadline-Ms": "3000"}}, ClientTimeouts())

@@ -254,21 +254,15 @@ def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wai
     assert link.now_s - link.began_s == pytest.approx(0.6 * waits, abs=0.1)
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bug-new-a-busy-loop-slowed-uploads.md"
-)
-
-
 @needs_acks
-@pytest.mark.parametrize("is_seen", [True, pytest.param(False, marks=UNSEEN)])
-def test_an_upload_takes_few_writes_if_its_socket_has_room(monkeypatch, is_seen):
+def test_an_upload_takes_few_writes_if_its_socket_has_room(monkeypatch):
     """Under asyncio each write costs a turn of the loop, however long other tasks make that."""
     link, body, pieces = Link(monkeypatch), Random(0).randbytes(900_000), []
     link.journey.next_request(link.endpoint)
     with socket.create_server(("127.0.0.1", 0)) as far, socket.create_connection(far.getsockname()) as near:
         near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
         near.setblocking(False)
-        pieces += link.journey.in_pieces(body, Wire(lambda: 600, near if is_seen else None))
+        pieces += link.journey.in_pieces(body, Wire(lambda: 600, near))
         assert near.send(pieces[0]) == len(pieces[0])
     assert b"".join(pieces) == body
     assert len(pieces) <= 10

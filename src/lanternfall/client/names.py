@@ -103,12 +103,16 @@ class _LookUp:
     addresses: list[str] = field(default_factory=list)
     until_s: float = math.inf
 
+    def ask(self, name: tuple[str, int]) -> None:
+        if not self.task or self.task.done():
+            self.task = asyncio.create_task(_keep_if_slow(name, self))
+
 
 class SlowNames:
     """For asyncio. A probe also looks its name up apart, where the probe's timeout cannot cut that off.
 
     If the answer is slow, and nothing has connected by that name meanwhile, connections go straight to its
-    addresses for a while: to each in turn, until it fails.
+    addresses for a while: to each in turn, until it fails. One that accepts and is then silent keeps a later turn.
     """
 
     def __init__(self) -> None:
@@ -129,8 +133,11 @@ class SlowNames:
             # At any step, since a frozen scheduler's kernel still accepts.
             elif event.endswith(".failed") and isinstance(info["exception"], Exception):
                 known = self._look_ups.get(name)
-                if known and address in known.addresses:
+                if known and address and address in known.addresses:
                     known.addresses.remove(address)
+                    if not event.endswith("connect_tcp.failed"):  # It may only have paused.
+                        known.addresses.append(address)
+                        known.ask(name)
             await theirs(event, info)
 
         request.extensions["trace"] = trace
@@ -144,10 +151,8 @@ class SlowNames:
         known = self._look_ups.get(name)
         if known and known.addresses and monotonic() < known.until_s:
             return known.addresses[0]
-        is_asking = known and known.task and not known.task.done()
-        if may_ask and not is_asking and not _is_address(name[0]):
-            self._look_ups[name] = known = _LookUp()
-            known.task = asyncio.create_task(_keep_if_slow(name, known))
+        if may_ask and not _is_address(name[0]):
+            self._look_ups.setdefault(name, _LookUp()).ask(name)
         return None
 
     def _forget(self, name: tuple[str, int]) -> None:
@@ -159,8 +164,10 @@ async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> None:
     began_s = monotonic()
     with suppress(Exception):
         found = await asyncio.get_running_loop().getaddrinfo(*name, type=socket.SOCK_STREAM)
-        if monotonic() - began_s > _SLOW_LOOK_UP_S:
-            look_up.addresses, look_up.until_s = _addresses(found), monotonic() + _KEPT_S
+        kept = _addresses(found) if monotonic() - began_s > _SLOW_LOOK_UP_S else []
+        tried = [address for address in look_up.addresses if address in kept]  # The last to fail is last.
+        look_up.addresses = [address for address in kept if address not in tried] + tried
+        look_up.until_s = monotonic() + _KEPT_S
 
 
 def _addresses(found: Sequence[tuple[Any, ...]]) -> list[str]:
