@@ -1,6 +1,6 @@
 # A small region had no recorders, and a small fleet has only one
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** a model that read the documents and `planned_trios`
 
@@ -19,3 +19,6 @@ its pod was given back and the controller and the store were away.
 `test_an_end_outlives_the_disk_of_a_lone_recorder` is expected to fail.
 
 **Cost.** Such a fleet gets new trios as it is upgraded, and verdicts wait for them as for any other.
+
+**What is given up.** Such a fleet promises to serve without its controller and its store, and its pods may be given back at
+any time. The scheduler's disk is then the only lasting one, so no placement of copies survives its loss.

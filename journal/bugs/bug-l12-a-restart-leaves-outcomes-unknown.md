@@ -1,6 +1,6 @@
 # L12: A restart left every recent hang-up unknown
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** the outside review of 0.2.0
 
@@ -48,3 +48,6 @@ tests are `tests/api/test_record_safety.py::test_no_200_is_sent_before_the_reque
 
 **Known issue.** A stream that dies with its scheduler, and that no resume completes, has `usage_in_doubt`, and about its
 last 10 s of tokens are not billed. A kill before a write and one after it leave the same records, so no count can be exact.
+
+**What is given up.** To record each token before it is written would bill tokens that were never sent, and to record it
+afterwards leaves this gap. Its size is a choice of cost, but no size is zero.

@@ -1,6 +1,6 @@
 # New: a final record said `completed` though its client was told of an error
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** an independent tester of the request log
 

@@ -1,6 +1,6 @@
 # New: A late try completed a reply whose client had been told of an error
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** a developer, while fixing [rival replies](bug-new-a-first-connection-moves-in-a-partition.md)
 
@@ -29,3 +29,6 @@ model that read the change saw it, and `test_a_try_that_is_overtaken_takes_no_to
 
 **Known issue.** An uncounted resume that its client gave up can still complete the reply after an error, if it is cut off
 from that error's record or finishes before it has read it. The record then has `usage_in_doubt`.
+
+**What is given up.** Across a partition, such a resume looks like one that its client is reading. To hold it would stop
+failover in every partition.

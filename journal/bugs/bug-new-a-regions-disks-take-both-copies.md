@@ -1,6 +1,6 @@
 # New: Losing a region's disks took both copies of a completion
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** the project's developers; how is not recorded
 
@@ -48,3 +48,6 @@ wait 0.75 s. The test is
 
 **Known issue.** A reply that completes while no other region and no store answers within 0.75 s, or by its deadline, becomes
 `unknown` if its region's recorders lose their disks before any copy has left.
+
+**What is given up.** A cut-off region must serve, and nothing that it writes can leave it. Only refusing every request during
+a partition would close this.

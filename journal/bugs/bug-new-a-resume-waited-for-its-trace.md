@@ -1,6 +1,6 @@
 # New: A resume waited up to 10 s for the store or a peer
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** the project's developers; how is not recorded
 
@@ -34,3 +34,7 @@ the milliseconds after a resume begins. A fleet of one or two schedulers now has
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_true_outcomes.py`.
 
 **Known issue.** A scheduler that reaches neither two recorders of one trio nor the store sends a resume only keep-alives until it does.
+
+**Why it is given up.** We did serve such resumes, as above, and it made false final answers: the other side settles the
+request without knowing of them. A fault may cost time, but not a right answer. After 1.5 s the stream suggests another
+scheduler, and otherwise it ends with an error before its deadline.

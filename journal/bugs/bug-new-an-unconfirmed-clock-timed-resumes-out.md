@@ -1,6 +1,6 @@
 # A scheduler with an unconfirmed clock timed resumes out
 
-**Status:** fixed for large errors
+**Status:** given up for small errors, and fixed for large ones
 
 **Found by:** [the campaign through the API](../the-campaign-through-the-api.md), in seeds 7200106 and 7300152
 

@@ -1,6 +1,6 @@
 # New: A reply was `completed` though its ending was never sent
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** an independent tester of the core
 

@@ -1,6 +1,6 @@
 # Two lost disks of a trio leave outcomes unknown
 
-**Status:** open
+**Status:** given up
 
 **Found by:** the check of clients' records against the promises.
 
@@ -13,3 +13,6 @@ that it is in doubt, and bills what it proves.
 
 **Test.** `test_a_hang_up_keeps_its_status_though_two_disks_were_lost` in `tests/records/test_lost_legs.py`, which is
 expected to fail.
+
+A restore leaves the same kind of gap, since nothing shows whether the lost store had taken a resume after its last copy. The
+gap runs on for about 12 s, because a mark that was on its way to the old store looks like a new one.

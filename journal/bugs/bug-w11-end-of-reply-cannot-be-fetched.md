@@ -1,6 +1,6 @@
 # W11: The end of a completed reply could not be fetched in the last 1.45 s
 
-**Status:** partly fixed
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** the outside review of 0.2.0
 

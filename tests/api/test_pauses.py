@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import pytest
+
 from tests.api.rig import completion
 from tests.api.test_outcomes import begun, hang_up, saved
 
@@ -38,3 +40,13 @@ async def test_a_look_up_waits_for_the_connection_to_the_store_that_a_pause_brok
     time.sleep(1.1)
     asyncio.get_running_loop().call_later(2.0, setattr, rig, "is_store_away", False)
     assert (await second.look_up(answer["id"])).json() == answer
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A process that is not run can write nothing.")
+async def test_a_scheduler_that_is_not_run_still_ends_a_stream_by_its_deadline(rig):
+    site = await rig.start(stepping=True)
+    heard = await begun(site, 5)
+    site.core.last.client.sse_encoder.deadline_s = deadline_s = time.monotonic() + 0.1
+    time.sleep(0.2)
+    await heard.until()
+    assert time.monotonic() < deadline_s

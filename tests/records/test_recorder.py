@@ -49,7 +49,7 @@ def a_resume(rig, name=FIRST):
 
 def test_an_end_waits_for_another_region_and_is_shipped_once(rig):
     end = an_end(rig)
-    assert NEAREST_RTT_S < rig.end(FIRST, end) < NEAREST_RTT_S + 0.05
+    assert NEAREST_RTT_S < rig.end(FIRST, end) < NEAREST_RTT_S + 0.02
     rig.wait(10.0)
     assert rig.stored() == [end]
     assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO)

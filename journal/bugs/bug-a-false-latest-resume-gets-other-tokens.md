@@ -1,0 +1,15 @@
+# A client that falsely says its event is its latest can be sent other tokens
+
+**Status:** given up
+
+**Found by:** reading the manual against the promises.
+
+**How it showed.** On engines that do not repeat themselves, a client that reads on after the event that it resumes from with
+`X-Is-Latest` can get two tokens for one position.
+
+**Why no fix is possible.** Across a partition, the scheduler that gets the resume sees the same bytes whether the first
+connection died or is still being read. It must serve in the first case, and cannot learn what the other side sent in the
+second.
+
+**Test.** `test_a_client_that_reads_on_after_its_latest_event_is_sent_one_reply` in `tests/api/test_two_completions.py` is
+expected to fail.
