@@ -58,7 +58,7 @@ async def test_a_resume_that_completes_reads_no_history_and_is_not_charged(rig, 
     monkeypatch.setattr(resolver, "_FACT_CPU_S", PRICE_S)
     monkeypatch.setattr(counting, "_RESUME_CPU_S", PRICE_S)
     site.core.stepping = False
-    assert (await site.run(completion(), last_event_id=heard.marks[0][0])).ending == "length"
+    assert (await site.run(completion(), last_event_id=heard.marks[1][0])).ending == "length"
     await site.counted()
     assert not is_charged(site)
 

@@ -88,7 +88,8 @@ class ReplyCounter:
     def _count_resume(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
         account, outcome, metrics = stream.parsed.account, stream.outcome, self._of(stream)
         own = replace(outcome.leg, ending=ending, reason=reason, position=stream.sse_encoder.position)
-        if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
+        came_late = own.opened_ms >= own.request.deadline_ms
+        if reason in _LEFT_BY_CLIENT or came_late or not outcome.is_recorded:
             _charge_for_resume(account)
         if ending != "completed":
             _count_tokens(metrics, account, own)
