@@ -268,6 +268,13 @@ def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_t
     """They can be served only from a recent event, and only where they can be recorded."""
 
     async def story(world):
+        def outlasting_the_partition(body, *quirks, draw=world.engines[0].reply_to):
+            while len(reply := draw(body, *quirks)) < body["max_tokens"]:
+                pass
+            return reply
+
+        for engine in world.engines:
+            engine.reply_to = outlasting_the_partition
         client, (near, far, _) = slow_client(world, Habit.OURS), world.schedulers
         await read_from(client, far, None, 1.5 * TOKEN_S)
         proxy = Client(
