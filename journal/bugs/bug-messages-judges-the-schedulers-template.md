@@ -10,7 +10,7 @@
 
 **Fix.** A `Render` that depends on the template's habits says which it assumed. The pod probes its engine once for each start. If the habits differ it answers with the true ones, and the scheduler makes the chat again.
 
-**What failed, or was rejected.** To have the pod adapt the chat was rejected: a pod of the release before would then not adapt it at all. Probing the template alone was not enough: vLLM's own probe fails on Llama 3's, so its route joins system messages there. The pod now also compares that route's count of tokens.
+**What failed, or was rejected.** To have the pod adapt the chat was rejected: a pod of the release before would then not adapt it at all. Probing the template alone was not enough: vLLM's own probe fails on Llama 3's, so its route joins system messages there. The pod now also compares that route's count of tokens. A first version also guessed `low` for a template that the scheduler lacks, which an earlier release's pod never corrects.
 
 **Test.** `tests/engine/vllm/test_dialects.py`, and `tests/real/test_lenient_engines.py` on vLLM.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Before such an attempt can win, its first deltas are compared with what the client has. If they differ, the stream goes on waiting, as it does when tokens differ.
 
-**What failed, or was rejected.** Not to race such a stream would leave it waiting until its deadline for an engine that has hung.
+**What failed, or was rejected.** Not to race such a stream would leave it waiting until its deadline for an engine that has hung. A first version let a shorter text pass, and a model that tested the fix still saw 6 of 10 streams fail.
 
 **Test.** `tests/engine/vllm/test_slow_engines.py::test_so_does_one_whose_token_ids_are_hidden`.
 

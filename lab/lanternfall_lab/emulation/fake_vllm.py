@@ -292,6 +292,8 @@ class FakeVllm:
 
     async def _tokenize(self, http: web.Request) -> web.Response:
         body = await http.json()
+        if _words_of(body)[-1:] == ["Examined."]:  # Its template ends a turn with an EOS.
+            return web.json_response({"tokens": [EOS]})
         if "Examination:" in (words := _words_of(body)):  # Its tokens are characters, and below zero.
             return web.json_response(
                 {"tokens": [-ord(each) for each in self.preamble * ("messages" in body) + "".join(words)]}
@@ -368,7 +370,7 @@ class FakeVllm:
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
             return web.json_response({"choices": [said]})
         if body.get("prompt") == [0] and "allowed_token_ids" in body:
-            last_tokens = [[0], *[each[-1:] for each in self.replies]]  # Zero stands for a hidden one.
+            last_tokens = [[0], [EOS], *[each[-1:] for each in self.replies]]  # Zero stands for a hidden one.
             is_eos = not self.cuts_calls and body["allowed_token_ids"] in last_tokens
             return web.json_response({"choices": [{"finish_reason": "stop" if is_eos else "length"}]})
         if weights := self.weights_now(body):

@@ -18,6 +18,7 @@ from lanternfall.api.dialects.base import ReplyOptions
 from lanternfall.api.dialects.messages import MessagesEncoder
 from lanternfall.api.dialects.responses import ResponsesEncoder
 from lanternfall.api.errors import ApiError
+from lanternfall.api.prompt.template import template_for
 from lanternfall.api.reply.deltas import BlockOrder
 from lanternfall.api.reply.transcript import DeltaSource, Transcript
 from lanternfall.api.tenants.quotas import Quotas
@@ -27,7 +28,9 @@ from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, Usage, WholeR
 from lanternfall.protocol.tokens import GOES_ON
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
+from lanternfall_lab.fuzz.api.world import fleet_of_engines
 from tests.api.dialects import CONVERSATIONS, greeting, limit, read
+from tests.api.rig import TOKENIZER
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
@@ -141,6 +144,23 @@ def test_a_call_stays_whole_if_the_next_attempt_sends_it_in_one_delta_with_the_t
         open_block = function.get("name", open_block)
         texts[open_block] += message.get("content") or function.get("arguments", "")
     assert texts == {"text": "ABC", "a": '{"x":1}', "b": "{}"}
+
+
+@pytest.mark.parametrize(
+    ("text", "differs"), [("Oslo", False), ("Oslo!", False), ("Rome", True), ("Ro", True)]
+)
+def test_an_attempt_that_has_made_as_many_tokens_must_have_said_as_much(text, differs):
+    def delta_of(content):
+        return {"index": 0, "delta": {"content": content}}
+
+    (transcript := Transcript()).unsent(delta_of("Oslo"))
+    again = [Delta(bytes(4), msgspec.json.encode(delta_of(text)))]
+    assert Transcript(transcript.mark).differs_from(again, position=1) == differs
+
+
+def test_a_scheduler_that_lacks_the_template_assumes_that_reasoning_can_be_turned_off():
+    fleet = msgspec.structs.replace(fleet_of_engines(), tokenizer=str(TOKENIZER.path))
+    assert template_for(fleet, TOKENIZER.encoder).habits.least_effort == "none"
 
 
 PIECE = st.text('a"\\\n{}:,é', max_size=5)

@@ -8,7 +8,7 @@ import pytest
 from lanternfall.config.models import Model
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.wire import check_counted, checked_answer
-from lanternfall_lab.emulation.fake_vllm import ending_after, reply_to
+from lanternfall_lab.emulation.fake_vllm import EOS, GPU_CONFIG, ending_after, reply_to
 from lanternfall_lab.fuzz.api.world import World, fleet_of_engines
 from tests.api.rig import completion, eventually, tenant
 from tests.engine.vllm.agents import TOOLS, added_up
@@ -68,6 +68,26 @@ async def test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again(rig
     while not rig.engines[0].is_draining:
         for whole in await asyncio.gather(*[site.open(body | {"cache_salt": uuid4().hex}) for _ in range(4)]):
             assert whole.response.json()["usage"]["completion_tokens"] == body["max_tokens"]
+
+
+HIDDEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="With no token ids, it may have been aborted."
+)
+
+
+@pytest.mark.parametrize("shows_reasoning", [True, pytest.param(False, marks=HIDDEN)])
+async def test_one_that_a_draining_engine_finished_is_delivered(rig, shows_reasoning):
+    del rig.engines[1]
+    rig.set_all(cache_config=GPU_CONFIG)
+    rig.set_all(parses_reasoning=True, token_s=0.02, reply_to=lambda body, _: [*reply_to(body)[:30], EOS])
+    site = await rig.start()
+    rig.set_all(prefill_s=0.5)
+    asking = asyncio.create_task(
+        site.open(AGENT | {"stream": False, "include_reasoning": shows_reasoning}, x_deadline_ms="20000")
+    )
+    await eventually(lambda: any("messages" in call for call in rig.calls))
+    rig.set_all(is_draining=True)
+    assert '"finish_reason":"tool_calls"' in (await asking).response.text
 
 
 @pytest.mark.parametrize("grammar", [{}, {"tool_choice": "required"}, {"tool_choice": "auto"}])

@@ -131,15 +131,19 @@ def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
     """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
     files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
     source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
+    is_known = source is not None
     if source is None:
         if not fleet.has_real_engines:
             return ChatTemplate(encoder)
         source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
     files.check_special_tokens(source)
     try:
-        return ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
+        template = ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
     except TemplateError as error:
         raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
+    if not is_known:
+        template.habits = msgspec.structs.replace(template.habits, least_effort="none")
+    return template
 
 
 Message = dict[str, Any]

@@ -371,7 +371,9 @@ class OutputProcessor:
 
     def is_other_text(self, request: Request, deltas: list[Delta]) -> bool:
         stream = request.client
-        return bool(stream and stream.parsed.streamed and Transcript(stream.source.mark).differs_from(deltas))
+        if not (stream and stream.parsed.streamed):
+            return False
+        return Transcript(stream.source.mark).differs_from(deltas, stream.sse_encoder.position)
 
     def has_sent_tokens(self, request: Request) -> bool:
         was_answered = request.resume is not None and request.resume.sent is not None

@@ -69,10 +69,13 @@ class Transcript:
     def delivered_length(self, field: str) -> int:
         return self._delivered.get(field, (0, 0))[0]
 
-    def differs_from(self, deltas: list[Delta]) -> bool:
+    def differs_from(self, deltas: list[Delta], position: int) -> bool:
+        """Whether an attempt that begins so has other text than a client that has `position` tokens."""
         try:
             for delta in deltas:
                 self.unsent(msgspec.json.decode(delta.choice))
+            if sum([len(delta.tokens) for delta in deltas]) >= position * TOKEN_BYTES:
+                self.check_complete()
         except Diverged:
             return True
         return False

@@ -42,6 +42,7 @@ from lanternfall.engine.vllm.wire import (
     ENDS,
     STREAMED,
     Answer,
+    Tokenized,
     answers_in,
     check_counted,
     check_prompt,
@@ -68,6 +69,10 @@ RANK_HEADER = "X-data-parallel-rank"
 _OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
 _MARK_S = 1.0
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
+_A_WHOLE_TURN = {
+    "messages": [{"role": "user", "content": "Hello."}, {"role": "assistant", "content": "Examined."}],
+    "add_generation_prompt": False,
+}
 _ASK_FOR_HANDOFF = {
     "do_remote_decode": True,
     "do_remote_prefill": False,
@@ -117,6 +122,7 @@ class VllmClient(EngineClient):
         self._session.headers[RANK_HEADER] = str(self.rank)
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self._last_tokens: set[tuple[int, bool]] = set()  # Those for which `_ends_a_reply` has held.
+        self._has_looked_for_an_eos = False
         self._tells_hits = False  # As it does with `--enable-prompt-tokens-details`.
         self._named_device = device_in(url)
         self._is_shared = bool(shared_name_in(url))
@@ -302,6 +308,8 @@ class VllmClient(EngineClient):
         prompt, salt, sampling = generation.prompt, generation.salt, generation.sampling
         model, warmed = await self._model_for(generation.adapter, generation.offloads), None
         answers, lines = list[Answer](), b""
+        if sampling.passthrough and sampling.passthrough.chat and may_have_grammar(sampling.passthrough):
+            await self._look_for_an_eos()
         for index in range(sampling.choices):
             choice = _choice_of(generation, index)
             handoff = choice.handoff
@@ -342,6 +350,14 @@ class VllmClient(EngineClient):
         if is_short:
             raise EngineAborted("a reply stopped in the middle of its tool calls")
         return "length"
+
+    async def _look_for_an_eos(self) -> None:
+        """Tries the tokens with which the template ends a turn, in case the engine is draining by a reply's end."""
+        if not self._has_looked_for_an_eos:
+            self._has_looked_for_an_eos = True
+            with suppress(EngineError):
+                for token in (await self.post("/tokenize", _A_WHOLE_TURN, Tokenized)).tokens[-3:]:
+                    await self._ends_a_reply(token, ignore_eos=False)
 
     async def _ends_a_reply(self, token: int, ignore_eos: bool) -> bool:
         """Only the engine knows which tokens are an EOS. One that is draining can no longer be asked."""

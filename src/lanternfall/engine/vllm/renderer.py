@@ -25,7 +25,7 @@ from msgspec import Struct
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
 from lanternfall.engine.remote.errors import EngineAway, EngineError
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS
+from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Tokenized
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
 from lanternfall.protocol.serving import Render
@@ -58,10 +58,6 @@ class _RenderAnswer(Struct):
     token_ids: list[int]
     sampling_params: _Limit
     reasoning_parser_kwargs: Any = None
-
-
-class _TokenizeAnswer(Struct):
-    tokens: list[int]
 
 
 class _Count(Struct):
@@ -192,7 +188,7 @@ class Renderer:
         else:
             prompt = body["prompt"]
             asked["prompt"] = prompt if isinstance(prompt, str) else prompt[0]
-        return (await self._client.post("/tokenize", asked, _TokenizeAnswer)).tokens
+        return (await self._client.post("/tokenize", asked, Tokenized)).tokens
 
     async def _check_that_tokenize_agrees(self, body: Body, known: _Known) -> None:
         """Asks both routes about a greeting with this chat's other fields, once for each kind of chat."""

@@ -6,14 +6,13 @@ from collections.abc import Awaitable
 from hashlib import sha256
 from typing import Any, TypeVar
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.engine.remote.client import PROBE_SALT
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
+from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer, Tokenized
 
 T = TypeVar("T")
 
@@ -53,10 +52,6 @@ _OF_THE_CLOCK = re.compile(
 _PRESENT = "present"
 
 
-class _Tokenized(Struct):
-    tokens: list[int]
-
-
 async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
     shown = {"tokenizer": await _outcome_of(_tokenized(client))}
     for number, chat in enumerate(_CHATS, 1):
@@ -94,11 +89,11 @@ async def _outcome_of(probe: Awaitable[T]) -> T | str:
 
 
 async def _tokenized(client: VllmClient) -> str:
-    return _digest(repr((await client.post("/tokenize", {"prompt": _TEXT}, _Tokenized)).tokens))
+    return _digest(repr((await client.post("/tokenize", {"prompt": _TEXT}, Tokenized)).tokens))
 
 
 async def _rendered(client: VllmClient, chat: dict[str, Any]) -> str:
-    text = await client.detokenize((await client.post("/tokenize", chat, _Tokenized)).tokens)
+    text = await client.detokenize((await client.post("/tokenize", chat, Tokenized)).tokens)
     return _digest(_OF_THE_CLOCK.sub("", text))
 
 

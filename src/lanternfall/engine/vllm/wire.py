@@ -65,6 +65,10 @@ class Answer(Struct):
         return details.cached_tokens if details else None
 
 
+class Tokenized(Struct):
+    tokens: list[int]
+
+
 _decode_answer = msgspec.json.Decoder(Answer).decode
 
 
