@@ -121,19 +121,11 @@ async def clients(start_cluster, request):
 
 
 # With room for a second surge, one region's quota could not hold the whole load. And a region keeps its pods if its
-# requests miss, as a few do here whenever the machine is busy.
+# requests miss, as a few do here whenever the machine is busy. So the defaults are tested in virtual time.
 BEST_EFFORT = replace(FLEET, sizing=replace(FLEET.sizing, surge_share=0, miss_share_in_a_minute=0.5))
 
-# Not strict, since it passes on an idle machine.
-ON_THE_DEFAULTS = pytest.param(
-    (FLEET, "dpp"),
-    marks=pytest.mark.xfail(strict=False, reason="a dear region may keep its pods after a surge"),
-)
 
-
-@pytest.mark.parametrize(
-    "clients", [(BEST_EFFORT, "dpp"), ON_THE_DEFAULTS], indirect=True, ids=["best-effort", "defaults"]
-)
+@pytest.mark.parametrize("clients", [(BEST_EFFORT, "dpp")], indirect=True, ids=["best-effort"])
 async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks(clients):
     clients.per_s = SURGE_PER_S
     await clients.until(lambda: min(len(clients.pods(r)) for r in FLEET.region_named) >= 2, "a surge")

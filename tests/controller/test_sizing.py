@@ -12,6 +12,7 @@ from lanternfall_lab.emulation.events import Reclaim, SetBootFailures, SetPrice
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 from lanternfall_lab.studies.sizing.fluid import Serving
 from tests.controller.rig import POD_S, Rig
+from tests.controller.test_live import FLEET as TINY_FLEET
 
 SIZERS = ["dpp", "threshold", "forecast"]
 
@@ -163,6 +164,24 @@ def test_capacity_arrives_in_a_cheaper_region_before_it_leaves_a_dear_one():
     rig.run(300)
     assert rig.rented()["us-east"] <= before / 2
     assert rig.worst_good_share(300) > 0.995
+
+
+def test_by_default_pods_follow_a_surge_then_a_price_spike_then_a_lull():
+    rig = Rig(
+        demand_pods=1.55,
+        regions=TINY_FLEET.regions,
+        links=TINY_FLEET.links,
+        stores=1,
+        sizing=Sizing(preemptions_per_pod_hour=0),
+    )
+    rig.run(450)
+    assert min(rig.rented().values()) >= 2
+    rig.cloud.apply(SetPrice(region="east", factor=2.8))
+    rig.run(900)
+    assert rig.rented()["east"] == 1 and rig.rented()["west"] >= 3
+    rig.demand_pods = dict.fromkeys(rig.demand_pods, 0.17)
+    rig.run(900)
+    assert rig.total() == 2 and rig.worst_good_share(1800) > 0.995
 
 
 def test_higher_v_rents_fewer_pods():

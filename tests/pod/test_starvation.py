@@ -7,7 +7,7 @@ from tests.scheduler.test_starved_pods import starve
 POD = "r0-pod-0"
 
 
-def busy_rig(streams=20):
+def busy_rig(streams=16):
     rig = Rig(decode=1)
     running = [rig.ask(100, 600) for _ in range(streams)]
     rig.run_for(1)
@@ -17,7 +17,7 @@ def busy_rig(streams=20):
 def test_a_pod_that_keeps_running_late_says_so_and_declines_only_new_requests():
     rig, running = busy_rig()
     (scheduler,) = rig.schedulers()
-    starve(rig, [POD], 4, stopped_s=0.15, running_s=0.002)
+    starve(rig, [POD], 4, stopped_s=0.08, running_s=0.002)
     rig.run_for(2)
     assert scheduler.pool.cluster_state.pods[POD].load.is_starved
     scheduler.dispatcher.fail_over(next(iter(scheduler.sequencer.by_request.values())), None)
@@ -46,7 +46,7 @@ def test_pauses_with_time_to_spare_between_them_are_no_starvation():
 
 def test_a_late_pod_with_hardly_any_work_still_takes_more():
     rig, _ = busy_rig(streams=1)
-    starve(rig, [POD], 4, stopped_s=0.15, running_s=0.002)
+    starve(rig, [POD], 4, stopped_s=0.08, running_s=0.002)
     rig.run_for(2)
     client = rig.ask(100)
     rig.finish()

@@ -120,12 +120,39 @@ def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
     )  # Streams keep their pods, so they are demand.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A flood keeps the streams that it has begun")
-def test_a_flood_of_long_replies_leaves_room_for_a_tenant_that_comes_later():
-    rig = Rig(decode=2, memory_bytes=memory_of(2000))
+SERVER = {"engine": "server", "lanes": 1}
+
+
+@pytest.mark.parametrize(
+    ("fleet", "gap_s"),
+    [
+        ({"decode": 2, "memory_bytes": memory_of(2000)}, 0),
+        ({"decode": 4, "memory_bytes": memory_of(1300), **SERVER}, 0.5),
+        ({"decode": 1, "decode_e_ms": 1.2}, 0.5),
+    ],
+    ids=["racks' memory", "servers' memory", "lanes"],
+)
+def test_a_flood_of_long_replies_leaves_room_for_a_tenant_that_comes_later(fleet, gap_s):
+    rig, flood = Rig(**fleet), []
     for _ in range(400):
-        rig.ask(500, 2000)
+        flood.append(rig.ask(500, 2000))
         rig.run_for(0.025)
-    others = [rig.ask(3000, 100, tenant="small") for _ in range(10)]
+    others = []
+    for _ in range(10):
+        others.append(rig.ask(3000, 100, tenant="small"))
+        rig.run_for(gap_s)
     rig.run_for(20)
     assert [client.outcome for client in others] == ["length"] * 10
+    assert not all(client.accepted for client in flood)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Replies grow into the room that was kept")
+def test_so_does_one_whose_replies_turn_out_much_longer_than_its_earlier_ones():
+    rig = Rig(decode=2, memory_bytes=memory_of(1000))
+    for _ in range(300):
+        rig.ask(500, 4000, ignore_eos=False, sim_output_tokens=2000)
+        rig.run_for(0.01)
+    rig.run_for(12)
+    others = [rig.ask(3000, 100, tenant="small") for _ in range(4)]
+    rig.run_for(8)
+    assert all(client.accepted for client in others)

@@ -143,8 +143,8 @@ def test_a_running_stream_is_not_slowed_past_its_deadline_for_recoveries_that_ca
 )
 def test_a_long_reply_does_not_keep_its_server_from_a_recovery_that_cannot_wait(tokens, deadline_s):
     rig = Rig(decode=1, decode_e_ms=0.4, **SLOW_SERVER)
-    for _ in range(60):
-        decoding(rig, 10, 1000, deadline_s=400)
+    for tenant in ("large", "small") * 30:
+        decoding(rig, 10, 1000, deadline_s=400, tenant=tenant)
     decoding(rig, 10, tokens, deadline_s=deadline_s)
     client = resume(rig, 6000, deadline_s=25)
     rig.run_for(25)

@@ -12,7 +12,7 @@ from lanternfall.protocol.control import Ping, Status, Summary
 from lanternfall.protocol.identity import Identity, ServedModel
 from lanternfall.protocol.links import LinkReport
 from lanternfall.scheduler.state.pods import Knowledge
-from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
+from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, Slow
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "memory_bytes": 516 * 10**9, "fabric_bytes_per_s": 100e9}
@@ -243,3 +243,18 @@ def test_a_gate_reports_only_to_schedulers_and_every_pod_hears_of_it_though_a_ce
     reports = [each for each in messages(rig, 1.4) if type(each[2]) is LinkReport and "r0-pod" in each[1]]
     assert len({to for _, to, _ in reports}) == 3 * CELL_PODS
     assert all("scheduler" in sender and report.gate.startswith("r0-gate") for sender, _, report in reports)
+
+
+def test_a_stream_leaves_a_crawling_server_for_the_only_other_which_decodes_in_another_cell():
+    rig = Rig(decode=6, schedulers=4, cell_pods=3, **SERVER)
+    client = rig.ask(100, 400, deadline_s=60, scheduler="r0-scheduler-0")
+    rig.run_for(1)
+    names = [host.me.name for host, _ in rig.world.pods()]
+    slow = pod_of(client)
+    far = next(name for name in names if cell_of(rig, name) != cell_of(rig, slow))
+    for name in sorted({*names} - {slow, far}):
+        rig.cluster.kill(name)
+    rig.run_for(3)
+    rig.faults.strike(slow, Slow(factor=1000, for_s=inf))
+    rig.finish()
+    assert (client.outcome, pod_of(client)) == ("length", far)

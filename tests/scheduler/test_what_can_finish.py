@@ -12,6 +12,12 @@ SERVER = {"engine": "server", "lanes": 1}
 UNKNOWN_LENGTH = {"ignore_eos": False}
 
 
+def with_one_tenant(rig):
+    (scheduler,) = rig.schedulers()
+    scheduler.reconfigure(replace(scheduler.config.fleet, tenants=scheduler.config.fleet.tenants[:1]))
+    return rig
+
+
 def burst(rig, count, *ask, gap_s=0.05, **more):
     clients = []
     for _ in range(count):
@@ -23,7 +29,7 @@ def burst(rig, count, *ask, gap_s=0.05, **more):
 
 @pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
 def test_replies_of_known_length_are_accepted_only_as_far_as_memory_will_hold_them(engine):
-    rig = Rig(decode=1, memory_bytes=memory_of(256), **engine)
+    rig = with_one_tenant(Rig(decode=1, memory_bytes=memory_of(256), **engine))
     assert burst(rig, 60, 50, 1500, deadline_s=60) == ["length"] * 18
 
 
@@ -33,7 +39,7 @@ def test_a_large_limit_alone_reserves_nothing():
 
 
 def test_memory_is_reserved_for_as_long_a_reply_as_recent_ones():
-    rig = Rig(decode=1, memory_bytes=memory_of(256), **SERVER)
+    rig = with_one_tenant(Rig(decode=1, memory_bytes=memory_of(256), **SERVER))
     rig.schedulers()[0].counters.usual_reply_tokens["large"] = 1500
     assert burst(rig, 60, 50, 4000, sim_output_tokens=1500, deadline_s=60, **UNKNOWN_LENGTH) == ["stop"] * 18
 
@@ -52,9 +58,8 @@ def test_replies_that_would_make_each_other_miss_their_deadlines_are_not_all_acc
 )
 def test_later_work_does_not_make_an_accepted_reply_miss_its_deadline(others, has_one_tenant):
     rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
-    (scheduler,) = rig.schedulers()
     if has_one_tenant:
-        scheduler.reconfigure(replace(scheduler.config.fleet, tenants=scheduler.config.fleet.tenants[:1]))
+        with_one_tenant(rig)
     hurried = rig.ask(50, 500, deadline_s=8.5)
     rig.run_for(0.3)
     assert burst(rig, 30, *others, gap_s=0.2)
@@ -111,7 +116,7 @@ def test_a_tight_deadline_cannot_keep_a_pod_from_other_tenants(engine):
 
 
 FROM_OTHERS = pytest.mark.xfail(
-    strict=True, reason="A promise takes at most half of a pod from other tenants"
+    strict=True, raises=AssertionError, reason="A promise takes at most half of a pod from other tenants"
 )
 
 
@@ -124,7 +129,9 @@ def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_
     assert hurried.outcome == "length"
 
 
-SLOWED = pytest.mark.xfail(strict=True, reason="Admission plans with the speed that the engine has had")
+SLOWED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Admission plans with the speed that the engine has had"
+)
 
 
 @pytest.mark.parametrize("factor", [1.1, pytest.param(1.8, marks=SLOWED)])

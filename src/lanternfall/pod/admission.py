@@ -15,6 +15,7 @@ from lanternfall.engine.interface import Engine
 from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.state import Job
+from lanternfall.pod.tenants import TenantShares
 from lanternfall.protocol.serving import (
     MEMORY_LIMIT,
     DeclineReason,
@@ -136,8 +137,8 @@ class Claim:
 class Admission:
     """Whether a pod takes a job. New work leaves headroom, which is what recovery runs on."""
 
-    def __init__(self, engine: Engine[Any], prefills: PrefillScheduler) -> None:
-        self.engine, self.prefills = engine, prefills
+    def __init__(self, engine: Engine[Any], prefills: PrefillScheduler, tenants: TenantShares) -> None:
+        self.engine, self.prefills, self._tenants = engine, prefills, tenants
         # When the fabric will have brought the streams that are migrating here.
         self._migrations_land_s = 0.0
         self._recoveries_wait_until_s = -inf  # One was declined for want of a lane, and will ask again.
@@ -174,6 +175,8 @@ class Admission:
         if job.leader and not job.task and offer.urgency >= Urgency.NEW and job.ready_s > job.due_s:
             return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)
+        if share := self._bounded_share(job):
+            limit = min(limit, MEMORY_LIMIT[Urgency.BEST_EFFORT] + (1 - share) * self.engine.occupancy().held)
         if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)
         fits = self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives)
@@ -182,6 +185,8 @@ class Admission:
         if not fits:
             return DeclineReason.MEMORY
         self.prefills.promise_step(sequence, step_s, job.tenant)
+        if job.tenant:
+            self._tenants.add(sequence, job.tenant, end_tokens)
         self.prefills.note_memory_taken(
             end_tokens - (sequence.cached_blocks - sequence.host_blocks) * BLOCK_TOKENS
         )
@@ -190,6 +195,11 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
+
+    def _bounded_share(self, job: Job) -> float:
+        """Its tenant's part of what is granted here, if that is held to the limits of best effort. Otherwise 0."""
+        is_bounded = job.offer.reply and job.offer.reply.leaves_room and job.offer.urgency is Urgency.NEW
+        return self._tenants.share_of(job.tenant) if is_bounded else 0.0
 
     def make_up_for_lost_time(self, job: Job) -> None:
         """Promises a recovery the steps that it needs, now that it decodes. Sooner, they would slow its prefill."""
@@ -300,6 +310,8 @@ class Admission:
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency
         limit = self._decode_claim.limit(DECODE_LIMIT, job)
+        if own_share := self._bounded_share(job):
+            limit = min(limit, DECODE_LIMIT[Urgency.BEST_EFFORT] + (1 - own_share) * prefills.decode_fill())
         if urgency in (Urgency.RECOVERY, Urgency.BEST_EFFORT):  # Late tokens are better than none.
             has_room = prefills.nominal_fill(load_s) <= limit
         else:

@@ -208,7 +208,9 @@ class Pod(PodNode):
         super().__init__(io, config, build_engine)
         self.reporter = StatusReporter(self)
         self.streams = DecodeStreams(self, self.reporter.on_frames_sent)
-        self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.engine, self.prefills))
+        self.jobs = self.jobs_kind(
+            self, self.streams, self.admission_kind(self.engine, self.prefills, self.tenants)
+        )
         self._cache_handover = self.cache_handover_kind(self)
         self._term = 0  # The term of the newest controller heard from.
         self._leaving = False

@@ -359,6 +359,7 @@ class DecodeStreams:
         stopped = StoppedReply(reply, end, deltas, stream.hit_tokens)
         self.replay_buffer.keep(stream.reply, stopped, self._io.now_s())
         self._prefills.release_step(stream.sequence)
+        self._pod.tenants.remove(stream.sequence)
         self._engine.close(stream.sequence, stream.subscribers)
 
     def on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:

@@ -502,6 +502,7 @@ class Jobs:
             self.kv_sender.remote.close(job.remote)
         self._release_followers(job)
         self._prefills.release_step(job.sequence)
+        self._pod.tenants.remove(job.sequence)
         self._engine.close(job.sequence, job.subscribers)
         self._forget(job)
 

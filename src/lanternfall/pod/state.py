@@ -20,6 +20,7 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.starvation import Starvation
+from lanternfall.pod.tenants import TenantShares
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply, Stay
@@ -216,6 +217,7 @@ class PodNode(Node):
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.starvation = Starvation(io, self.objectives)
+        self.tenants = TenantShares()
         self.kept = KeptContexts(self.profile)
         self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)
         self.engine = build_engine(io, config.for_model(self.model), self.profile, self.kv_publisher)

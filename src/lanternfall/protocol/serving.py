@@ -117,6 +117,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     window_tokens: TokenCount = 0  # As in `Request`, like the next two.
     names_a_sample: bool = True
     has_stops: bool = False
+    leaves_room: bool = False  # Its tenant may not have the last part of the pod.
 
     @property
     def names(self) -> list[AttemptName]:

@@ -13,7 +13,7 @@ from lanternfall.scheduler.admission.floods import Floods, StreamLives
 from lanternfall.scheduler.admission.held_resumes import HeldResumes
 from lanternfall.scheduler.admission.usage import plus, sum_of, trimmed
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
-from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.state.pods import ClusterState, RegionState
 from lanternfall.scheduler.streams.stream import Stream
 
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
@@ -28,6 +28,7 @@ _CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
 # more than it must.
 _TOLERANCE = 1.4
 _SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
+_MOST_HELD = 0.8  # Of a region's servers, by one tenant of several. Other pods keep room by themselves.
 
 
 class QuotaStatus(Enum):
@@ -114,6 +115,15 @@ class FairShareLimiter:
             return True
         allowed_s = spare.prefill * self._lanes * (self._now_s() - self._reviewed_s)
         return granted.prefill > allowed_s and self._prefill_s(request) > _SHORT_PREFILL_S
+
+    def regions_kept_from(self, tenant: str) -> list[RegionState]:
+        """Those whose last room its streams would take. Others may come later, and no stream can be taken back."""
+        if not (self._tenants.has_several and (own := self._granted.get(tenant)) and own.decode):
+            return []
+        share = own.decode / max(self._granted[EVERYONE].decode, own.decode)
+        return [
+            each for each in self._cluster_state.regions.values() if share * each.servers_fill > _MOST_HELD
+        ]
 
     def _prefill_s(self, request: Request) -> float:
         cached_tokens = cached_tokens_of(self._cluster_state, request)

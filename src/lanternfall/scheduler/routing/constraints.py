@@ -82,7 +82,9 @@ def _room_tokens(
     """The most uncached tokens that the attempt may take to each region that it cannot freely use."""
     pool = stream.pool
     cluster_state = pool.cluster_state
-    closed = [] if stream.accepted else cluster_state.starved_regions()
+    closed = []
+    if not stream.accepted:
+        closed = cluster_state.starved_regions() + pool.fair_share.regions_kept_from(stream.request.tenant)
     if stream.is_deferred and urgency is Urgency.BEST_EFFORT:
         closed += pool.flex.busy_regions()
     # Otherwise it would spend all of its offers on pods that can never hold it.

@@ -161,7 +161,7 @@ class Offers:
         )
 
     def _reply(self, stream: Stream, plan: Plan, so_far: bytes, rtt_s: float, now_s: float) -> Reply:
-        request = stream.request
+        request, decode = stream.request, stream.pool.cluster_state.pods[plan.route[0].pod]
         return Reply(
             request.id,
             so_far,
@@ -183,6 +183,7 @@ class Offers:
             window_tokens=request.window_tokens,
             names_a_sample=request.names_a_sample,
             has_stops=request.has_stops,
+            leaves_room=not decode.is_server,  # Those are packed on purpose, so their region leaves the room.
         )
 
     def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:

@@ -133,6 +133,11 @@ class JointPlanner(Planner):
                 if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
                     untried = [pod for pod in region.pods if not _is_hindered(pod, routing.now_s)]
                 pods += self._some(untried or region.pods)
+            if (
+                routing.urgency is Urgency.RECOVERY
+            ):  # Another cell's decode pool is in no list of prefill pods.
+                far = [pod for pod in cluster_state.local.next_decoders if pod.is_far]
+                pods += self._some([pod for pod in far if pod.name not in routing.avoid])
             across = routing.may_pay_egress or self.pricing.links_are_cheap
             options = self._options(routing, overlap, pods, across=across)
         return self._choose(routing, overlap, options)

@@ -82,6 +82,7 @@ class RegionState:
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
     split: Split = field(default_factory=Split)
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
+    servers_fill: float = 0.0  # How much of its decoders the servers' streams hold, by time or by memory.
     occupancy: float = 0.0
     near_occupancy: float = 0.0  # That of its working set alone, and not smoothed.
     idle: float = 1.0  # The share of its lanes with nothing to do.
@@ -385,6 +386,10 @@ class ClusterState:
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
         hurried = [pod for pod in decoders if pod.load.is_hurried]
         region.hurried = hurried if 2 * len(hurried) <= len(decoders) else []
+        held = sum(
+            [min(max(pod.load.decode_fill, pod.load.memory_fill), 1.0) for pod in decoders if pod.is_server]
+        )
+        region.servers_fill = held / max(len(decoders), 1)
         region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
         prefillers = self._assign_roles(region)
         region.light_pods = _lightest(prefillers, "occupancy")
