@@ -16,5 +16,10 @@ no trust in its clock.
 **Test.** `test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap` and
 `test_the_last_recorder_of_a_former_trio_vouches_for_anothers_crash` in `tests/records/test_departures.py`.
 
-**Cost.** A pod's recorder that restarts saves no resume until it has reached the store, since an old disk could hide that it
-had closed. The other two still do.
+**Cost.** A pod that has closed saves no resume until it has reached the store again. So of two pods in a trio only the last
+closes, and the first must be retired like any recorder that is gone. If a closed pod returns on an old disk, and neither peer
+has read the log since, nobody knows that it had closed. That joins [the other case of an old
+disk](bug-a-retired-trio-was-only-cut-off.md).
+
+**What failed.** At first no pod caught up from its peers at all. A model that tested the fix showed that resumes then timed
+out if pods restarted while the store was away. `test_pods_that_restart_without_the_store_save_resumes` shows it.

@@ -40,12 +40,27 @@ def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_i
     with running(SMALL) as rig:
         earlier = rig.platter(POD).files.copy()
         stop(rig, POD)
+        rig.wait(3.0)
         rig.cut_off = {SCHEDULER, GATE, POD}
         rig.platter(POD).files = earlier
         rig.start(POD)
         rig.wait(5.0)
         rig.cut_off = {SCHEDULER, POD}
         assert not rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+@pytest.mark.parametrize("how", ["killed", "stopped", "stopped with the store"])
+def test_pods_that_restart_without_the_store_save_resumes(how):
+    with running(one_region(1, 0)) as rig:
+        pods = planned_trios(rig.fleet)[0].recorders[1:]
+        rig.cut_off = set() if how == "stopped with the store" else {STORE}
+        rig.kill(*pods) if how == "killed" else stop(rig, *pods)
+        rig.cut_off = {STORE}
+        for name in pods:
+            rig.start(name)
+        rig.wait(3.0)
+        assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+        assert rig.records[pods[-1]].recorder.is_caught_up == (how != "stopped with the store")
 
 
 LEFT_ALONE = pytest.mark.xfail(

@@ -57,6 +57,7 @@ class RecorderBeat(Message, tag="RecorderBeat"):
     has_backlog: bool
     # The number of its own run since which it has forgotten no run of the others. 0 if it has none yet.
     remembers_from: Amount = 0
+    closed: tuple[str, ...] = ()  # The recorders that it knows to have closed, whatever their disks say.
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -10,7 +10,8 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-A pod may never come back, so its orderly stop closes its recorder. So it catches up only from the log.
+A pod may never come back, so its orderly stop closes its recorder, which only the log can then open again. Of two
+pods only the last does so, since the trio could otherwise save nothing after a restart without the store.
 """
 
 import asyncio
@@ -96,7 +97,8 @@ class Marker:
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
         self._never_listed: list[str] = []  # The peers that the log has no mark of.
-        self._may_leave = io.me.role in POD_ROLES
+        self._may_leave = io.me.role in POD_ROLES and io.me.name == recorders_of(trio)[-1]
+        self._closed: set[str] = set()  # Those whose last marks are known to be closing ones.
         self._highest_mark_ms = 0
         self._newest_in_log_ms = 0  # Of any trio.
         self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
@@ -151,7 +153,9 @@ class Marker:
             log.error("the recorder's last mark cannot be read, so its disk counts as new: %s", error)
             return
         self._learn_of_mark(kept.highest_mark_ms)
-        if kept.confirmed != _NONE and not kept.mark.is_closing:
+        if kept.mark.is_closing:
+            self._closed.add(self._io.me.name)
+        elif kept.confirmed != _NONE:
             self._listed.add(self._io.me.name)
         if kept.stop:
             with suppress(OSError):
@@ -171,6 +175,7 @@ class Marker:
             self.runs,
             not self._shipped_through_ms(),
             self._remembers_from,
+            tuple(sorted(self._closed)),
         )
         self._io.broadcast(self._peers, beat)
 
@@ -226,10 +231,11 @@ class Marker:
     async def end_run(self) -> None:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
-            last = replace(self._kept.mark, is_closing=self._may_leave)
-            await self._write(replace(self._kept, mark=last, stop=_Stop(self.runs, self._remembers_from)))
-            if last.is_closing:
-                await self._shipper.mark(last)
+            await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
+            if self._may_leave:
+                await self._source.coverage(0)  # It stays open if the store is away.
+                await self._write(kept := replace(self._kept, mark=replace(self._kept.mark, is_closing=True)))
+                await self._shipper.mark(kept.mark)
 
     async def close(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
@@ -283,7 +289,7 @@ class Marker:
         return run.started_ms > self._clock.now_ms() + TRAIL_MS
 
     def _catch_up_from_peers(self) -> None:
-        if self._may_leave:
+        if self._io.me.name in self._closed.union(*(beat.closed for beat, _ in self._beats.values())):
             return
         if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
             return
@@ -322,6 +328,7 @@ class Marker:
         for name in self._peers:
             self._numbers[name] = max(self._numbers[name], _progress(last.get(name))[0])
         self._never_listed = [name for name in self._peers if name not in last]
+        self._closed = {name for name, mark in last.items() if mark.is_closing}
         retired_ms = last[OPERATOR].started_ms if OPERATOR in last else 0
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
