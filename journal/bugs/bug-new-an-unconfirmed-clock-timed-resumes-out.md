@@ -11,3 +11,7 @@
 **What is left.** An error of less than the time that is left, plus those 5 s, still shortens a resume. A lone scheduler cannot know of it, and to distrust its clock there would end other resumes after their deadlines.
 
 **Test.** `tests/engine/vllm/test_rival_replies.py::test_a_wrong_clock_that_no_peer_has_confirmed_ends_no_resume`.
+
+**What was rejected.** Such a scheduler also dates new requests by its clock, so they are billed under a later hour. The log's
+marks bound the time only from below: after an outage they can advance while far behind it. To set a clock back by them would
+misdate the requests of a scheduler whose clock is right.
