@@ -1,6 +1,6 @@
 # H1: Behind two nginx a broken stream ends cleanly
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** the outside review of 0.2.0
 
@@ -20,6 +20,8 @@ read alone, and any that follows the standard for events ignores an unfinished l
 Nor does it help if the kernel had sent only part of a write, to a reader that was far behind. The scheduler cannot tell
 two proxies from one, so refusing HTTP/1.0 would refuse every default nginx. `deploy/nginx/front.conf` speaks HTTP/1.1 and [insists on it](bug-new-our-nginx-answered-http-1-0.md),
 and the shipped client notices the missing ending.
+
+The rest has no fix. A killed scheduler can only close, the inner proxy can only pass that on, and a whole reply closes in the same way. The manual requires HTTP/1.1 of every proxy.
 
 **Test.** `tests/api/test_nginx.py::test_the_python_sdk_tells_a_broken_stream_from_a_whole_one_behind_such_a_proxy`, and the one after it.
 `two_proxies_end_stream_cleanly` now exits with 0. For any other client,

@@ -1,6 +1,6 @@
 # New: A full downlink passed for a scheduler's silence
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester, with real processes and a shaped link
 
@@ -8,11 +8,8 @@
 
 **Cause.** On a full link TCP leaves single connections idle for over the 0.5 s that the client allows. It resumed each, which filled the link further.
 
-**Fix.** Each time that a stream falls silent while its scheduler's others flow, its next connection waits four times as long, up to 64 times, and a third of the time left or of the SDK's `timeout`. All 120 and all 20 now complete, but with about 600 and 90 resumes, and in up to twice the stock SDK's time.
-That holds only where a probe has shown no proxy. At first it held wherever none was known, and another tester had streams behind nginx raise at a frozen scheduler, which looks just the same.
+**Fix.** A connection is kept while [its scheduler is heard on others](../whose-silence.md) (rule 2). An earlier fix left it, and only waited longer on the next, which still took about 600 resumes and did nothing behind a proxy.
 
-**Test.** `tests/api/test_slow_links.py::test_only_a_stream_that_fell_silent_beside_flowing_ones_waits_longer_next_time`.
+**Test.** The last three tests of `tests/api/test_slow_links.py`.
 
-**Cost.** Such a stream is that much slower to leave a scheduler that later freezes, and near its deadline it may then raise where it would have moved. `bench` and `sim` do not follow this rule.
-
-**Known issue.** When replies fill the link to the shipped client, it still resumes each stream a few times before it waits long enough, and behind a proxy or with one URL it may never do so, so calls can miss deadlines that the stock SDK meets, and be billed: raise `ClientTimeouts.silence_s` and `admission_s` on such a link.
+**Cost.** A connection that dies alone and in silence is left up to 10 s later. `bench` and `sim` do not follow this rule.

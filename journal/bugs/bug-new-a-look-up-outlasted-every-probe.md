@@ -1,6 +1,6 @@
 # New: With slow DNS, the asyncio client found no scheduler
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester, with real processes and a name server of its own
 
@@ -12,8 +12,8 @@
 Doubling a probe's wait, which would cover a long round trip too, was tried and not kept. A search then waits on a frozen scheduler while another comes back: against stand-ins, a call that takes 5 s missed its deadline of 8 s, three times of three.
 An address is dropped when any step of a request to it fails: at first only a failed connection did that, and another tester had a client stay with a frozen scheduler.
 
-**Test.** `tests/api/test_client_names.py::test_the_asyncio_client_finds_a_scheduler_though_a_look_up_outlasts_a_probe`.
+If every probe times out, the request itself is now sent, as the stock SDK would send it, and leaves as soon as another scheduler answers a probe. That covers a long round trip, and lengthens no search. An address that accepts and is then silent is no longer dropped, but goes last, while the name is looked up again.
 
-**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s, while the old one still answers. With look-ups of 4 s, a pause of 1.5 s at both schedulers costs their addresses: 20 of 60 calls then missed a deadline of 7 s, against 7.
+**Test.** `tests/api/test_client_names.py`, and the long round trip in `tests/api/test_no_worse_than_stock.py`.
 
-**Known issue.** Given several URLs, the shipped client finds no scheduler whose round trip takes over 1 s, and under asyncio a new call can raise `APIConnectionError` if a name look-up outlasts the SDK's retries (about 3 s by default), and calls can miss short deadlines if every scheduler then pauses, so give it one URL, or addresses, there.
+**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s. If no machine answers at all, a call raises after 15 s, and not after one round of probes.

@@ -1,6 +1,6 @@
 # New: The blocking client waited for DNS past its deadline
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester, with real processes and a name server of its own
 
@@ -11,8 +11,8 @@
 **Fix.** With under 300 s left, the name is looked up on a thread, which is waited for only until the deadline. Each address is then given no more than is left. Those calls now raise at 4.95 s.
 The same was tried under gevent with real threads, and undone there: each thread left its event loop open, 1,400 descriptors after 600 calls.
 
+There the look-up now runs under gevent's or eventlet's own `Timeout`. Any other transport is reached through the library's `trace` extension, which looks the name up just before it connects.
+
 **Test.** `tests/api/test_client_names.py::test_the_blocking_client_does_not_wait_for_a_name_past_its_deadline`, and the next.
 
-**Cost.** A short-lived thread for each such new connection. The fix reaches into the library's private `_pool._network_backend`, and does nothing if that is gone. A transport's own `retries` no longer repeat such a look-up.
-
-**Known issue.** The blocking client can still wait for a silent name server past its deadline if it is given an `inner` transport that is not an `httpx2.HTTPTransport`, or if gevent or eventlet has patched sockets but not threads, so give it addresses there.
+**Cost.** A short-lived thread for each such new connection. Through another transport, a name with several addresses is looked up a second time, with no limit, just after its server has answered.

@@ -1,6 +1,6 @@
 # New: Behind nginx, one frozen scheduler of two failed streams of the shipped client
 
-**Status:** partly fixed
+**Status:** given up, for what our nginx file cannot cover
 
 **Found by:** an independent tester of the clients and connectors
 
@@ -19,14 +19,10 @@ it again: behind such a proxy that would interrupt every healthy call that takes
 key, each try would run and be billed anew. Nor is it enough to know that a proxy holds nothing back. A call that waits at
 admission is silent there too, and tries at a stream's pace [get calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md) for their tenant's rate.
 
-**Test.**
-`tests/api/test_one_call.py::test_a_resume_outlasts_a_proxy_that_gives_it_to_a_frozen_scheduler_again_and_again`, and
-the one after it. One case of
-`tests/api/test_nginx.py::test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answered` is expected to fail.
+Our nginx file now asks `/live` before each request, through `auth_request`, and sends the request to the scheduler that answered. That serves stock clients too. Marking a scheduler as failed instead would let one tenant's request shut it out. A scheduler that freezes after that answer and before the `200` still cannot be told from a queue, for the reasons above.
 
-**Cost.** A resume that is always slow to be answered is sent five times as often, and takes 2.4 s longer for each
-doubling that it needs. Which scheduler gets a try is still the proxy's choice: the first 10 s now hold twelve tries,
-where they held four. Envoy's health checks avoid those tries, and so does giving the client each scheduler's URL.
+**Test.** `tests/api/test_nginx.py::test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answered`. The last test of `tests/api/test_one_call.py` is expected to fail.
 
-**Known issue.** Behind a proxy with no health check, such as nginx, a call that is not streamed and is given to a
-frozen scheduler waits until its timeout or deadline, so stream it, use Envoy, or give the client each scheduler's URL.
+**Cost.** Behind nginx, each request takes one more connection to a scheduler, and 0.3 s more for each frozen one that it meets. A resume that is always slow to be answered is sent five times as often.
+
+**Known issue.** Behind a proxy, an unstreamed call whose scheduler freezes after taking it and before accepting it waits until its timeout or deadline.

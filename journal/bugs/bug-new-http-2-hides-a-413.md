@@ -1,6 +1,6 @@
 # New: Over HTTP/2 behind nginx, too large a body timed out instead of being refused
 
-**Status:** open
+**Status:** given up, for the stock SDK
 
 **Found by:** an independent tester of the client
 
@@ -9,11 +9,10 @@ Over HTTP/1.1 all three got `413` at once, and so did curl over HTTP/2. The requ
 
 **Cause.** nginx answers `413` at once, and grants the stream no more room. httpcore waits for room (`_wait_for_outgoing_flow`), and does not look at an answer until it has sent the whole body.
 
-**Fix.** None. Taking our `error_page` and `lingering_close` out of the configuration changed nothing. Not tried: a higher `client_max_body_size`, which only moves the limit and lets callers with no key fill more of
-nginx's disk, or having the shipped client refuse such a body itself, which would fix the scheduler's limit in the client and not help the stock SDK.
+**Fix.** The shipped client now refuses such a body itself. The stock SDK's wait is in httpcore. Taking our `error_page` and `lingering_close` out of the configuration changed nothing, and a higher `client_max_body_size` only moves the limit.
 
-**Test.** `tests/api/test_nginx.py::test_the_shipped_client_hears_of_too_large_a_body_over_http_2` is expected to fail.
+**Test.** `tests/api/test_nginx.py::test_a_client_hears_of_too_large_a_body_over_http_2`, whose stock case is expected to fail.
 
-**Cost.** None.
+**Cost.** The client knows the schedulers' limit.
 
-**Known issue.** Over HTTP/2 behind nginx, the shipped client and OpenAI's Python SDK wait until their deadline or timeout for a body of over 4 MiB, and never see its `413`, so leave them on HTTP/1.1, which is their default.
+**Known issue.** Over HTTP/2 behind nginx, OpenAI's Python SDK waits until its timeout for a body of over 4 MiB.

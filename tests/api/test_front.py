@@ -17,6 +17,7 @@ from lanternfall.client.events import text_of
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
+from lanternfall.protocol.reply import Refusal
 from tests.api.rig import Heard, Site, completion, eventually, expected
 
 PATIENT = ClientTimeouts(silence_s=100, admission_s=100, stagger_s=100)
@@ -223,3 +224,17 @@ async def test_a_failure_that_the_front_sends_itself_names_the_response(rig, sta
         rig.kill(site)
         heard = await Heard(response).until()
     assert heard.events[-2]["response"]["id"] == site.core.last.id
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "tier", "is_deferrable"),
+    [(900_000, "flex", True), (899_000, "flex", False), (900_000, "auto", False)],
+)
+async def test_a_later_try_may_be_deferred_if_its_first_could(
+    rig, start_front, deadline_ms, tier, is_deferrable
+):
+    podless, well = await rig.start("a"), await rig.start("b")
+    podless.core.refusal = Refusal.NO_PODS
+    front = await start_front(podless.url, well.url)
+    await post(front, completion(service_tier=tier), x_deadline_ms=str(deadline_ms))
+    assert well.core.last.is_deferrable == is_deferrable

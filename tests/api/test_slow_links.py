@@ -15,7 +15,7 @@ import pytest
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
 from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
-from lanternfall.client.silence import Pulse
+from lanternfall.client.silence import Pulse, Unanswered
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 from tests.api.test_no_worse_than_stock import Path
@@ -327,6 +327,22 @@ def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind
         now_s += wait_s
         flowing.sift(b": keep-alive\n")
     assert now_s == pytest.approx(borne_s, abs=0.03)
+
+
+@pytest.mark.parametrize(
+    ("is_direct", "is_link_full", "borne_s"),
+    [(True, False, 10.6), (None, False, 10.6), (False, True, 10.6), (False, False, 0.6)],
+)
+def test_so_does_a_new_call_unless_a_proxy_may_have_given_it_to_another(
+    monkeypatch, is_direct, is_link_full, borne_s
+):
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    monkeypatch.setattr("lanternfall.client.silence.monotonic", lambda: now_s)
+    (endpoint,) = endpoints.all
+    endpoint.sends_early_heartbeats = is_direct
+    for wait_s in Unanswered(endpoint, endpoints, lambda _: None, 0.0, lambda: is_link_full).waits(0.6, 600):
+        endpoint.heard_s = now_s = now_s + max(wait_s, 1e-6)
+    assert now_s == pytest.approx(borne_s, abs=0.01)
 
 
 @pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.

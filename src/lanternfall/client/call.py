@@ -56,6 +56,7 @@ from lanternfall.client.requests import (
     is_several_prompts,
     is_streamed,
     makes_reply,
+    may_be_deferred,
     options_of,
     seconds_in,
 )
@@ -80,7 +81,7 @@ _NEARLY_DUE_S = 3.0
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _MAX_HELD_BACK_S = 3600.0
 _SHORT_TRIES = 4
-_DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
+_DEFERRED_WAIT_S = 60.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -97,15 +98,13 @@ class Journey:
         timeouts: ClientTimeouts,
         client: ClientState,
     ) -> None:
-        self.over = self.fell_silent = self._was_closed = self._has_slot = False
+        self.over = self.fell_silent = self._was_closed = self._has_slot = self._is_overdue = False
         self._client = client
         # The deadline runs from here, since a long body takes a while to parse.
         self._call, self._allowed_s = call_of(request), allowed_s_of(request)
         options = options_of(request)
         self.streamed = is_streamed(options)
-        self._may_be_deferred = (
-            options.get("service_tier") == "flex" and allowed_s_of(request) >= _DEFERRABLE_DEADLINE_S
-        )
+        self._may_be_deferred = may_be_deferred(options, self._allowed_s)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._is_batch = is_several_prompts(options.get("prompt"))
         if self._is_batch and not (self.streamed or "x-deadline-ms" in request.headers):
@@ -331,16 +330,19 @@ class Journey:
 
     def wire_to(self, endpoint: Endpoint, probe: Callable[[Endpoint], HealthProbe]) -> Wire:
         self._sent_s = monotonic()
-        waiting = Unanswered(endpoint, self._endpoints, probe, self._sent_s)
+        waiting = Unanswered(
+            endpoint, self._endpoints, probe, self._sent_s, lambda: self._client.is_link_full
+        )
         return Wire(
             lambda: self.left_s,
             waits=lambda limit_s: waiting.waits(min(limit_s, max(self.left_s, 0.001)), self.wait_s),
         )
 
     def waits_for_events(self, limit_s: float) -> Iterator[float]:
-        return waits_for_events(
-            self._pulse, limit_s, 0.0 if self.over else min(self.wait_s, self._patience_s)
-        )
+        left_s = 0.0 if self.over else min(self.wait_s, self._patience_s)
+        for number, wait_s in enumerate(waits_for_events(self._pulse, limit_s, left_s)):
+            self._is_overdue = number > 0
+            yield wait_s
 
     def in_pieces(self, body: bytes, wire: Wire) -> Iterator[bytes | float]:
         """The pieces to write, and between them the seconds to sleep.
@@ -553,6 +555,8 @@ class Journey:
         self._mute_connections, self._pulse.heard_s = 0, monotonic()
         if self.endpoint:
             self.endpoint.heard_s = self._pulse.heard_s
+        if self._is_overdue:  # Its scheduler was running, so the link held this back.
+            self._client.note_slow_progress()
         hint = self._can_move and self._call.event_id and _HINT.search(data)
         if self.endpoint and hint and is_worth_moving(self.left_s):
             self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())

@@ -12,6 +12,7 @@ import msgspec
 from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
 REPLY_PATHS = ("/completions", "/messages", "/responses")
+DEFERRABLE_DEADLINE_S = 900.0
 MAX_BODY_BYTES = 4 * 1024 * 1024  # No scheduler takes more.
 
 
@@ -23,6 +24,10 @@ def is_streamed(options: dict[str, object]) -> bool:
     with suppress(msgspec.ValidationError):
         return msgspec.convert(options.get("stream", False), bool, strict=False)
     return False
+
+
+def may_be_deferred(options: dict[str, object], allowed_s: float) -> bool:
+    return options.get("service_tier") == "flex" and allowed_s >= DEFERRABLE_DEADLINE_S
 
 
 def options_of(request: httpx2.Request) -> dict[str, object]:

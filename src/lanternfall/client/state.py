@@ -57,7 +57,7 @@ class ClientState:
 
     @property
     def quiet_s(self) -> float:
-        """A clock that stands still while uploads fill the link, since silence then says little of a scheduler."""
+        """A clock that stands still while the link is full, since silence then says little of a scheduler."""
         return monotonic() - self._busy_s
 
     def note_slow_progress(self) -> None:

@@ -20,7 +20,7 @@ from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
-from lanternfall.client.requests import is_several_prompts, is_streamed
+from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import crowded_out_s, is_worth_repeating, pause_before_repeating_s
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
@@ -201,6 +201,8 @@ class Relay:
         headers[b"content-length"] = b"%d" % len(http.body)
         if self._failures and b"x-deadline-ms" in headers and self._deadline_s < inf:
             headers[b"x-deadline-ms"] = b"%d" % max(1000 * self._left_s(), 1)
+            if (_seconds(http.headers[b"x-deadline-ms"]) or 0) >= DEFERRABLE_DEADLINE_S:
+                headers[b"x-may-defer"] = b"1"  # What is left of its deadline may no longer show that.
         if self._mode in (Mode.STREAM, Mode.WHOLE):
             headers[b"x-resumable" if self._mode is Mode.STREAM else b"x-resumable-whole"] = b"1"
         if not _resumes_by_itself(http):

@@ -1,0 +1,17 @@
+# Whose silence the client times
+
+**The problem.** The client left any connection that was silent for 0.5 s. On a full link that made hundreds of needless resumes.
+Calls with no heartbeats had the opposite fault, and never left a frozen scheduler.
+
+| Option | Outcome |
+|---|---|
+| Leave, and wait longer on the next connection | The first fix. 120 streams over 1 Mb/s took about 600 resumes |
+| Stay while other streams of the same URL flow | Tried then. Behind nginx, streams stayed at a frozen scheduler and raised |
+| Leave only when another scheduler answers a probe first | Not built for streams. On a full link that is a coin toss, and one URL has no other |
+| Stay while the same scheduler is heard on any connection | Chosen. Each `200` names its scheduler's process, so it works behind a proxy |
+
+A try with no limit of its own leaves once its scheduler has missed a probe that another has answered. The longer it has run, the
+longer a pause it bears, since it would start again. The HTTP library closes a connection at a timeout, so `client/wire.py` splits
+each read into shorter waits below it.
+
+**Figures.** FIGURES
