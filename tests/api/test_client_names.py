@@ -5,7 +5,7 @@ import socket
 import sys
 import threading
 import time
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -106,6 +106,18 @@ def test_a_green_socket_has_its_look_up_timed_by_its_own_library_and_on_no_real_
     )
     assert post(port, deadline_ms=20_000).status_code == 200
     assert limits_s and max(limits_s) < 20
+
+
+def test_a_green_look_up_that_was_cut_off_is_not_waited_for_again(monkeypatch):
+    def interrupted(*_):
+        raise KeyboardInterrupt  # Like gevent's `Timeout`, it is no `Exception`.
+
+    monkeypatch.setattr(socket, "getaddrinfo", interrupted)
+    library, began_s = SimpleNamespace(Timeout=lambda *_: suppress(KeyboardInterrupt)), time.monotonic()
+    monkeypatch.setattr(names, "_half_green_library", lambda: library)
+    with pytest.raises(httpx2.ConnectTimeout):
+        names._look_up("a.test", 80, 30)
+    assert time.monotonic() - began_s < 30
 
 
 def test_the_deadline_covers_a_look_up_by_any_transport(dns, port):

@@ -153,6 +153,11 @@ async def test_it_serves_no_reply_in_http_1_0_since_it_could_not_show_a_break(ri
     assert not site.core.last
 
 
+async def test_the_time_that_it_spent_does_not_stop_a_request_from_being_deferred(site):
+    heard = await site.run(completion(service_tier="flex"), x_deadline_ms="900000", x_spent_seconds="0.010")
+    assert (heard.response.headers["x-deadline-ms"], site.core.last.is_deferrable) == ("899990", True)
+
+
 async def is_kept_open_for_a_slow_reader(url, more):
     """The kernel gives up a socket that no process has, within minutes of its reader's last read."""
     with socket.socket() as reader:

@@ -45,7 +45,7 @@ async def waivers_of(rig, site, request_ids):
     return Counter([bool((await rig.final(site, each)).get("waived")) for each in request_ids])
 
 
-@pytest.fixture(params=["blocking", "asyncio", "front"])
+@pytest.fixture(params=["blocking", "asyncio", "front", "both"])
 def caller(request, start_front):
     async def through_front(urls, ask, timeouts=PATIENT, **options):
         front = await start_front(*urls, timeouts=timeouts)
@@ -53,7 +53,12 @@ def caller(request, start_front):
             reply = await client.completions.create(**ask)
             return [chunk async for chunk in reply] if ask.get("stream") else [reply]
 
-    return {"blocking": call_sync, "asyncio": call_async, "front": through_front}[request.param]
+    async def through_both(urls, ask, timeouts=PATIENT):
+        return await call_async([(await start_front(*urls, timeouts=timeouts)).url], ask)
+
+    return {"both": through_both, "blocking": call_sync, "asyncio": call_async, "front": through_front}[
+        request.param
+    ]
 
 
 async def test_a_call_with_several_prompts_whose_answer_is_lost_is_billed_once(rig, site, proxy, caller):

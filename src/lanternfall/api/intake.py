@@ -13,7 +13,7 @@ import msgspec
 
 from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http.headers import client_request_id, deadline_ms_of, tries_before
+from lanternfall.api.http.headers import client_request_id, deadline_ms_of, may_defer, tries_before
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import Fields, read_fields
@@ -301,7 +301,7 @@ class Preprocessor:
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
             has_default_deadline=has_default_deadline,
-            may_defer=http.headers.get(b"x-may-defer") == b"1",
+            may_defer=may_defer(http),
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         options.return_token_ids &= not terms.hides_reasoning

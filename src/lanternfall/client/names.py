@@ -86,6 +86,7 @@ def _look_up(host: str, port: int, wait_s: float) -> list[str]:
         if library := _half_green_library():
             with library.Timeout(max(wait_s, 0.0), False):
                 ask()
+            wait_s = 0.0
         else:
             threading.Thread(target=ask, name="lanternfall-look-up", daemon=True).start()
     except RuntimeError:  # There are no more threads, or the program is ending.

@@ -14,7 +14,7 @@ from time import monotonic
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
-from lanternfall.api.http.headers import inflate_body
+from lanternfall.api.http.headers import inflate_body, tries_before
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.api.options.body import read_fields
@@ -72,7 +72,7 @@ def mode_of(http: HttpRequest) -> Mode:
 
 
 def _resumes_by_itself(http: HttpRequest) -> bool:
-    return any(name in http.headers for name in _FOR_RESUMING)
+    return any(http.headers.get(name, b"0").strip() != b"0" for name in _FOR_RESUMING)
 
 
 def _seconds(milliseconds: bytes | None) -> float | None:
@@ -101,7 +101,7 @@ class Relay:
         self._deadline_s = http.arrived_s + (_seconds(http.headers.get(b"x-deadline-ms")) or inf)
         self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
         self._is_done = False
-        self._sent_before = 0
+        self._sent_before = tries_before(http)
         self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._failures = 0  # In a row, with no event between them.
         self._request_id = ""

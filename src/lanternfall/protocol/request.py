@@ -48,7 +48,7 @@ QUIET_S, HEARTBEAT_S = 0.25, 0.4
 # A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
 FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
 _SHORT_DEADLINE_S = 7.0
-_DEFERRABLE_DEADLINE_S = 900.0
+DEFERRABLE_DEADLINE_S = 900.0
 DEFAULT_DEADLINE_S = 600.0
 _DEFAULT_MS_PER_TOKEN = 100
 
@@ -173,7 +173,7 @@ class Request:
     def is_deferrable(self) -> bool:
         """Whether it is flex work whose client has said that it can wait for minutes."""
         return self.flex and (
-            self.may_defer or (not self.has_default_deadline and self.allowed_s >= _DEFERRABLE_DEADLINE_S)
+            self.may_defer or (not self.has_default_deadline and self.allowed_s >= DEFERRABLE_DEADLINE_S)
         )
 
     @property

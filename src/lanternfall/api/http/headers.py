@@ -8,6 +8,7 @@ from urllib.parse import quote_from_bytes, unquote_to_bytes
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
 from lanternfall.api.http.request import HttpRequest
+from lanternfall.protocol.request import DEFERRABLE_DEADLINE_S
 
 _MAX_ID_BYTES = 512  # As at OpenAI.
 _CLIENT_ID = re.compile(rb"[ -~]{1,%d}" % _MAX_ID_BYTES)
@@ -38,6 +39,16 @@ def tries_before(http: HttpRequest) -> int:
 
 
 def deadline_ms_of(http: HttpRequest) -> int | None:
+    """What a proxy has left of the time that the client allowed."""
+    asked_ms, spent_s = _asked_ms(http), _SECONDS.fullmatch(http.headers.get(b"x-spent-seconds", b""))
+    return max(asked_ms - round(1000 * float(spent_s[0])), 1) if asked_ms and spent_s else asked_ms
+
+
+def may_defer(http: HttpRequest) -> bool:
+    return http.headers.get(b"x-may-defer") == b"1" or (_asked_ms(http) or 0) >= 1000 * DEFERRABLE_DEADLINE_S
+
+
+def _asked_ms(http: HttpRequest) -> int | None:
     if (header := http.headers.get(b"x-deadline-ms")) is None:
         return None
     try:
@@ -46,8 +57,6 @@ def deadline_ms_of(http: HttpRequest) -> int | None:
         allowed_ms = 0
     if not 1 <= allowed_ms < float("inf"):
         raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
-    if spent_s := _SECONDS.fullmatch(http.headers.get(b"x-spent-seconds", b"")):  # In a proxy.
-        allowed_ms = max(allowed_ms - 1000 * float(spent_s[0]), 1)
     return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
