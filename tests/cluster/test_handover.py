@@ -1,13 +1,18 @@
 """A scheduler is restarted on its own port, and a stock client with no retries notices nothing."""
 
+import asyncio
 import json
 import os
 import signal
+import socket
+import sys
 from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster import handover
+from lanternfall.config.errors import InputError
 from tests.cluster.bare import API_KEY, BareCluster, hold_ports
 from tests.cluster.live import eventually, named, patient_fleet, serves_exactly
 from tests.cluster.stock_load import EndlessStream, stock_load
@@ -92,3 +97,14 @@ def test_up_serves_the_api_at_the_host_and_ports_that_it_is_given(start_cluster)
     urls = [node.url for node in cluster.nodes() if "127.0.0.2" in node.url]
     assert urls == [f"http://127.0.0.2:{port}", f"http://127.0.0.2:{port + 1}"]
     assert all(eventually(lambda url=url: serves_exactly(cluster, url)) for url in urls)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there is a port handed over")
+async def test_a_successor_does_not_wait_for_ever_on_a_frozen_holder(monkeypatch):
+    monkeypatch.setattr(handover, "_AWAIT_HOLDER_S", 0.1, raising=False)
+    port = handover.PortHandover(NAME, "host", 1, os.urandom(8))
+    with socket.socket(socket.AF_UNIX) as frozen, pytest.raises(InputError, match="does not answer"):
+        frozen.bind(port._address)
+        frozen.listen()
+        async with asyncio.timeout(30), port.taking():
+            pass

@@ -13,7 +13,7 @@ from lanternfall.cli import operate
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
-from lanternfall.records.usage import Query, Row
+from lanternfall.records.usage import Export, Query, Row
 from tests.cluster.live import small_fleet
 
 CASES = {
@@ -49,7 +49,7 @@ async def test_an_export_outlasts_an_election_in_the_store():
         node = NodeEntry("scheduler", "scheduler", "us-east", 0, f"http://{server.host}:{server.port}")
         manifest = ClusterManifest("", "", [node], "", "", [], [], None, small_fleet(regions=1))
         async with aclosing(Poller(Path(), manifest, None)) as poller:
-            assert await poller.usage(Query()) == [] == statuses
+            assert (await poller.usage(Query())).data == [] == statuses
 
 
 async def test_every_region_is_asked_however_many_schedulers_the_first_has():
@@ -69,13 +69,14 @@ async def test_every_region_is_asked_however_many_schedulers_the_first_has():
         ]
         manifest = ClusterManifest("", "", nodes, "", "", [], [], None, small_fleet(regions=2))
         async with aclosing(Poller(Path(), manifest, None)) as poller:
-            assert await poller.look_up("req-1") and await poller.usage(Query()) == []
+            assert await poller.look_up("req-1") and (await poller.usage(Query())).data == []
 
 
 @pytest.mark.parametrize("as_json", [False, True])
-def test_a_bill_is_whole_and_in_utf_8_whatever_the_locale(as_json, monkeypatch):
+def test_a_bill_is_whole_and_in_utf_8_whatever_the_locale(as_json, monkeypatch, capsys):
     row = Row("hour", "tenant", "灯笼", *[0] * (len(Row.__struct_fields__) - 3))
-    monkeypatch.setattr(operate, "with_poller", lambda *_: [row])
+    monkeypatch.setattr(operate, "with_poller", lambda *_: Export(data=[row], counted_through="noon"))
     with redirect_stdout(io.TextIOWrapper(written := io.BytesIO(), "cp1252", write_through=True)):
         operate.usage(state=Path(), as_json=as_json)
         assert "灯笼".encode() in written.getvalue()
+    assert capsys.readouterr().err == "Counted through noon.\n"

@@ -102,9 +102,12 @@ def usage(
     )
     if query.to_s < query.from_s:
         raise InputError("--to is before --from")
+    if tenant == "":
+        raise InputError("--tenant is empty")
     # Nothing is printed until all has come, so that a failure cannot pass for a short bill.
-    rows = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
-    if not rows:
+    export = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
+    print(f"Counted through {export.counted_through or 'a time that is not known'}.", file=sys.stderr)
+    if not (rows := export.data):
         print(f"No usage is on record{f' for {tenant}' if tenant else ''} in that time.", file=sys.stderr)
     if as_json:
         print_json(rows)

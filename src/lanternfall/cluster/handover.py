@@ -18,9 +18,11 @@ import struct
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from time import monotonic
 
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.tenants.copy import SUFFIX
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.node import MEMBERS_FILE
 from lanternfall.runtime.process import write_atomically
 
@@ -30,6 +32,7 @@ _CREDENTIALS = struct.Struct("iII")  # A pid, a user and a group.
 _INTERIM = re.compile(r"^interim[0-9]+-")
 _POLL_S = 0.01
 _RETRY_S = 1.0
+_AWAIT_HOLDER_S = 60.0
 
 
 def interim_name(name: str, number: int) -> str:
@@ -119,10 +122,13 @@ async def _is_taken(listening: socket.socket, offering: socket.socket) -> bool:
 
 async def _receive_sockets(channel: socket.socket) -> list[socket.socket]:
     """Returns none if their holder closes them first."""
+    give_up_s = monotonic() + _AWAIT_HOLDER_S
     while True:
         try:
             return [socket.socket(fileno=each) for each in socket.recv_fds(channel, 1, 2)[1]]
         except BlockingIOError:
+            if monotonic() > give_up_s:
+                raise InputError("the process that holds its HTTP port does not answer") from None
             await asyncio.sleep(_POLL_S)
         except ConnectionError:
             return []

@@ -36,7 +36,7 @@ from lanternfall.protocol.links import Reading
 from lanternfall.protocol.sizing import CLOUD_NODE, Listing
 from lanternfall.records.live import RecordsStatus
 from lanternfall.records.settling import SETTLING_ROLES
-from lanternfall.records.usage import Export, Query, Row, read_time_s
+from lanternfall.records.usage import Export, Query, read_time_s
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _EXPORT = aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=30)
@@ -140,14 +140,14 @@ class Poller:
                 continue
         raise NoAnswer("no scheduler can look it up just now")
 
-    async def usage(self, query: Query) -> list[Row]:
-        """Returns every page of the export."""
-        page = await self._usage_page(query)
+    async def usage(self, query: Query) -> Export:
+        """Returns every page of the export as one. The first was counted least far."""
+        page = first = await self._usage_page(query)
         rows = page.data
         while page.next_from:
             page = await self._usage_page(query._replace(from_s=read_time_s(page.next_from, "next_from")))
             rows += page.data
-        return rows
+        return Export(data=rows, counted_through=first.counted_through)
 
     async def _usage_page(self, query: Query) -> Export:
         parameters = {"from": _iso_time(query.from_s), "to": _iso_time(query.to_s)}

@@ -344,7 +344,9 @@ class Dashboard:
         return json_response(self._picture | extras)
 
     async def _show_today(self, request: web.Request) -> web.Response:
-        rows = await self._poller.usage(Query(request.match_info["tenant"], time.time() // _DAY_S * _DAY_S))
+        rows = (
+            await self._poller.usage(Query(request.match_info["tenant"], time.time() // _DAY_S * _DAY_S))
+        ).data
         tokens = sum(row.prompt_tokens + row.completion_tokens for row in rows)
         return json_response({"requests": sum(row.requests for row in rows), "tokens": tokens})
 

@@ -201,7 +201,7 @@ def directory_in(url: str) -> Path | None:
     """Returns the directory that a path or a `file:` URL names, or `None` for a bucket."""
     if not url:
         raise InputError("a directory or a bucket's URL must not be empty")
-    if "://" not in url:
+    if "://" not in url and not re.match(rf"(file|{'|'.join(_VARIABLES)}):", url, re.IGNORECASE):
         return Path(url).absolute()
     try:
         parts = urlsplit(url)
