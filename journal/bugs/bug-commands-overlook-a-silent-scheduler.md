@@ -8,10 +8,10 @@
 
 **Cause.** Only the store remembered schedulers that had fallen silent. The jobs use `--allow-silent`, which excused everything.
 
-**Fix.** Rule 6. Each scheduler keeps the silent ones on its disk, and names them when the store is away. `--allow-silent` no longer excuses a node that may take a removed key. The digests of such keys stay in the store until every scheduler has confirmed, so a second run fails too. A rollback that lists them again succeeds.
+**Fix.** Rule 6. Each scheduler keeps the silent ones on its disk, and names them when the store is away. `--allow-silent` no longer excuses a node that may take a removed key. The digests of such keys stay in each publication until every scheduler has confirmed one, so a second run fails too. They were first kept beside it in the store, and a model that tested the fix showed that a publication without a majority then forgot them. A rollback that lists them again succeeds.
 
 No fix is possible for the scheduler itself. It hears the same whether or not a key was revoked, so it could refuse that key only by refusing every key, and a region that is cut off must go on serving.
 
 **Test.** `test_and_then_names_a_silent_scheduler_that_the_fleet_file_does_not_count` and the test after it, in `tests/cluster/test_without_up.py`. `test_a_scheduler_that_nobody_reaches_refuses_a_revoked_key` is expected to fail.
 
-**Cost.** An upgrade that removes a key fails while a scheduler is down. Mend that scheduler in an upgrade of its own.
+**Cost.** An upgrade that removes a key fails while a scheduler is down. So do later ones, until that scheduler confirms or an operator runs `publish --force`.

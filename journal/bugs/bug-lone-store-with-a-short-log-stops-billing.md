@@ -15,4 +15,4 @@ The first fix asked no running node, and so missed a loss of the last seconds, w
 
 **Test.** `test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again` and the test after it, in `tests/cluster/store/test_failing_nodes.py`.
 
-**Cost.** A lone node has one more process, and a listed node that does not answer delays its start by 2 s. What only that disk had is still lost.
+**Cost.** A lone node has one more process, and a listed node that does not answer delays its start by 2 s. A damaged table stops the node at once, and no longer only at its next start. What only that disk had is still lost.

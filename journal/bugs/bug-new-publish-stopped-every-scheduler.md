@@ -1,6 +1,6 @@
 # New: The first `publish` after an upgrade, or to a new store, could stop every scheduler
 
-**Status:** fixed
+**Status:** fixed for the first model, and given up for a later one
 
 **Found by:** an independent tester
 
@@ -10,7 +10,9 @@
 
 **Fix.** Except under `up`, where the store's is always right, it is also compared with that of each node that the store lists. One that it does not list cannot be told from one that has stopped.
 
-So a node does not stop for a model that was published with no knowledge of its settings (K34, rule 4). It keeps them and logs the conflict. It stops only once a scheduler of the other model runs, since one name would then mean two models.
+So a node does not stop for a model that was published with no knowledge of its settings (K34, rule 4). It keeps them and logs the conflict. It stops only once a scheduler of the other model runs, since one name would then mean two models. The next `publish` goes on from the nodes' settings. At first it went on from the store's, which gave the right model another salt, and so stopped the nodes after all.
+
+A node still stops if only a later model has another meaning. Handshakes compare the first model's digest, so it would otherwise exchange KV cache and streams with nodes of the other meaning. A test in `tests/cluster/test_following_settings.py` is expected to fail for that.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it has the new store.
 

@@ -14,6 +14,7 @@ from random import Random
 
 import httpx2
 import msgspec
+import psutil
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.client import connect
@@ -40,6 +41,12 @@ class BareCluster:
 
     def start_store(self) -> None:
         self.start("store", "store", "--name=store", f"--state={self.folder / 'store'}")
+
+    def freeze_keeper(self) -> None:
+        """It would end the store's server as soon as a test had deleted a table."""
+        for child in psutil.Process(self.processes["store"].pid).children():
+            if "--name=store" in child.cmdline():
+                child.suspend()
 
     def start(self, name: str, *words: str) -> None:
         with (self.folder / f"{name}.out").open("ab") as output:

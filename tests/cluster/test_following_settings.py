@@ -20,7 +20,8 @@ from lanternfall.cluster.settings import confirmation, follower
 from lanternfall.cluster.settings.fleet_file import FleetFile
 from lanternfall.cluster.settings.follower import SettingsFollower
 from lanternfall.cluster.settings.order import marked_as_restored
-from lanternfall.config.loader import load_fleet
+from lanternfall.config.catalog import catalog_of
+from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import FileVersion, Settings, SettingsStatus, digest
 from lanternfall.link.pacer import FRAMING_BYTES
@@ -136,6 +137,20 @@ async def test_only_a_scheduler_that_outlived_a_restore_vouches_that_no_publicat
     assert table.entry.value != content
     await survivor.settings.catch_up()
     assert table.entry.value == content
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Nodes of both meanings would speak to each other."
+)
+async def test_a_node_outlives_a_new_stores_other_meaning_for_its_second_model(tmp_path):
+    def meaning(digest):
+        return replace(catalog_of(with_models(FLEET, 2)), model_digests={"model-1": digest})
+
+    table = FakeTable(settings(2, "first", history=(1,), catalog=meaning("old")), 5)
+    await (node := Follower(tmp_path, table)).settings.catch_up()
+    table.restore(settings(3, "first", history=(2,), catalog=meaning("new")), 1)
+    await node.settings.catch_up()
+    assert not node.is_outdated
 
 
 async def test_a_pod_on_a_stale_replica_hears_of_a_revocation_from_a_scheduler(tmp_path):

@@ -337,7 +337,8 @@ def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running
 
 
 @pytest.mark.live
-def test_a_node_that_had_yet_to_reach_a_new_store_outlives_another_model_that_nobody_serves(bare):
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_node_that_had_yet_to_reach_a_new_store_outlives_another_model_that_nobody_serves(bare, is_undone):
     bare.publish(FLEET)
     bare.node("scheduler", SCHEDULER, "us-east")
     eventually(lambda: bare.get(SCHEDULER, "/v1/models").is_success, within_s=90)
@@ -350,8 +351,13 @@ def test_a_node_that_had_yet_to_reach_a_new_store_outlives_another_model_that_no
     eventually(lambda: "refused the published" in (bare.folder / "logs" / f"{SCHEDULER}.log").read_text())
     assert "stopping" not in (bare.folder / "logs" / f"{SCHEDULER}.log").read_text()
     assert bare.get(SCHEDULER, "/v1/models").json()["data"][0]["id"] == "lanternfall"
-    bare.node("scheduler", "of-the-other-model", "us-east")
-    assert node.wait(90) == 2
+    if is_undone:
+        store = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None).connection()
+        assert asyncio.run(retry_in_store(store, lambda _: Table(store, "members").keys(), 90))
+        assert "in force on 1 of 1" in bare.publish(FLEET)
+    else:
+        bare.node("scheduler", "of-the-other-model", "us-east")
+        assert node.wait(90) == 2
 
 
 @pytest.mark.live
@@ -390,6 +396,7 @@ def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first
     bare.node("scheduler", SCHEDULER, "us-east")
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     eventually(lambda: publishing.publish(fleet, access, check=True).members)
+    bare.freeze_keeper()
     assert asyncio.run(retry_in_store(access.connection(1), lose, 60))["success"]
     with pytest.raises(InputError, match="must begin with first"):
         publishing.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
@@ -421,6 +428,7 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
     change_store(lambda table: table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(under_up)))
     assert not publishing.publish(FLEET, access, check=True, is_under_up=True).changed_keys
 
+    bare.freeze_keeper()
     change_store(lambda table: table.connection.ask(f"$JS.API.STREAM.DELETE.{table.name}", b""))
     monkeypatch.setattr(publishing, "_AWAIT_ELECTION_S", 8)
     with pytest.raises(InputError, match=f"{SCHEDULER} .* --force"):
@@ -451,6 +459,10 @@ def test_a_key_is_revoked_while_the_store_has_no_majority_and_is_stored_later(st
             os.kill(pid, signal.SIGSTOP)
         done = publishing.publish(replace(fleet, tenants=fleet.tenants[:1]), access, is_under_up=True)
         assert not done.is_stored and done.in_force_on == len(done.members)
+        again = publishing.publish(
+            replace(fleet, tenants=fleet.tenants[:1]), access, check=True, is_under_up=True
+        )
+        assert again.removes_keys == done.removes_keys == set(tenant("leaked").key_sha256)
         with pytest.raises(OSError, match="401"):
             fetch(cluster, models, key="leaked")
     finally:

@@ -129,7 +129,8 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
     for _ in range(2):
         without_leaver = replace(fleet_of(1), tenants=fleet_of(1).tenants[:1])
         assert "may still take a removed key" in bare.publish(without_leaver, "--allow-silent", status=1)
-    bare.publish(fleet_of(1), "--allow-silent")
+    bare.publish(without_leaver, "--force")
+    bare.publish(without_leaver, "--allow-silent")
 
     bare.stop("store")
     bare.node("scheduler", FIRST, "us-east")

@@ -303,6 +303,7 @@ class StoreConnection:
                 self._former[self._client] = time.monotonic() + TIMEOUT_S
             unwanted, self._client, self._address = None, client, address
             self.count += 1
+            self.reached.clear()  # It may be another store.
             log.info("connected to the store", extra={"address": address})
         except (OSError, NatsError) as error:
             if "authorization" in str(error).lower():
@@ -335,23 +336,39 @@ class RelayedConnection(StoreConnection):
         self._relays = relays
         self._greeting = greeting
         self._direct_count = 0
+        self._unpaced_on = -1  # The number of a direct connection whose store node has no relay.
 
     @property
     def client(self) -> Client:
         if self._direct_count != self._direct.count:
             self._direct_count = self._direct.count
             self.count += 1
-        return super().client if self._direct._address in self._relays else self._direct.client
+        return super().client if self._relay else self._direct.client
+
+    @property
+    def _relay(self) -> str | None:
+        return None if self._unpaced_on == self._direct.count else self._relays.get(self._direct._address)
+
+    async def _note_if_unpaced(self) -> None:
+        """The lone node of an earlier release has no relay."""
+        count = self._direct.count
+        with suppress(StoreAway):
+            if self.replicas == 1 and "paces" not in (await self._direct._ask_about_server()).get(
+                "metadata", {}
+            ):
+                self._unpaced_on = count
 
     async def keep(self) -> None:
         try:
             while self._relays:
-                relay = self._relays.get(self._direct._address)
+                relay = self._relay
                 if self._client and relay != self._address:
                     self._former[self._client] = time.monotonic() + TIMEOUT_S
                     self._client = None
                 if relay and self._direct.is_up and not self.is_up:
-                    await self._move_to(relay)
+                    await self._note_if_unpaced()
+                    if self._relay:
+                        await self._move_to(relay)
                 await self._close_former()
                 await rest(_RETRY_S)
         finally:

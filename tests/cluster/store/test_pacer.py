@@ -168,7 +168,7 @@ async def test_records_from_a_far_store_node_come_at_its_pace_and_other_answers_
         await asyncio.start_server(greet, "127.0.0.1", 0) as server,
     ):
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        direct, greeting = StoreConnection([address], b"", 1), b"key" + bytes([pacer.FIRST_CLIENT_RANK])
+        direct, greeting = StoreConnection([address], b"", 3), b"key" + bytes([pacer.FIRST_CLIENT_RANK])
         far = RelayedConnection(direct, {address: f"127.0.0.1:{route_port}"}, greeting, b"", None)
         near = RelayedConnection(direct, {}, greeting, b"", None)
         async with direct.kept(), far.kept(), near.kept():

@@ -161,7 +161,7 @@ class Drill:
             while not _agrees(usage) and time.monotonic() < give_up_s:
                 await asyncio.sleep(_ASK_EVERY_S)
                 with suppress(NoAnswer):
-                    usage = ledger.compare_usage(receipts, await poller.usage(Query()))
+                    usage = ledger.compare_usage(receipts, (await poller.usage(Query())).data)
         return usage
 
 

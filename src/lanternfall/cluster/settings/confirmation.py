@@ -15,6 +15,7 @@ from lanternfall.cluster.manifest import (
 from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.cluster.tenants.client import NotDone, TenantClient
 from lanternfall.config.settings import (
+    Settings,
     SettingsStatus,
 )
 from lanternfall.protocol.node import POD_ROLES, Member
@@ -22,8 +23,7 @@ from lanternfall.runtime.members import MemberRecord
 from lanternfall.runtime.store import Table
 
 _AWAIT_NODES_S, _AWAIT_BUSY_S = 15.0, 600.0
-_REMOVED_KEYS = "removed-keys"  # The digests of keys that are removed, and that some node may still take.
-_MAX_REMOVED_KEYS = 50_000  # So many fit one message.
+_CONFIRMED_KEY = "confirmed"  # The serial of a publication that every node which checks keys has confirmed.
 
 
 @dataclass
@@ -46,7 +46,6 @@ class Publication:
     is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
     has_pod_doors: bool = False
     removes_keys: frozenset[str] = frozenset()  # With those of earlier publications that were not confirmed.
-    removals_revision: int = 0
 
     @property
     def silent_key_checkers(self) -> list[str]:
@@ -69,19 +68,14 @@ class Publication:
         )
 
 
-async def note_removed_keys(publication: Publication, valid: frozenset[str], table: Table) -> bool:
-    """Stores them first, so that a second run of the command knows of them too. False if it lost a race."""
-    entry = await table.get(_REMOVED_KEYS)
-    publication.removes_keys |= frozenset(entry.value.decode().split()) - valid
-    content = " ".join(sorted(publication.removes_keys)[:_MAX_REMOVED_KEYS]).encode()
-    if not (content or entry.value):
-        return True
-    publication.removals_revision = await table.put(_REMOVED_KEYS, content, revision=entry.revision)
-    return bool(publication.removals_revision)
+async def unconfirmed_removals(last: Settings, table: Table) -> frozenset[str]:
+    """Returns the keys that earlier publications removed, and that some node may still take."""
+    entry = await table.get_newer(_CONFIRMED_KEY, 0) if last.removed_sha256 else None
+    return frozenset() if entry and entry.value == b"%d" % last.serial else last.removed_sha256
 
 
-async def forget_removed_keys(publication: Publication, table: Table) -> Publication:
-    await table.put(_REMOVED_KEYS, b"", revision=publication.removals_revision)
+async def note_confirmed(publication: Publication, table: Table) -> Publication:
+    await table.put(_CONFIRMED_KEY, b"%d" % publication.serial)
     return publication
 
 

@@ -101,7 +101,12 @@ class SettingsFollower:
         self._content = for_pods = content
         if len(content) > _PIECE_BYTES:
             brief = replace(
-                self._newest, tenants=(), revoked_sha256=frozenset(), history=(), former_tenants=()
+                self._newest,
+                tenants=(),
+                revoked_sha256=frozenset(),
+                history=(),
+                former_tenants=(),
+                removed_sha256=frozenset(),
             )
             for_pods = msgspec.msgpack.encode(brief)
         # Each with its checksum, by whether the asker checks keys.
@@ -326,8 +331,10 @@ class SettingsFollower:
     async def _apply(self, settings: Settings) -> None:
         setup = self._setup
         is_redefined = redefined_models(self._core.config.fleet, settings.over(setup.layout.fleet))
-        if is_redefined or not models_agree(settings.model_digest, setup.config.model_digest):
-            if is_unknown_to(settings, self._newest):  # Nothing could check it against the running nodes.
+        is_apart = not models_agree(settings.model_digest, setup.config.model_digest)
+        if is_redefined or is_apart:
+            # Nothing could check it against this node, and its own nodes will never speak to this one.
+            if is_apart and is_unknown_to(settings, self._newest):
                 self._rival_model = settings.model_digest
             else:
                 self._on_other_model()

@@ -70,6 +70,7 @@ def _following_both(newest: Settings, other: Settings) -> Settings:
         newest,
         serial=newest.serial + 1,
         revoked_sha256=newest.revoked_sha256 | other.revoked_sha256,
+        removed_sha256=newest.removed_sha256 | other.removed_sha256,
         former_tenants=all_but(
             newest.tenants, (*newest.former_tenants, *other.former_tenants, *other.tenants)
         ),

@@ -33,9 +33,9 @@ from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.cluster.settings.confirmation import (
     Publication,
     await_nodes,
-    forget_removed_keys,
-    note_removed_keys,
+    note_confirmed,
     statuses_of,
+    unconfirmed_removals,
 )
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
@@ -71,6 +71,7 @@ _MODEL_FILES = "the content of `tokenizer` or `chat_template`"
 _MODEL = f"the model, `stores`, and {_MODEL_FILES}"  # A digest does not say which of them differs.
 _AWAIT_ELECTION_S = 60.0
 _REREAD_S = 5.0
+_MAX_REMOVED_KEYS = 1000  # Any one of them is enough to fail a later publication.
 _FIRST_WAIT_S = 15.0  # Longer than an election usually takes. Nodes are then tried in the store's place.
 MAX_PUBLISHED_BYTES = MAX_MESSAGE_BYTES - 4096  # The rest is for a message's headers.
 
@@ -129,8 +130,9 @@ class _Publisher:
             await await_nodes(publication, self._access)
         if publication.unconfirmed and not self._fleet.pod_doors:
             await self._retry(partial(self._without_ended_pods, publication), _REREAD_S)
-        if publication.removals_revision and publication.is_in_force_at_every_key_checker:
-            await self._retry(partial(forget_removed_keys, publication), _REREAD_S)
+        is_confirmed = self._force or publication.is_in_force_at_every_key_checker
+        if publication.removes_keys and is_confirmed and publication.is_stored and not self._check:
+            await self._retry(partial(note_confirmed, publication), _REREAD_S)
         return publication
 
     async def _without_ended_pods(self, publication: Publication, table: Table) -> Publication:
@@ -183,20 +185,33 @@ class _Publisher:
             return None
         if not before.layout.nodes:
             await _require_store_of(self._fleet.stores, table, _stores_in(stored_bootstrap.value))
-        wanted, publication = await self._checked(before, stored_settings.value, records, table)
+        in_force = stored_settings.value
+        if not before.layout.nodes and (kept := await self._kept_in_place_of(before, members)):
+            before, in_force = self._as_first, kept
+        wanted, publication = await self._checked(before, in_force, records, table)
         if self._check:
             return publication
         statuses = await statuses_of(members, self._access)
-        settings = await self._successor(before, wanted, stored_settings.value, statuses, table)
+        settings = await self._successor(before, wanted, in_force, statuses, table, publication.removes_keys)
         publication.serial = settings.serial
-        if not await note_removed_keys(publication, keys_of(self._fleet, self._access.secret), table):
-            return None
         if not before.layout.nodes:
             bootstrap = replace(wanted, serial=settings.serial)
             if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
                 return None
         is_written = await self._put(table, SETTINGS_KEY, settings, stored_settings.revision)
         return publication if is_written else None
+
+    async def _kept_in_place_of(self, stored: BootstrapConfig, members: Sequence[Member]) -> bytes:
+        """Returns a scheduler's settings, if it has refused the store's, and no node runs the store's model."""
+        if any(models_agree(member.model_digest, stored.model_digest) for member in members):
+            return b""
+        statuses = await statuses_of([each for each in members if each.role == "scheduler"], self._access)
+        async with aclosing(AdminClient(self._access)) as client:
+            for member, status in sorted(statuses.items(), key=lambda each: -each[1].serial):
+                with suppress(Unreachable):
+                    if status.refused_serial >= stored.serial > 0:
+                        return bytes(await client.call(member.url, "published", None, bytes))
+        return b""
 
     async def _straight_to_nodes(self, table: Table) -> Publication | None:
         """Hands live settings to the nodes that one store node lists. Schedulers store them when they can."""
@@ -223,7 +238,9 @@ class _Publisher:
             publication.is_stored = False
             if self._check:
                 return publication
-            settings = await self._successor(before, wanted, in_force, statuses, table)
+            settings = await self._successor(
+                before, wanted, in_force, statuses, table, publication.removes_keys
+            )
             publication.serial = settings.serial
             self.has_written = True
             content = msgspec.msgpack.encode(settings)
@@ -268,9 +285,8 @@ class _Publisher:
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
         publication.has_pod_doors = fleet.pod_doors or old_fleet.pod_doors
-        publication.removes_keys = keys_of(old_fleet, self._access.secret) - keys_of(
-            fleet, self._access.secret
-        )
+        earlier_keys = keys_of(old_fleet, self._access.secret) | await unconfirmed_removals(old, table)
+        publication.removes_keys = earlier_keys - keys_of(fleet, self._access.secret)
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         new_ids = {tenant.id for tenant in fleet.tenants if tenant.id != tenant.name}
         publication.new_ids = sorted(new_ids - {tenant.id for tenant in old_fleet.tenants})
@@ -284,6 +300,7 @@ class _Publisher:
         in_force: bytes,
         statuses: Mapping[Member, SettingsStatus],
         table: Table,
+        removed: frozenset[str],
     ) -> Settings:
         """The new settings. They outrank those of every node too, since the store may have gone back."""
         secret = self._access.secret
@@ -309,6 +326,7 @@ class _Publisher:
             catalog=catalog_of(wanted.layout.fleet),
             revoked_sha256=revoked,
             former_tenants=former,
+            removed_sha256=frozenset(sorted(removed)[:_MAX_REMOVED_KEYS]),
             history=followed_by(
                 secrets.randbits(32), old.history, *(each.publication_id for each in statuses.values())
             ),
@@ -342,6 +360,7 @@ def _settings_in(content: bytes, bootstrap: BootstrapConfig, secret: bytes) -> S
         revoked_sha256=stored.revoked_sha256,
         history=stored.history,
         is_restored=stored.is_restored,
+        removed_sha256=stored.removed_sha256 | keys_of(stored.over(fleet), secret),
     )
 
 

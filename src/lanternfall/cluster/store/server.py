@@ -339,6 +339,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "server_name": site.name,
         "server_metadata": {
             "stores": str(len(site.route_addresses)),  # For `publish`.
+            "paces": "far readers",  # Even if it has no peers.
             "admitted_at": " ".join(map(str, site.admitted_at)),
         },
         "listen": f"{site.bind_host}:{site.port}",

@@ -200,6 +200,7 @@ class Archive:
         rows = self._db.execute("SELECT stream, first, last FROM files")
         indexed = {(stream, Span(first, last)) for stream, first, last in rows}
         present = {(stream, span) for stream, shelf in self.shelves.items() for span in shelf.files}
+        self._db.execute("PRAGMA synchronous = OFF")  # With a sync for each, a year's files would take hours.
         for stream, span in indexed - present:
             self._forget(stream, span)
         for stream, span in present - indexed:
@@ -208,6 +209,7 @@ class Archive:
                 with self.setting_aside_if_unreadable(stream, span):
                     summary, subjects = parquet.read_summary(path), parquet.read_subjects(path)
                 self._note(stream, span, summary, subjects)
+        self._db.execute("PRAGMA synchronous = FULL")
 
     @contextmanager
     def _rebuilding_if_damaged(self) -> Iterator[None]:
