@@ -151,8 +151,8 @@ def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch)
     assert [client.outcome for client in many + few] == ["length"] * 15 + ["no_pods"] * 5 + ["length"] * 5
 
 
-def with_small_pods_in_r1(models):
-    fleet = Rig(models=models, regions=2, decode=1).cluster.config.fleet
+def with_small_pods_in_r1(models, decode=1):
+    fleet = Rig(models=models, regions=2, decode=decode).cluster.config.fleet
     regions = fleet.regions[0], replace(fleet.regions[1], decode_profile="small")
     profiles = fleet.profiles | {"small": Profile(memory_bytes=memory_of(100))}
     return Stage(replace(fleet, regions=regions, profiles=profiles), Cores(), 0)
@@ -180,3 +180,12 @@ def test_but_it_is_while_a_larger_pod_is_only_away(seen_for_s):
     stage.cluster.kill("r0-pod-0")
     stage.run_for(60)
     assert outcome_of_a_long_prompt(stage, "r1", "a") == "busy"
+
+
+def test_or_while_a_new_scheduler_has_yet_to_see_some_of_the_larger_pods():
+    stage = with_small_pods_in_r1(MODELS[:2], decode=2)
+    models = {host.me.name: pod.model.name for host, pod in stage.world.pods()}
+    assert models["r0-pod-0"] != models["r0-pod-1"]
+    stage.cluster.kill("r0-pod-0")
+    stage.run_for(60)
+    assert outcome_of_a_long_prompt(stage, "r1", models["r0-pod-0"]) == "busy"

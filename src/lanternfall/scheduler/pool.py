@@ -89,13 +89,26 @@ class Pool:
         self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._fleet_state = shared.fleet_state
-        self._had_pods_s = dict.fromkeys(declared, -inf)  # When each region last had a pod of this model.
+        self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.
+        self._started_s = node.io.now_s()
 
     def own_memory_blocks(self) -> int:
-        """The largest pod of those regions that run this model, have lately done so, or are out of sight."""
-        since_s, regions = self._io.now_s() - _REPLACED_WITHIN_S, self._fleet_state.regions
-        names = [name for name, at_s in self._had_pods_s.items() if at_s > since_s or not regions[name].pods]
-        return max([self.memory_blocks[name] for name in names], default=0)
+        """The largest pod of those regions that may run this model, or may lately have done so."""
+        since_s = self._io.now_s() - _REPLACED_WITHIN_S
+        sizes = [
+            blocks
+            for name, blocks in self.memory_blocks.items()
+            if self._had_pods_s.get(name, self._started_s) > since_s
+            or not self._fleet_state.regions[name].pods
+        ]
+        return max(sizes, default=0)
+
+    def _note_where_it_runs(self) -> None:
+        for name, region in self._fleet_state.regions.items():
+            if self.cluster_state.regions[name].pods:
+                self._had_pods_s[name] = self._io.now_s()
+            elif len(region.decoders) >= region.spec.decode_pods:
+                self._had_pods_s.setdefault(name, -inf)
 
     def reconfigure(self, fleet: Fleet) -> None:
         self.model = fleet.model_named.get(self.model.name, self.model)
@@ -105,9 +118,7 @@ class Pool:
 
     def review(self) -> None:
         """Called each second."""
-        for name in self._had_pods_s:
-            if self.cluster_state.regions[name].pods:
-                self._had_pods_s[name] = self._io.now_s()
+        self._note_where_it_runs()
         self.fairness.review()
         self.shedder.review()
         if server := self.planner.server_to_vacate():
