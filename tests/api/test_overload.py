@@ -74,6 +74,19 @@ def test_an_overloaded_scheduler_serves_nearly_all_that_it_can_and_recovers_at_o
     run(story, CROWD[:tenants])
 
 
+def test_an_overload_of_a_minute_ends_no_worse_than_it_began():
+    async def story(world):
+        names, start_s = ["t0", "t1"], time.monotonic()
+        during = await offer(world, 5, 60, names)
+        after = await offer(world, 0.5, 3, names)
+        assert (
+            sum(each.is_good and each.sent_s > start_s + 40 for each in await during) >= 0.8 * CAPACITY * 20
+        )
+        assert all(each.is_good for each in await after if each.sent_s > start_s + 61)
+
+    run(story, CROWD[:2])
+
+
 @pytest.mark.parametrize(("burst", "refused"), [(200, False), (MAX_QUEUED + 200, True)])
 def test_a_burst_is_served_whole_if_the_queue_can_hold_it(burst, refused):
     async def story(world):

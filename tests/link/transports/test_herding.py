@@ -59,9 +59,6 @@ def test_requests_that_share_the_prefix_of_one_that_is_being_recomputed_are_on_t
     assert max(waits_s) <= fleet.ttft_s(tenant, 6040)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A request that cannot be on time may run late."
-)
 def test_at_three_times_the_load_later_requests_are_on_time_or_refused():
     _, findings = watch_simulated(Options(workload="herding", load=3, seed=2))
     assert not findings.later_neither_good_nor_refused

@@ -44,6 +44,7 @@ def routing_for(
     if request.is_deferrable and not stream.accepted:
         # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.
         routing.may_pay_egress = stream.missed_slo
+    routing.is_late = stream.missed_slo and not (stream.accepted or request.flex)
     if urgency is Urgency.RECOVERY:
         routing.is_hopeful = not stream.live
         if (rival := stream.running.rival) and now_s < rival.until_s:

@@ -315,6 +315,8 @@ class Pricing:
             way := transfer_cost(self._cluster_state, source, pod, blocks * BLOCK_TOKENS, routing.budget_s)
         ):
             return None
+        if _is_too_slow(routing, way, source, pod, blocks * BLOCK_TOKENS):
+            return None
         wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * duplication_cost))
         if host_blocks := min(overlap.blocks[source] - overlap.gpu_blocks.get(source, 0), blocks):
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
@@ -391,6 +393,8 @@ class Pricing:
             way = transfer_cost(
                 self._cluster_state, pod, decode, moved_tokens, routing.budget_s, prefill.work_s
             )
+            if way and _is_too_slow(routing, way, pod, decode, moved_tokens):
+                return None
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
         duplication_usd = self._memory_usd(
@@ -443,6 +447,14 @@ def prefills_in_place(routing: RoutingRequest, pod: PodState, own_blocks: int) -
 
 def _decodes_soon(pod: PodState) -> bool:
     return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
+
+
+def _is_too_slow(
+    routing: RoutingRequest, way: TransferCost, sender: PodState, receiver: PodState, tokens: int
+) -> bool:
+    """A late request has a loose budget, so it would otherwise wait many seconds on a link that has collapsed."""
+    is_remote = sender.region is not receiver.region
+    return routing.is_late and is_remote and way.seconds > receiver.profile.prefill_s(tokens)
 
 
 def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState) -> bool:
