@@ -1,6 +1,6 @@
 # A stream with several prompts broke with its scheduler (A31)
 
-**Status:** fixed
+**Status:** given up, once an event has been delivered
 
 **Found by:** a model that read the manual
 
@@ -8,8 +8,12 @@
 
 **Cause.** Such a stream has no event ids, and the front did not read a compressed body.
 
-**Fix.** Both send the call again under its key, and pass on only what follows an exact repeat of each choice (`client/repeats.py`). An id for 128 replies would not fit in a header. To split the call at the client would have ended its admission as one. A stock client with no front, or one whose front dies, holds a connection to a dead process, which nothing can continue.
+**Fix.** The front resumes gzipped requests. Both send a stream with several prompts again if it has delivered nothing, and otherwise end it with a true error.
 
-**Test.** `tests/api/test_one_bill.py` and `tests/api/test_repeats.py`.
+**What failed.** For a while both sent it again at any point, and passed on only what followed an exact repeat of each choice. That carried it through every fault on simulated pods. A model that tested it found that the ids changed in mid-stream, and that both tries were billed if the second did not complete: 902 tokens for 500. On engines that do not repeat themselves that would be the usual case, so it was undone. One id for 128 replies would not fit in a header, so a true resume needs a new protocol. To split the call at the client would end its admission as one.
 
-**Cost.** The replies are made twice, and the first tries are waived from the tenant's credit. An engine that does not repeat itself gives `resume_mismatch`. The front parses each body whole.
+A stock client with no front, or one whose front dies, holds a connection to a dead process, which nothing can continue.
+
+**Test.** The last three of `tests/api/test_one_bill.py`. The last is expected to fail.
+
+**Cost.** The front parses each body whole.

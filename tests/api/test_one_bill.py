@@ -7,7 +7,6 @@ import re
 import socket
 from collections import Counter
 from contextlib import closing
-from dataclasses import replace
 
 import httpx2
 import openai
@@ -15,12 +14,11 @@ import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, connect_async
 from lanternfall.front.upstream import Schedulers
-from tests.api.rig import Heard, completion, eventually, expected
+from tests.api.rig import Heard, completion, expected
 from tests.api.test_front import Cutter, post
 from tests.api.test_front import start_front as start_front
 from tests.api.test_one_call import ASK, PATIENT, REPLY, both_clients, call_async, call_sync, text_of
 from tests.api.test_one_call import proxy as proxy
-from tests.api.test_quotas import finish
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -139,36 +137,23 @@ async def test_the_client_leaves_a_frozen_scheduler_for_any_call(site):
             assert (await client.models.list()).data
 
 
-@pytest.fixture
-async def broken_batch(rig, caller):
-    """A stream of two prompts whose scheduler has died, and the one at which it has been sent again."""
-    first, second = [await rig.start(name, stepping=True) for name in "ab"]
-    cutter = Cutter()
-    urls = [await cutter.start(first.url), second.url]
-    with closing(cutter.server):
-        calling = asyncio.create_task(caller(urls, BATCH | {"stream": True}, replace(PATIENT, stagger_s=100)))
-        await eventually(lambda: len(first.core.jobs) == 2 and first.core.last.client.accepted)
-        request_ids, cutter.left_bytes = [each.id for each in first.core.jobs], 1000
-        for _ in range(4):
-            first.core.emit(3)
-        await eventually(lambda: len(second.core.jobs) == 2 and second.core.last.client.accepted)
-        yield calling, second, request_ids + [each.id for each in second.core.jobs]
-
-
-async def test_a_broken_stream_with_several_prompts_goes_on_and_is_billed_once(rig, broken_batch):
-    calling, site, request_ids = broken_batch
-    finish(site)
-    chunks = await calling
+async def test_a_stream_with_several_prompts_that_breaks_before_its_first_event_is_sent_again(proxy, caller):
+    proxy.cut_first_answer(b"data: ")
+    chunks = await caller([proxy.url], BATCH | {"stream": True})
     assert [text_of([each for each in chunks if each.choices[0].index == n]) for n in (0, 1)] == [REPLY] * 2
-    await rig.pass_time(700)
-    assert await waivers_of(rig, site, request_ids) == {False: 2, True: 2}
 
 
-async def test_it_ends_with_an_error_if_its_second_try_differs(broken_batch):
-    calling, site, _ = broken_batch
-    for job in site.core.jobs.values():
-        job.left.reverse()
-    finish(site)
+async def test_one_that_breaks_later_ends_with_an_error_and_adds_no_bill(proxy, caller):
+    proxy.cut_first_answer(b'"finish_reason":"length"')
     with pytest.raises(openai.APIError) as raised:
-        await calling
-    assert raised.value.code == "resume_mismatch"
+        await caller([proxy.url], BATCH | {"stream": True})
+    assert (raised.value.code, proxy.posts) == ("resume_refused", 1) and "proxy" not in raised.value.message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a call has no event ids")
+async def test_the_front_carries_a_stream_with_several_prompts_through_a_broken_connection(site, start_front):
+    cutter = Cutter()
+    front, cutter.left_bytes = await start_front(await cutter.start(site.url)), 2500
+    with closing(cutter.server):
+        response = await post(front, completion(60, prompt=BATCH["prompt"]))
+    assert response.text.endswith("[DONE]\n\n")

@@ -29,7 +29,7 @@ def front(
     ] = False,
     tls: TlsDirectory = None,
 ) -> None:
-    """Stand before the schedulers, and carry any client's reply on when its scheduler is lost."""
+    """Stand before the schedulers, and resume any client's reply to one prompt when its scheduler is lost."""
     import uvloop
 
     from lanternfall.front.server import serve

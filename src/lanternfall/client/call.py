@@ -64,7 +64,6 @@ from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
     Pulse,
     Unanswered,
-    pause_before_repeating_s,
     waits_for_events,
 )
 from lanternfall.client.state import ClientState, call_of
@@ -174,7 +173,7 @@ class Journey:
 
     @property
     def _lacks_ids(self) -> bool:
-        return self.begun and not (self._call.event_id or self._is_batch)
+        return self._sieve.is_last_try if self._is_batch else self.begun and not self._call.event_id
 
     @property
     def _is_too_large(self) -> bool:
@@ -241,7 +240,8 @@ class Journey:
         if self._is_too_large:
             return json_answer(413, error_body(TOO_LARGE_ERROR))
         if self._lacks_ids and self.left_s > 0:
-            return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
+            has = "several prompts" if self._is_batch else "no event ids, which a proxy may have dropped"
+            return httpx2.Response(502, text=f"it has {has}")
         return json_answer(504, error_body(DEADLINE_ERROR))
 
     def may_follow_hint(self, moves: threading.Semaphore) -> bool:
@@ -458,8 +458,8 @@ class Journey:
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
         instance = headers.get("x-lanternfall-instance")
         self._pulse = self._client.pulses.setdefault(instance, Pulse()) if instance else Pulse()
-        if self._is_batch:
-            silence_s = max(silence_s, pause_before_repeating_s(min(self.left_s, self._patience_s)))
+        if self._is_batch:  # To leave would only end it.
+            silence_s = max(silence_s, self.left_s)
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.

@@ -5,17 +5,11 @@ from typing import Any
 
 import httpx2
 
-from lanternfall.client.repeats import Mismatch, RepeatedChoices
-
 # The client knows only what it has received. A scheduler may have sent the whole reply.
 DEADLINE_ERROR = {
     "message": "The whole reply did not arrive within `X-Deadline-Ms`.",
     "code": "deadline_exceeded",
     "request_status": "unknown",
-}
-_MISMATCH_ERROR = {
-    "message": "The stream broke, and a second try did not repeat what had been delivered.",
-    "code": "resume_mismatch",
 }
 TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
 
@@ -114,7 +108,9 @@ class EventSieve:
     """Joins the events of a reply's connections, holding back any that a resume would send again."""
 
     def __init__(self, *, is_batch: bool = False) -> None:
-        self._repeats = RepeatedChoices() if is_batch else None
+        self._is_batch = is_batch
+        # A stream with several prompts has no ids, so it is sent again only until its first event.
+        self.is_last_try = False
         self.event_id = b""  # Where a resume goes on from.
         self.is_over = False
         self.is_spoiled = False
@@ -122,8 +118,6 @@ class EventSieve:
         self.begin_connection(b"")
 
     def begin_connection(self, resumed_from: bytes) -> None:
-        if self._repeats:
-            self._repeats.begin_try()
         self._partial = self._unconfirmed = b""
         self._resumed_from = resumed_from  # Until the first event has shown that it goes on from there.
 
@@ -143,15 +137,9 @@ class EventSieve:
             fields = fields_of(event)
             said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
             failed = is_error(said)
-            if failed and b'"scheduler_draining"' in said:
+            if failed and b'"scheduler_draining"' in said and not self.is_last_try:
                 break  # The response ends here, and so looks like any other that was cut short.
-            if self._repeats and said.startswith(b"{") and not failed:
-                try:
-                    confirmed += self._repeats.new_part(said)
-                except Mismatch:
-                    self.is_over = self.is_spoiled = True
-                    return confirmed + b"data: %b\n\n" % error_body(_MISMATCH_ERROR)
-                continue
+            self.is_last_try |= self._is_batch and bool(said)
             if self._resumed_from and said and not failed:
                 if place_of(event_id) != place_of(self._resumed_from):
                     self.is_over = self.is_spoiled = True

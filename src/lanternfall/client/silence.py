@@ -35,11 +35,6 @@ def is_worth_repeating(worked_s: float, silent_s: float, left_s: float) -> bool:
     return left_s > worked_s and silent_s > min(worked_s, _MAX_PAUSE_S, (left_s - worked_s) / 2)
 
 
-def pause_before_repeating_s(left_s: float) -> float:
-    """For a stream that cannot be resumed. A second try may not match it, so that is the last resort."""
-    return min(_MAX_PAUSE_S, left_s / 2)
-
-
 def waits_for_events(pulse: Pulse, limit_s: float, left_s: float) -> Iterator[float]:
     """The waits that make up one read of a stream."""
     until_s = monotonic() + crowded_out_s(limit_s, left_s)

@@ -21,7 +21,7 @@ from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
-from lanternfall.client.silence import crowded_out_s, is_worth_repeating, pause_before_repeating_s
+from lanternfall.client.silence import crowded_out_s, is_worth_repeating
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
 
@@ -48,7 +48,7 @@ KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of 
 
 class Mode(Enum):
     STREAM = auto()
-    BATCH = auto()  # A stream with several prompts. It is not resumed, but sent again.
+    BATCH = auto()  # A stream with several prompts. It is sent again, but only until its first event.
     WHOLE = auto()  # The client gets one JSON answer, which the front reads as a stream.
     VERBATIM = auto()  # It is not resumed.
 
@@ -132,16 +132,18 @@ class Relay:
         endpoint = endpoints.choose() or await self._schedulers.find(self._deadline_s - _ENDING_S)
         failing_since_s, refusals = 0.0, 0
         while True:
-            progress = self._events.event_id, self._events.next_number
+            event_id = self._events.event_id
             if endpoint:
                 await self._try(endpoint)
             if self._is_done:
                 return None
-            if not self._failures or (self._events.event_id, self._events.next_number) != progress:
+            if not self._failures or self._events.event_id != event_id:
                 self._failures, failing_since_s = 0, monotonic()
             self._failures += 1
             if monotonic() >= self._deadline_s - _ENDING_S:
                 return errors.DEADLINE.for_a_resume() if self._is_accepted else _NO_SCHEDULER
+            if self._events.is_last_try:
+                return _NOT_RESUMED.for_a_resume()
             if self._is_accepted and monotonic() > failing_since_s + self._schedulers.timeouts.outage_s:
                 return _NOT_RESUMED.for_a_resume()
             # A client without the front would wait for a paused scheduler, so silence is no reason to give up.
@@ -288,10 +290,10 @@ class Relay:
         endpoint, left_s = upstream.endpoint, self._deadline_s - now_s
         heard_s = max(upstream.heard_s, endpoint.alive_s)
         is_quiet = now_s - heard_s > self._silence_s
-        if self._mode is not Mode.VERBATIM:
+        if self._mode is not Mode.VERBATIM and not (self._mode is Mode.BATCH and self._has_events):
             is_lost = is_quiet or silent_s > crowded_out_s(self._silence_s, left_s + silent_s)
         else:  # Some routes have no heartbeats, and to leave a reply that has begun would only end it.
-            is_lost = left_s < 0
+            is_lost = left_s < _ENDING_S
         can_go_on = not self._has_events or _resumes_by_itself(self._http)
         if can_go_on and not is_lost and now_s - heard_s > KEEP_ALIVE_S:
             worked_s = 0.0 if self._has_events else heard_s - self._sent_s
@@ -308,8 +310,6 @@ class Relay:
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
         self._silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
-        if self._mode is Mode.BATCH and self._has_events:
-            self._silence_s = max(self._silence_s, pause_before_repeating_s(self._left_s()))
         if self._is_accepted:
             self.on_flow()
             return
