@@ -265,9 +265,9 @@ def replayed(from_chunk, hit_tokens):
     return record, exchange
 
 
-def test_a_replay_has_a_hit_of_its_own_only_from_before_the_first_token():
-    assert not broken(replayed(0, 2)[0])
-    assert broken(replayed(1, 2)[0]) == {outcomes.hit_is_real.__doc__}
+@pytest.mark.parametrize("from_chunk", [0, 1])
+def test_a_replay_has_no_hit_of_its_own(from_chunk):
+    assert broken(replayed(from_chunk, 2)[0]) == {outcomes.hit_is_real.__doc__}
 
 
 @pytest.mark.parametrize("from_chunk", [0, 1])

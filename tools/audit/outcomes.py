@@ -250,15 +250,14 @@ def hit_is_real(record: Record, exchange: Exchange) -> Iterator[str]:
     outcome, first = final_outcome(exchange), exchange.attempts[0]
     if not (outcome and outcome["status"] == "completed"):
         return
-    # A resume from before the first token may compute that again, and then has a true hit of its own.
-    may_differ = [made for made in exchange.attempts if may_not_know_its_hit(exchange, made)]
-    told = [cache_hit(made.usage) for made in exchange.attempts if made.completed and made not in may_differ]
+    completions = [made for made in exchange.attempts if made.completed]
+    told = [
+        hit
+        for made in completions
+        if (hit := cache_hit(made.usage)) is not None or not may_not_know_its_hit(exchange, made)
+    ]
     recorded = cache_hit(outcome["usage"])
-    if may_differ and _steps(outcome, "resumed"):
-        is_agreed = not first.completed or recorded in [*told, *(cache_hit(m.usage) for m in may_differ)]
-    else:
-        is_agreed = recorded in told or not told
-    if len(set(told)) > 1 or not is_agreed:
+    if set(told) - {recorded}:
         yield f"its client heard of hits of {told}, and its usage has {recorded}"
     # A later plan may hit what the request had itself computed.
     if not (first.completed and outcome["plan"] and not outcome["earlier_plans"]):
