@@ -33,6 +33,8 @@ _LONGEST = (
     "test_browser.py",
 )
 
+pytest_plugins = ["tests.expected_failures"]
+
 NEXT_TEST = pytest.StashKey[pytest.Item | None]()
 
 
