@@ -48,7 +48,9 @@ def _lost_an_attempt(client: Client) -> bool:
 def may_time_out(client: Client, reply_tokens: int) -> bool:
     """Whether its last connection had too little time, once its scheduler could reach all that it needed."""
     world, last = client.world, client.connections[-1]
-    if _has_only_a_fast_clock(client) or (not world.repeats and is_checked(last) and is_in_a_gap(client)):
+    if last.is_resume and _has_only_a_fast_clock(world, last.scheduler, client.ended_s):
+        return True
+    if not world.repeats and is_checked(last) and is_in_a_gap(client):
         return True
     strikes = world.witness.between(
         [last.scheduler], world.everyone, last.sent_s - _RECOVERY_S, client.ended_s
@@ -59,13 +61,20 @@ def may_time_out(client: Client, reply_tokens: int) -> bool:
     return client.deadline_s - from_s < _MARGIN_S + reply_tokens * world.token_s
 
 
-def _has_only_a_fast_clock(client: Client) -> bool:
-    """A scheduler that has restarted, and hears no other, cannot tell a fast clock from a late resume."""
-    witness, last, at_s = client.world.witness, client.connections[-1], client.ended_s
-    is_fast = any(from_s <= at_s <= until_s for from_s, until_s in witness.fast_clocks[last.scheduler])
-    peers = set(client.world.schedulers) - {last.scheduler}
-    is_alone = all(witness.between([last.scheduler], [peer], at_s, at_s) for peer in peers)
-    return last.is_resume and is_fast and is_alone and last.scheduler in witness.restarted
+def _has_only_a_fast_clock(world: World, scheduler: str, at_s: float) -> bool:
+    """A scheduler that has restarted, and hears no other, cannot tell that its clock is fast."""
+    witness = world.witness
+    is_fast = any(from_s <= at_s <= until_s for from_s, until_s in witness.fast_clocks[scheduler])
+    is_alone = all(
+        witness.between([scheduler], [peer], at_s, at_s) for peer in {*world.schedulers} - {scheduler}
+    )
+    return is_fast and is_alone and scheduler in witness.restarted
+
+
+def may_settle_late(client: Client) -> bool:
+    """Whether such a clock gave it its deadline."""
+    firsts = [each for each in client.connections if not each.is_resume]
+    return _has_only_a_fast_clock(client.world, firsts[-1].scheduler, client.accepted_s)
 
 
 def is_in_a_gap(client: Client) -> bool:

@@ -241,11 +241,9 @@ async def _story(report: SeedReport, world: World) -> None:
 
 async def _settle(world: World, clients: list[Client]) -> None:
     """Waits until each client has a final answer, or should have."""
-    until_s = (
-        max(max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients)
-        + _SETTLES_WITHIN_S
-        + _GAP_S * bool(world.witness.gaps_s)
-    )
+    deadlines_s = [max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients]
+    gaps_s = world.witness.gaps_s
+    until_s = max(deadlines_s + gaps_s) + _SETTLES_WITHIN_S + _GAP_S * bool(gaps_s)
     while True:
         is_last_try = time.monotonic() >= until_s
         await asyncio.gather(*(client.look_up() for client in clients if not client.is_final))
@@ -269,7 +267,8 @@ async def _check_service(world: World, rng: Random) -> list[str]:
 async def _read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
     """Lets hours pass if it must. It returns every request's answer, since a client never hears of some tries."""
     answers: dict[str, bills.Answer] = {}
-    for skip_s in (0, *_SKIPS_S):
+    may_be_postdated = any(world.witness.fast_clocks[name] for name in world.witness.restarted)
+    for skip_s in (0, *_SKIPS_S * (1 + may_be_postdated)):
         if skip_s:
             world.skip_time(skip_s)
             await asyncio.sleep(_SKIP_TAKES_S)
