@@ -260,7 +260,8 @@ class Faults:
             await asyncio.sleep(0.25)
         if operating.result():
             self._note(f"retires {leaver}", 0)
-            world.witness.gaps_s.append(time.monotonic())
+            # A settler looks at a request again after an eighth of the time that it has waited.
+            world.witness.gaps_s.append(time.monotonic() + world.clock.now_s / 8)
 
     async def _stop_in_order(self, name: str, for_s: float, *, restarts: bool = True) -> None:
         world = self._world
