@@ -19,7 +19,7 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 def pytest_runtest_makereport(
     call: pytest.CallInfo[None],
 ) -> Generator[None, pytest.TestReport, pytest.TestReport]:
-    """A mark would otherwise excuse a cluster that did not start, or a node's exception that is found afterwards."""
+    """A mark would otherwise excuse a cluster that did not start, or a node's exception that is found later."""
     report = yield
     error = call.excinfo and call.excinfo.value
     if hasattr(report, "wasxfail") and (call.when != "call" or isinstance(error, pytest.xfail.Exception)):
