@@ -10,7 +10,7 @@
 
 **Fix.** Rule 4. Such an ending is believed only if the last token is an EOS. Otherwise it is `length` at the limit, and a failed attempt below it. The pod asks the engine once about each last token. Where hidden reasoning hides the token ids too, the engine must answer a probe after the reply, which one that is shutting down cannot.
 
-**What failed.** At first the pod asked about the last token only after the reply. A model that tested the fix showed that an engine which drains gracefully cannot answer then, so a whole reply was lost. The pod now tries the tokens that end the template's turn beforehand.
+**What failed.** At first the pod asked about the last token only after the reply. A model that tested the fix showed that an engine which drains gracefully cannot answer then, so a whole reply was lost. The pod now tries the tokens that end the template's turn beforehand. The probe for hidden reasoning also waited in a full engine's queue, so any later token now does as well.
 
 **Test.** `tests/engine/vllm/test_true_replies.py::test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again`. The stand-in for vLLM had said `abort` there, which is why no test saw it.
 

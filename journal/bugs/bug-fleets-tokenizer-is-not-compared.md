@@ -10,7 +10,7 @@
 
 **Fix.** A pod reports a checksum of the added tokens in its engine's `tokenizer.json`. If the fleet's differ, replies are passed through, so the engine makes their text. A resume is tried both ways, since its scheduler may not have heard from a pod yet.
 
-**What failed, or was rejected.** To refuse the engine would need the checksum in the stored fleet, and would stop a fleet that nearly works at its upgrade. To ask the engine about every token, as `up --engine` does, would take hundreds of calls at each start.
+**What failed, or was rejected.** To refuse the engine would need the checksum in the stored fleet, and would stop a fleet that nearly works at its upgrade. To ask the engine about every token, as `up --engine` does, would take hundreds of calls at each start. A first version missed tokens that only `tokenizer_config.json` adds, and kept the checksum in the pod's stored proof, which lacks it after an upgrade.
 
 **Test.** `tests/engine/vllm/test_whole_identity.py::test_an_engine_with_other_added_tokens_than_the_fleets_makes_its_own_text`.
 

@@ -26,6 +26,6 @@ On vLLM the tester's case now gave the exact reply in two runs of two, after gap
 
 **Cost.** One probe every 6 s or so while the counts are short. Such a stream is tried again after about 10 s.
 
-**Later.** A stream that has begun no longer needs the counts. If it has had no token between two scrapes, the pod sends a probe, and gives the stream up 4 s after the probe's answer. A preempted stream is ahead of the probe in vLLM's queue, so it has had a step by then. `test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue` shows that. For other calls, the wait now begins at the first scrape that counts no request, and not at the third. Their tests have their first limits again, of 9 and 10 s.
+**Later.** A stream that has begun is now watched even while the engine has a queue. A first version dropped the counts too, on the argument that a preempted stream is ahead of the probe. A model that tested it showed that with `--long-prefill-token-threshold` the probe overtakes, so a sound stream was given up. The counts are needed again. `test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue` shows that. For other calls, the wait now begins at the first scrape that counts no request, and not at the third. Their tests have their first limits again, of 9 and 10 s.
 
 **What is left.** A request that has had no token yet, or is an unstreamed passthrough, still waits until the engine has no other request. To send it again beside the first has not been tried. It would take a second reservation of memory, on evidence that a busy engine gives by chance.

@@ -1,6 +1,6 @@
 # An engine's restart hid behind its folder of metrics
 
-**Status:** fixed
+**Status:** fixed in part
 
 **Found by:** a model that tested the connectors on real vLLM
 
@@ -13,3 +13,5 @@
 **Test.** `tests/engine/vllm/test_whole_identity.py::test_a_restart_is_noticed_though_the_engines_metrics_outlast_it`.
 
 **Cost.** An engine with several API servers is examined in full after each absence. Format: the pod's file of proofs gains `began_s`.
+
+**What is left.** A pod that is frozen for the whole of the restart sees no absence.

@@ -70,6 +70,24 @@ async def test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again(rig
             assert whole.response.json()["usage"]["completion_tokens"] == body["max_tokens"]
 
 
+async def test_a_whole_tool_call_with_hidden_reasoning_waits_for_no_slot(rig):
+    del rig.engines[1]
+    rig.set_all(
+        cache_config=GPU_CONFIG,
+        parses_reasoning=True,
+        reply_to=lambda body, _: reply_to(body)[: 30 if "messages" in body else None],
+    )
+    site, (engine,) = await rig.start(), rig.engines
+    rig.set_all(token_s=0.03)
+    await (await site.open(completion(3000))).until(lambda heard: heard.tokens)
+    asking = asyncio.create_task(
+        site.open(AGENT | {"stream": False, "include_reasoning": False}, x_deadline_ms="20000")
+    )
+    await eventually(lambda: len(engine.replies) > 1)
+    engine.slots = asyncio.Semaphore(0)
+    assert '"finish_reason":"tool_calls"' in (await asking).response.text
+
+
 HIDDEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="With no token ids, it may have been aborted."
 )

@@ -216,14 +216,31 @@ def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
     assert heard.is_exact and heard.took_s < 10
 
 
-def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue():
+OTHERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A preempted stream is silent too.")
+
+
+@pytest.mark.parametrize("own_calls", [1, pytest.param(0, marks=OTHERS)])
+def test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue(own_calls):
     async def story(world):
+        world.nodes[world.pods[0]].engine._client.open_calls |= set(range(own_calls))  # In that queue.
         asking = asyncio.create_task(ask(world, [1, 2], 100))
         await lose_the_first_call(world.engines[0], "made_tokens")
         await asyncio.wait([asking], timeout=40)
         return asking.done() and asking.result().is_exact
 
     assert world_of(engine_url(0), token_s=0.05, running=1, waiting=1).run(story)
+
+
+def test_a_stream_that_its_engine_counts_may_be_silent_for_long():
+    async def story(world):
+        asking, engine = asyncio.create_task(ask(world, [1, 2], 100)), world.engines[0]
+        await asyncio.sleep(2)
+        engine.token_s = 20.0  # As while it is preempted, and short prompts pass it.
+        await asyncio.sleep(1)
+        engine.token_s = 0.05
+        return (await asking).is_exact, len(engine.replies)
+
+    assert world_of(engine_url(0), token_s=0.05, running=1).run(story) == (True, 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A call that is queued is silent too.")

@@ -14,6 +14,7 @@ from lanternfall.engine.remote import loaded_files
 from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import launch
+from lanternfall.protocol.added_tokens import added_tokens_checksum
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import added_up
@@ -54,6 +55,15 @@ async def test_a_restart_is_noticed_though_the_engines_metrics_outlast_it(rig):
     assert ["chat template" in each for each in await refusals_in(rig)] == [True]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No call failed, and the metrics are the same.")
+async def test_so_is_one_that_its_pod_slept_through(rig):
+    del rig.engines[1]
+    rig.set_all(started_s=0, times_calls=True)
+    site = await rig.start()
+    rig.set_all(weights=1)
+    assert outcome(await site.run(GREEDY)) != reply_to(GREEDY | {"weights": 1})
+
+
 async def test_engines_do_not_differ_by_the_date_in_their_template_or_by_their_windows(rig):
     vars(rig.engines[0]).update(preamble="It is Saturday, 31 Dec 2033, 11:59 PM.", max_tokens_cap=3000)
     vars(rig.engines[1]).update(
@@ -70,6 +80,21 @@ async def test_each_file_that_an_engine_reads_counts(rig, tmp_path, name):
         vars(engine).update(model_source=source, started_s=time.time())
     await rig.start(config_sha256=digest_of(source, "config.json"))
     assert ["digest" in each for each in await refusals_in(rig)] == [True]
+
+
+def test_a_token_that_only_the_tokenizers_configuration_adds_counts_too(tmp_path):
+    token = {"content": "<answer>", "special": False}
+    plain, listed, both = [
+        added_tokens_checksum(Path(write_model(tmp_path / str(number), files), "tokenizer.json"))
+        for number, files in enumerate(
+            {
+                "tokenizer.json": json.dumps({"added_tokens": own}),
+                "tokenizer_config.json": json.dumps({"added_tokens_decoder": more}),
+            }
+            for own, more in [([], {}), ([], {9: token}), ([token | {"id": 9}], {9: token})]
+        )
+    ]
+    assert plain != listed == both
 
 
 @pytest.mark.parametrize("is_fine_tuned", [True, False])

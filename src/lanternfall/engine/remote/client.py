@@ -3,6 +3,7 @@
 import asyncio
 import os
 import socket
+import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
@@ -22,6 +23,7 @@ from lanternfall.protocol.tokens import GOES_ON
 MAX_REPLY_BYTES = 24 * 2**20
 PROBE_SALT = b"probe"
 JSON_HEADERS = {"Content-Type": "application/json"}
+_COUNT_AGAIN_S = 0.5
 _DEATH_CHECK_S = 0.5
 _ABORT_S = 1.0  # By then an engine that is running has noticed that a request's connection is closed.
 # A machine that vanishes closes no connection. Once it is back it resets these probes, and after two minutes
@@ -210,6 +212,19 @@ class EngineClient(ABC):
     async def has_died(self) -> bool:
         """Whether it has exited, or says that it is dead. One that only does not answer may be paused."""
         return isinstance(await self._health_error(), EngineError)
+
+    async def see_a_later_token(self) -> None:
+        """Raises if it is shutting down. A probe may have to queue, so anybody's token will do."""
+        asked_s, probing = time.monotonic(), asyncio.create_task(self.probe(ask_for_handoff=False))
+        try:
+            counts: set[float] = set()
+            while not (await asyncio.wait([probing], timeout=_COUNT_AGAIN_S))[0]:
+                counts |= {made} if (made := (await self.stats()).made_tokens) else set()
+                if len(counts) > 1 or self.last_token_s > asked_s + _COUNT_AGAIN_S:
+                    return
+            probing.result()
+        finally:
+            probing.cancel()
 
     async def answers_at_once(self) -> bool:
         return await self._health_error() is None

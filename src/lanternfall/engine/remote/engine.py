@@ -213,12 +213,14 @@ class RemoteEngine(Engine[RemoteSequence]):
     def on_return(self, away_s: float) -> None:
         self._silence.on_return(list(self._sequences), away_s)
 
+    def on_no_calls(self) -> None:
+        self._silence.on_no_calls(list(self._sequences))
+
     def on_calls_missing(self) -> None:
         self._silence.on_calls_missing(list(self._sequences))
 
     def on_stats(self, stats: Stats) -> None:
         self.memory.note_stats(stats)
-        self._silence.on_scrape(list(self._sequences) if not self.fault else [])
         self._client.caches_prefixes = stats.caches_prefixes
         self._client.block_tokens = stats.block_tokens
         self._cache_index.capacity_blocks = self.memory.engine_blocks if stats.caches_prefixes else 0

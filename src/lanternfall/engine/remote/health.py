@@ -71,6 +71,9 @@ class Listener(Protocol):
         """It answers again, after that long."""
 
     def on_calls_missing(self) -> None:
+        """It counts fewer requests than it was sent."""
+
+    def on_no_calls(self) -> None:
         """It counts no request, though it was sent some."""
 
     def on_stats(self, stats: Stats) -> None: ...
@@ -198,8 +201,13 @@ class EngineHealth:
 
     def may_be_working_on(self, sent_s: float) -> bool:
         """Whether it is the process that was there then, has requests under way, and misses none of ours."""
-        has_all = bool(self._stats.used) and self._short_scrapes < _SHORT_SCRAPES
+        has_all = bool(self._stats.used) and not self.misses_calls
         return self._mark is not None and self._start_seen_s < sent_s and has_all
+
+    @property
+    def misses_calls(self) -> bool:
+        """Whether it has lately counted fewer requests than it was sent."""
+        return self._short_scrapes >= _SHORT_SCRAPES
 
     @property
     def counts_no_request(self) -> bool:
@@ -332,6 +340,8 @@ class EngineHealth:
         self._short_scrapes = self._short_scrapes + 1 if is_short else 0
         self._empty_scrapes = self._empty_scrapes + 1 if is_short and not sum(counts) else 0
         if self._empty_scrapes % _SHORT_SCRAPES == 1:
+            self._listener.on_no_calls()
+        if is_short and self._short_scrapes % _SHORT_SCRAPES == 0:
             self._listener.on_calls_missing()
 
     async def _examine(self) -> None:

@@ -25,6 +25,7 @@ from lanternfall.engine.remote.evidence import NONE, Evidence
 from lanternfall.engine.remote.identity_records import BASE, Copy, IdentityRecord, IdentityRecords
 from lanternfall.engine.remote.loaded_files import LoadedFiles
 from lanternfall.engine.remote.model_files import Digests
+from lanternfall.protocol.added_tokens import added_tokens_checksum
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.sampling import SamplingDefaults
@@ -62,6 +63,7 @@ class IdentityCheck:
         self._spec = records.spec
         self._files = LoadedFiles(url, backend, records.spec, loaded)
         self._start = Start()
+        self._added_tokens = 0  # As in `ServedModel`.
         self._launch: Launch | None = None  # Of that start, like the next.
         self._exact: dict[str, tuple[float, ...]] = {}  # By adapter, and `BASE`.
         self._shown: dict[str, Evidence] = {}  # By adapter, and `BASE`.
@@ -88,6 +90,9 @@ class IdentityCheck:
         """Digests the model's files and the adapters'. That can take minutes, and asks little of the engine."""
         self._check_served_name(self._client.model)
         folder = self._files.folder_of(BASE)
+        self._added_tokens = (
+            await asyncio.to_thread(added_tokens_checksum, folder / "tokenizer.json") if folder else 0
+        )
         launch = self._launch = (self._start.mark and self._launch) or await self._backend.launch(folder)
         for name in (BASE, *self.adapter_names):
             try:
@@ -165,7 +170,7 @@ class IdentityCheck:
         """Returns digests of which any one, if another engine has it too, shows that the two have one model."""
         names, known = dict.fromkeys((BASE, adapter)), list[object]()
         if self._knows_flags and all(map(self._files.are_proven, names)):
-            known.append([self._flags, *[(self._files.digests(name) or ())[:4] for name in names]])
+            known.append([self._flags, *map(self._files.digests, names)])
         if all(answers := [self._exact.get(name) for name in names]):
             known.append(answers)
         return tuple([sha256(msgspec.json.encode(each)).digest()[:16] for each in known])
@@ -227,9 +232,15 @@ class IdentityCheck:
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
         server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
         is_proven = self._knows_flags and self._files.are_proven(BASE)
-        added = (self._files.digests(BASE) or Digests()).added_tokens
         self.served = ServedModel(
-            self._spec.name, record.identity, repeats_itself, defaults, adapters, is_proven, server, added
+            self._spec.name,
+            record.identity,
+            repeats_itself,
+            defaults,
+            adapters,
+            is_proven,
+            server,
+            self._added_tokens,
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:
@@ -259,6 +270,6 @@ class IdentityCheck:
 
     def _with_digests(self, name: str, shown: Evidence) -> Evidence:
         """Adds what the pod has read without asking the engine."""
-        config, weights, _, others, _ = self._files.digests(name) or Digests()
+        config, weights, _, others = self._files.digests(name) or Digests()
         traits = {f"digest of {pattern}": digest or NONE for pattern, digest in others} | self._flags
         return replace(shown, config_sha256=config, weights_sha256=weights, traits={} if name else traits)

@@ -11,8 +11,6 @@ from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfall.protocol.added_tokens import added_tokens_checksum
-
 _CONFIG_FILES = ("adapter_config.json", "config.json", "generation_config.json")
 _MISTRAL_CONFIG = "params.json"  # vLLM reads it in place of `config.json`.
 # Whatever else an engine may read that can change a reply.
@@ -39,7 +37,6 @@ class Digests(NamedTuple):
     weights_sha256: str = ""
     mistral_config_sha256: str = ""  # Of the configuration together with `params.json`.
     others: tuple[tuple[str, str], ...] = ()  # Each pattern of `_OTHER_FILES`, with the digest of its files.
-    added_tokens: int = 0  # As in `ServedModel`.
 
 
 class _File(NamedTuple):
@@ -68,7 +65,6 @@ class ModelFiles:
                 await self._digest_all(weights),
                 await self._digest_all(config + mistral),
                 tuple([(each, await self._digest_all(others, each)) for each in _OTHER_FILES if weights]),
-                await asyncio.to_thread(added_tokens_checksum, folder / "tokenizer.json") if weights else 0,
             )
             again, changed_s = await asyncio.to_thread(_listed, folder)
         except OSError:

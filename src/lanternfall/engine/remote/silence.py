@@ -28,7 +28,6 @@ class SilenceWatch:
         self._watching: set[asyncio.Task[None]] = set()
         self._patience_s = _UNCOUNTED_SILENCE_S  # With a call that would be silent even if all were well.
         self._patient_until_s = 0.0
-        self._outputs: dict[RemoteSequence, int] = {}  # At the last scrape.
 
     def stop(self) -> None:
         for task in self._watching:
@@ -38,15 +37,11 @@ class SilenceWatch:
         """Watches the requests of an engine that is back. TCP may take as long to deliver again as it was away."""
         self._watch_for_silence(sequences, max(away_s, MIN_REVIVAL_S))
 
-    def on_scrape(self, sequences: list[RemoteSequence]) -> None:
-        """Watches each stream that should have a token at every step, and has had none since the last scrape."""
-        streams = {each: each.outputs for each in sequences if each.is_owed_tokens}
-        silent = [each for each, outputs in streams.items() if self._outputs.get(each) == outputs]
-        self._outputs = streams
-        if silent and not self._watching:
-            self._watch_for_silence(silent, _UNCOUNTED_SILENCE_S)
-
     def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
+        """Watches the streams of an engine that counts fewer requests than it was sent."""
+        self._watch_for_silence([each for each in sequences if each.is_owed_tokens], _UNCOUNTED_SILENCE_S)
+
+    def on_no_calls(self, sequences: list[RemoteSequence]) -> None:
         """Watches the other requests of an engine that counts none, since they may be silent and well.
 
         One may still be only slow on its way there. So the wait grows each time, until it outlasts any such delay.

@@ -343,7 +343,7 @@ class VllmClient(EngineClient):
             return choice.finish_reason
         is_short = len(choice.token_ids) < min(generation.max_tokens, await self.max_reply_tokens())
         if is_short and not any(choice.token_ids):  # They are hidden: see `ReasoningFilter`.
-            await self.probe(ask_for_handoff=False)  # An engine that is shutting down fails this too.
+            await self.see_a_later_token()
             return choice.finish_reason
         if await self._ends_a_reply(choice.token_ids[-1], generation.ignore_eos):
             return choice.finish_reason
