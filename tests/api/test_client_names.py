@@ -120,11 +120,12 @@ def test_a_green_look_up_that_was_cut_off_is_not_waited_for_again(monkeypatch):
     assert time.monotonic() - began_s < 30
 
 
+@pytest.mark.usefixtures("steady_clock")
 def test_the_deadline_covers_a_look_up_by_any_transport(dns, port):
-    dns.takes_s, began_s = 9, time.monotonic()
     with httpx2.HTTPTransport() as own:
+        dns.takes_s, began_s = 9, time.monotonic()
         post(port, deadline_ms=500, inner=httpx2.MockTransport(own.handle_request))
-    assert time.monotonic() - began_s < 9
+    assert time.monotonic() - began_s < 1.5
 
 
 def test_a_name_that_does_not_exist_is_an_error_of_connecting(dns, port):

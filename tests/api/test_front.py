@@ -33,10 +33,10 @@ BODIES = {
 
 @pytest.fixture
 async def start_front(rig):
-    fronts = []
+    fronts, ssl = [], httpx2.create_ssl_context()
 
     async def start(*urls, timeouts=PATIENT):
-        fronts.append(Front(Schedulers([[url] for url in urls], httpx2.create_ssl_context(), timeouts)))
+        fronts.append(Front(Schedulers([[url] for url in urls], ssl, timeouts)))
         return Site(None, None, await fronts[-1].start("127.0.0.1", 0), rig.http)
 
     yield start

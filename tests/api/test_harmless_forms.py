@@ -121,6 +121,12 @@ async def test_a_loosely_typed_value_is_read(site, fields):
     ).status_code == 200
 
 
+@pytest.mark.parametrize("value", ["nan", "inf"])
+def test_a_string_cannot_give_an_engine_a_number_that_json_lacks(value):
+    with pytest.raises(ApiError):
+        read_options(BODY | {"presence_penalty": value}, 1000, has_real_engines=True)
+
+
 OUTSIDE = {"$ref": "urn:other#/a"}
 
 

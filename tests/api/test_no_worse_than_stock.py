@@ -164,7 +164,8 @@ async def test_every_kind_of_call_completes(rig, start_front, monkeypatch, calle
         first, second = [await Path(site).start() for site in sites]
         with closing(first), closing(second):
             FAULTS[fault](first, second)
-            assert gist(await send(caller, [first.url, second.url], name, start_front)) == undisturbed
+            async with asyncio.timeout(90):
+                assert gist(await send(caller, [first.url, second.url], name, start_front)) == undisturbed
 
     monkeypatch.setattr("lanternfall.client.silence._MAX_PAUSE_S", 5.0)
     sites = [await rig.start(name) for name in "ab"]

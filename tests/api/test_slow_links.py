@@ -160,6 +160,7 @@ def test_a_refusal_is_heard_though_the_rest_of_the_upload_is_never_taken(serve, 
 
 
 @both_clients
+@pytest.mark.usefixtures("steady_clock")
 def test_the_time_taken_to_connect_comes_out_of_the_wait_for_a_whole_reply(serve, is_async):
     def connect_slowly(event, info):
         if event.endswith("connect_tcp.complete"):

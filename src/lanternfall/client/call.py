@@ -64,6 +64,7 @@ from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
     Pulse,
     Unanswered,
+    after_silences_s,
     waits_for_events,
 )
 from lanternfall.client.state import ClientState, call_of
@@ -125,7 +126,7 @@ class Journey:
         self._patience_s: float = request.extensions.get("timeout", {}).get("read") or math.inf
         self._patient_until_s = monotonic() + self._patience_s
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
-        self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
+        self._failures = self._timeouts_seen = self._redirects = self._mute_connections = self._silences = 0
         self._failing_since_s, self._short_tries = 0.0, 0  # That time and the next are by the quiet clock.
         self._began_s, self._has_proxy_failed = client.quiet_s, False
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
@@ -453,6 +454,7 @@ class Journey:
             self._patient_until_s = math.inf
         # If only headers come, a proxy may be holding the events back.
         silence_s = self._timeouts.between_bytes_s(seconds_in(headers.get("x-heartbeat-ms")))
+        silence_s = after_silences_s(silence_s, self._silences, self.left_s)
         is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
         if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
@@ -492,6 +494,7 @@ class Journey:
         if self.is_closed:
             return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
+        self._silences += self.fell_silent
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:

@@ -30,6 +30,11 @@ def crowded_out_s(limit_s: float, left_s: float) -> float:
     return max(limit_s, min(limit_s + MAX_CROWDED_OUT_S, left_s / 2))
 
 
+def after_silences_s(limit_s: float, silences: int, left_s: float) -> float:
+    """If a reply falls silent again and again, its path has such gaps, and no resume would ever get past them."""
+    return min(limit_s * 4.0 ** min(max(silences - 1, 0), 3), crowded_out_s(limit_s, left_s))
+
+
 def is_worth_repeating(worked_s: float, silent_s: float, left_s: float) -> bool:
     """Another scheduler would start the call again, so the further it has come, the longer a pause it bears."""
     return left_s > worked_s and silent_s > min(worked_s, _MAX_PAUSE_S, (left_s - worked_s) / 2)

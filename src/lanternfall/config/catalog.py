@@ -111,14 +111,14 @@ def succeeding(old: Fleet, new: Fleet, *, is_running: bool) -> Fleet:
     is_related = is_running or not old.model_named.keys().isdisjoint(new.model_named)
     has_same_frame = old.lineage and new.lineage and old.lineage.frame_digest == new.lineage.frame_digest
     if is_related and has_same_frame and not redefined_models(old, new):
-        return replace(
-            new,
-            lineage=old.lineage,
-            model_digests=_meanings(old) | _meanings(new),
-            removed_models=_removed_models(old, new),
-            alias_splits=_alias_splits(old, new),
-        )
+        new = with_history(old, new)
+        return replace(new, lineage=old.lineage, model_digests=_meanings(old) | _meanings(new))
     return new
+
+
+def with_history(old: Fleet, new: Fleet) -> Fleet:
+    """Returns the new fleet with what the old one's streams and conversations still need."""
+    return replace(new, removed_models=_removed_models(old, new), alias_splits=_alias_splits(old, new))
 
 
 def _removed_models(old: Fleet, new: Fleet) -> tuple[RemovedModel, ...]:

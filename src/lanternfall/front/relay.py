@@ -21,7 +21,7 @@ from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
-from lanternfall.client.silence import crowded_out_s, is_worth_repeating
+from lanternfall.client.silence import after_silences_s, crowded_out_s, is_worth_repeating
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
 
@@ -104,6 +104,7 @@ class Relay:
         self._sent_before = tries_before(http)
         self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._failures = 0  # In a row, with no event between them.
+        self._silences = 0  # In mid-reply.
         self._request_id = ""
         self._headers = b""  # For the client.
         # Of the current try.
@@ -301,6 +302,7 @@ class Relay:
             is_lost = is_outdone and is_worth_repeating(worked_s, now_s - heard_s, left_s)
         if is_lost:
             self._fell_silent = True
+            self._silences += self._has_events
             upstream.abandon()
 
     # What the upstream connection calls.
@@ -309,7 +311,8 @@ class Relay:
         self._end_turn()
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
-        self._silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
+        silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
+        self._silence_s = after_silences_s(silence_s, self._silences, self._left_s())
         if self._is_accepted:
             self.on_flow()
             return

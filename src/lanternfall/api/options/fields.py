@@ -4,6 +4,7 @@ An option is honoured, passed on to a real engine, or refused by name. One that 
 silently ignored.
 """
 
+import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import chain
@@ -26,6 +27,7 @@ NO_SEED = -1  # vLLM treats this as no seed.
 _FREE_LEVELS = 50_000
 
 Limit = Annotated[int, Meta(ge=1)]
+Finite = Annotated[float, Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 
@@ -149,9 +151,9 @@ class RequestOptions(Struct):
     top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] | None = None
     seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | None = None
     # Even their neutral values must reach an engine whose model has other defaults.
-    repetition_penalty: float | None = None
-    presence_penalty: float | None = None
-    frequency_penalty: float | None = None
+    repetition_penalty: Finite | None = None
+    presence_penalty: Finite | None = None
+    frequency_penalty: Finite | None = None
     n: Annotated[int, Meta(ge=1, le=MAX_CHOICES)] = 1
     tools: list[Any] = []
     documents: list[dict[str, str]] = []
