@@ -9,7 +9,7 @@
 **Cause.** Only the records know which attempt made the first token, and a resume did not read them.
 
 **Fix.** What a request needs lasts as long as the request. At its first token such a resume reads the records, and reports
-the hit that will be billed. While another connection is still open on record, or the records are out of reach, the hit is not
+the hit that will be billed. While another resume is still open on record, or the records are out of reach, the hit is not
 known yet, and `null` is the true answer.
 
 **Test.** `test_a_first_plan_gives_its_hit_to_the_resume_that_goes_on_with_it` and those around it, in

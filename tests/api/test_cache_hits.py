@@ -158,8 +158,9 @@ async def test_a_plan_that_has_made_a_token_does(rig, streamed):
     assert await final_hit(site, body, first.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2
 
 
-async def test_a_resume_does_not_guess_a_hit_that_an_open_connection_could_change(rig):
+async def test_so_does_the_plan_of_a_scheduler_that_was_killed(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     body = completion(5, stream_options={"include_usage": True})
     heard = await (await first.open(body)).until(lambda heard: heard.marks)
-    assert (await final_hit(second, body, heard.marks[0][0]))[0] is None
+    rig.kill(first)
+    assert await final_hit(second, body, heard.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2

@@ -36,6 +36,19 @@ def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
         assert is_covered_since(rig, since_ms)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the last pod of a trio closes as it stops."
+)
+def test_nor_does_one_after_the_first_of_two_such_pods_was():
+    with running(one_region(1, 0)) as rig:
+        since_ms, (_, first, second) = rig.now_ms(), planned_trios(rig.fleet)[0].recorders
+        stop(rig, first)
+        rig.wait(5.0)
+        rig.kill(second)
+        rig.start(second)
+        assert is_covered_since(rig, since_ms)
+
+
 def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_it():
     with running(SMALL) as rig:
         earlier = rig.platter(POD).files.copy()

@@ -302,7 +302,7 @@ class Resolver:
             self._stream.fail(errors.MISMATCH)
 
     async def _learn_cache_hit(self) -> None:
-        """An event from before the first token has no hit. The records have it, once every other leg has ended."""
+        """An event from before the first token has no hit. The records have it."""
         outcome = self._stream.outcome
         with suppress(TimeoutError):
             async with asyncio.timeout(min(self._longest_view_s(), self._left_s / 2)):

@@ -95,9 +95,9 @@ def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> At
 
 
 def settled_hit(facts: list[Fact], own: Fact) -> int | None:
-    """Returns the cache hit that will be billed if this resume completes, unless an open leg could change it."""
+    """Returns the cache hit that will be billed if this resume completes, unless another might complete too."""
     others = [leg for leg in legs_of(facts) if leg.leg != own.leg]
-    if not all(leg.ending for leg in others):
+    if any(leg.leg and not leg.ending for leg in others):
         return None
     return outcome([*others, replace(own, ending="completed")]).cached_tokens
 
