@@ -1,6 +1,6 @@
 # A6: A flood of bad input was said to restart a store node
 
-**Status:** no bug
+**Status:** not reproduced, and no bug as described
 
 **Found by:** a model that read the tests
 
@@ -10,6 +10,6 @@
 
 **Fix.** None. The soak was run twice side by side on three busy cores, and once on a single core, and no node restarted. A node that gets no CPU is a paused one, and its restart costs only time.
 
-**Test.** `tests/cluster/test_bad_input.py` fails if any process ends.
+**Test.** `tests/cluster/test_bad_input.py` is the soak.
 
 **Cost.** None.

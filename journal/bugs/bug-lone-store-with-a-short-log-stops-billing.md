@@ -9,7 +9,7 @@
 **Cause.** NATS used the lost numbers again, and the settlers read only past their checkpoints.
 
 **Fix.** At its start, a lone node compares each log with its archive, its settler's checkpoint, and the last number that each running node wrote or read. A log that is short is
-archived, and goes on from a much later number, as after a restore. No number is used twice. While the node runs, its keeper reads its files, and restarts it if they lose anything.
+archived, and goes on from a much later number, as after a restore. No number is used twice. While the node runs, its keeper reads its files, and restarts it if they lose anything. It first has the archive copy what the server still holds. Without that, a model that tested the fix lost a message that the last release had gone on serving. A log whose last record is sound skips no numbers, so only a damaged message that the archive lacks leaves a gap.
 
 The first fix asked no running node, and so missed a loss of the last seconds, which leaves no sign on the disk (rule 4). Skipping numbers at every start was rejected, since each plain restart would then put open requests in doubt.
 

@@ -42,12 +42,6 @@ class BareCluster:
     def start_store(self) -> None:
         self.start("store", "store", "--name=store", f"--state={self.folder / 'store'}")
 
-    def freeze_keeper(self) -> None:
-        """It would end the store's server as soon as a test had deleted a table."""
-        for child in psutil.Process(self.processes["store"].pid).children():
-            if "--name=store" in child.cmdline():
-                child.suspend()
-
     def start(self, name: str, *words: str) -> None:
         with (self.folder / f"{name}.out").open("ab") as output:
             self.processes[name] = subprocess.Popen(self._command(words), stdout=output, stderr=output)
@@ -108,6 +102,13 @@ class BareCluster:
 
     def _command(self, words: tuple[str, ...]) -> list[str]:
         return [sys.executable, "-m", "lanternfall", *words, *self.access]
+
+
+def freeze_keeper(store: subprocess.Popen) -> None:
+    """It would end the store's server as soon as a test had deleted messages."""
+    for child in psutil.Process(store.pid).children():
+        if "--name=store" in child.cmdline():
+            child.suspend()
 
 
 @contextmanager

@@ -42,7 +42,7 @@ from lanternfall.config.settings import Settings, SettingsStatus, model_digest, 
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.store import Table
 from tests.api.rig import tenant
-from tests.cluster.bare import API_KEY, SECRET, BareCluster
+from tests.cluster.bare import API_KEY, SECRET, BareCluster, freeze_keeper
 from tests.cluster.live import eventually, fetch, small_fleet
 
 FLEET = replace(small_fleet(1), stores=1, controllers=0)
@@ -396,7 +396,7 @@ def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first
     bare.node("scheduler", SCHEDULER, "us-east")
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     eventually(lambda: publishing.publish(fleet, access, check=True).members)
-    bare.freeze_keeper()
+    freeze_keeper(bare.processes["store"])
     assert asyncio.run(retry_in_store(access.connection(1), lose, 60))["success"]
     with pytest.raises(InputError, match="must begin with first"):
         publishing.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
@@ -428,7 +428,7 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
     change_store(lambda table: table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(under_up)))
     assert not publishing.publish(FLEET, access, check=True, is_under_up=True).changed_keys
 
-    bare.freeze_keeper()
+    freeze_keeper(bare.processes["store"])
     change_store(lambda table: table.connection.ask(f"$JS.API.STREAM.DELETE.{table.name}", b""))
     monkeypatch.setattr(publishing, "_AWAIT_ELECTION_S", 8)
     with pytest.raises(InputError, match=f"{SCHEDULER} .* --force"):

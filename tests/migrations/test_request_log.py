@@ -29,7 +29,7 @@ from lanternfall.records.usage import Query, export_usage
 from lanternfall.records.verdicts import decode_verdicts
 from lanternfall.runtime.archive import LiveLog, LogReader
 from lanternfall.runtime.store import StoreConnection, Table
-from tests.cluster.bare import free_port_pair
+from tests.cluster.bare import free_port_pair, freeze_keeper
 from tests.migrations.frozen_state import FrozenState
 
 pytestmark = pytest.mark.live
@@ -87,6 +87,7 @@ async def old_store(release, folder):
     with subprocess.Popen(
         [*command, *store.access], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     ) as node:
+        store.node = node
         try:
             async with store.connection.kept():
                 await open_all(store.connection)
@@ -165,6 +166,7 @@ async def test_a_request_whose_acceptance_was_dropped_gets_no_other_answer(tmp_p
         messages = (await live.read(0))[0]
         failed = next(each["id"].encode() for each in store.frozen.requests if each["story"] == "failed")
         accepted = next(each.seq for each in messages if failed in zlib.decompress(each.body))
+        freeze_keeper(store.node)
         await store.connection.ask("$JS.API.STREAM.PURGE.outcomes-1", b'{"seq": %d}' % (accepted + 1))
         assert (await store.migrate(store.disks)).expired >= 1
         verdicts = await store.verdicts()

@@ -17,7 +17,7 @@ from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.server import StoreSite
-from lanternfall.runtime.archive import LEAP, LiveLog, LogReader
+from lanternfall.runtime.archive import LiveLog, LogReader
 from lanternfall.runtime.store import StoreAway, Table
 from tests.cluster.live import eventually, fetch, named, small_fleet
 from tests.cluster.store import test_last_copies
@@ -49,9 +49,9 @@ async def test_a_lone_node_whose_log_has_lost_its_end_uses_no_number_again(start
 @pytest.mark.live
 @pytest.mark.parametrize("is_running", [False, True])
 async def test_nor_does_one_that_has_lost_only_what_no_checkpoint_or_archive_has(start_cluster, is_running):
-    async def last_after(seq):
+    async def last_after(seq, end="last"):
         async with store.at(0) as connection, asyncio.timeout(90):
-            while (last := (await patiently(LiveLog(connection, "records-0").state)).last) <= seq:
+            while (last := getattr(await patiently(LiveLog(connection, "records-0").state), end)) <= seq:
                 await asyncio.sleep(0.1)
         return last
 
@@ -59,10 +59,23 @@ async def test_nor_does_one_that_has_lost_only_what_no_checkpoint_or_archive_has
     kept = await last_after(await last_after(0))
     (block,) = disk.blocks_in(store.disks[0] / "jetstream/$G/streams/records-0")
     kept_bytes = block.stat().st_size
-    await last_after(kept + 3)  # The recorders' marks.
+    seen = await last_after(kept + 3)  # The recorders' marks.
     with nullcontext() if is_running else store.stopped(signal.SIGKILL, 0):
         os.truncate(block, kept_bytes)
-    await last_after(kept + LEAP)
+    await last_after(seen, "first")
+
+
+async def test_a_lone_node_archives_what_its_server_holds_before_it_ends_that(tmp_path, monkeypatch):
+    steps = []
+    monkeypatch.setattr(keeper, "ask_to_flush", AsyncMock(side_effect=lambda *_: steps.append("archive")))
+    files = write(tmp_path, span(1, 3), ROOMY)
+    node = keeper.Keeper(
+        StoreSite("a", 0, "a", "a", "", 0, 0, tmp_path, b"secret"), Reader(tmp_path), os.getppid()
+    )
+    node._connection, node._end_server = AsyncMock(), lambda why: steps.append("end")
+    (files / "0.blk").unlink()
+    await node._keep_looking()
+    assert steps == ["archive", "end"]
 
 
 async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch):

@@ -30,6 +30,7 @@ from lanternfall.cluster.settings.order import (
     is_rival,
     keys_of,
     newer_of,
+    require_known_holders,
     revoking,
     with_common_keys,
     with_tenant_ids,
@@ -152,6 +153,8 @@ class FleetFile:
         is_kept = (
             bool(its_file and self._is_same_file(its_file, last.basis)) and last.serial > self._replaces_up_to
         )
+        if self._saved and not is_kept:  # The first start after a restore goes ahead, with a new tenant.
+            require_known_holders(self._fleet, last, secret)
         fleet, former = with_tenant_ids(last.over(self._fleet) if is_kept else self._fleet, last, secret)
         _require_owner_of_cluster_key(fleet, last)
         fleet = fleet if is_kept else revoking(fleet, revoked, secret)

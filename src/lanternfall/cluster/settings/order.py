@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import with_cluster_key
+from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
     Settings,
@@ -104,6 +105,19 @@ def with_tenant_ids(fleet: Fleet, last: Settings, secret: bytes) -> tuple[Fleet,
     return replace(
         fleet, tenants=tuple(replace(each, generation=its.generation) for each, its in pairs)
     ), former
+
+
+def require_known_holders(fleet: Fleet, last: Settings, secret: bytes) -> None:
+    """After a restore, only the operator knows whether a name with new keys has changed hands."""
+    if last.is_restored:
+        one, other = (
+            with_tenant_ids(fleet, each, secret)[0] for each in (last, replace(last, is_restored=False))
+        )
+        if names := [a.name for a, b in zip(one.tenants, other.tenants, strict=True) if a.id != b.id]:
+            raise InputError(
+                f"the store was restored, and {names[0]} has none of the keys that it had in the backup; first "
+                "publish it with one of those if it is the same customer, or publish without it if it is another"
+            )
 
 
 def revoking(fleet: Fleet, revoked: frozenset[str], secret: bytes) -> Fleet:

@@ -41,6 +41,7 @@ from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
     followed_by,
     keys_of,
+    require_known_holders,
     revoking,
     with_tenant_ids,
 )
@@ -263,6 +264,7 @@ class _Publisher:
             old_fleet = founded(old_fleet, before.model_digest, {old_fleet.default_model.name: meaning})
         is_running = is_under_up or (bool(members) and not self._force)
         fleet = succeeding(old_fleet, self._as_first.layout.fleet, is_running=is_running)
+        require_known_holders(fleet, old, self._access.secret)
         fleet, _ = with_tenant_ids(fleet, old, self._access.secret)
         known = (before if is_under_up else self._as_first).alphabet
         fleet = replace(fleet, alphabets=packed_alphabets(fleet, known))

@@ -24,6 +24,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk, eras, leftovers, quota
+from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
@@ -36,6 +37,7 @@ from lanternfall.runtime.store import DISK_SIZES, StoreAway
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
+_ARCHIVING_S = 10.0
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
 _BEHIND_S = _STALLED_S = 3.0
 _FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
@@ -289,9 +291,21 @@ class Keeper:
             if suspects := self.look():
                 await rest(_LOOK_AGAIN_S)
                 if (suspects := suspects & self.look()) and await self._server_answers():
+                    if not self._site.peers:
+                        await self._archive_what_it_has()
                     self._end_server(f"its copy of {', '.join(sorted(suspects))} has lost messages")
                     return
             await rest(max(_LOOK_S, (time.thread_time() - started_s) / _CPU_SHARE))
+
+    async def _archive_what_it_has(self) -> None:
+        """A lone server's memory may hold the last copy of what its disk has lost."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_ARCHIVING_S):
+                while True:
+                    with suppress(StoreAway):
+                        await ask_to_flush(self._connection, self._site.rank)
+                        return
+                    await rest(_LOOK_AGAIN_S)
 
     async def _server_answers(self) -> bool:
         """One that is frozen denies nothing, and may have been frozen so that its disk can be worked on."""

@@ -81,12 +81,15 @@ def skip_lost_ends(site: StoreSite) -> None:
         archived = site.disk / FOLDER / disk.store_id(site.disk) / name
         spans = filter(None, (Span.named(path.name) for path in archived.glob("*")))
         reached = max([each.get(name, 0) for each in (settled, *witnessed)] + [span.last for span in spans])
+        end = _last_in(folders[name], past_damage=True)
+        # If its end is intact, only the messages that are damaged can be lost.
+        reached, next_seq = (reached, reached + LEAP) if end < reached else (end, end + 1)
         if (last := _last_in(folders[name])) < reached:
             facts = {"stream": name, "first": last + 1, "last": reached}
             log.error("the disk has lost this log's end, so it goes on from a later number", extra=facts)
             with ProcessPoolExecutor(1) as apart:  # This process will fork, so it must not load pyarrow.
-                apart.submit(_archive_the_rest, folders[name], archived, reached).result()
-            next_seqs[name] = reached + LEAP
+                apart.submit(_archive_the_rest, folders[name], archived, reached, next_seq).result()
+            next_seqs[name] = next_seq
     if next_seqs:
         asyncio.run(_go_on_from(site, next_seqs))
 
@@ -106,11 +109,12 @@ async def _ask_members(site: StoreSite, members: Path) -> list[dict[str, int]]:
         return await asyncio.gather(*map(ask, urls))
 
 
-def _last_in(stream: Path) -> int:
+def _last_in(stream: Path, *, past_damage: bool = False) -> int:
     """A file may have only the marks that a purge leaves, which bear the numbers of older messages."""
     last = read_limits(stream).first_seq - 1
     for path in reversed(disk.blocks_in(stream)):
-        records = [record for _, record in disk.intact_in(path, memoryview(path.read_bytes()))]
+        content = memoryview(path.read_bytes())
+        records = [record for _, record in disk.intact_in(path, content, past_damage=past_damage)]
         last = max([last, *(record.seq for record in records)])
         if any(record.is_message for record in records):
             break
@@ -129,7 +133,7 @@ def _settled(usage: Path) -> dict[str, int]:
     return {name: checkpoint_in(bytes(body)).through for name, body in latest.items()}
 
 
-def _archive_the_rest(stream: Path, archived: Path, reached: int) -> None:
+def _archive_the_rest(stream: Path, archived: Path, reached: int, next_seq: int) -> None:
     source, shelf = DiskSource("", stream.parents[2]), Shelf(archived)
     config, had = source.unchecked_config(stream.name) or {}, shelf.accounted_for
     files = FileWriter(shelf, config)
@@ -138,7 +142,7 @@ def _archive_the_rest(stream: Path, archived: Path, reached: int) -> None:
             if without([(message.seq, message.seq)], had):
                 files.append(message)
     files.close()
-    for end in (reached, reached + LEAP - 1):
+    for end in (reached, next_seq - 1):
         for first, last in without([(origin_of(config), end)], shelf.accounted_for):
             shelf.add(Span(first, last, Kind.LOST))
 

@@ -17,8 +17,9 @@ from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.backup import back_up
-from lanternfall.cluster.store.lone_disk import require_whole_streams
+from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
 from lanternfall.cluster.store.restore import restore
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
@@ -280,6 +281,21 @@ async def test_nor_does_it_run_on_a_log_that_has_lost_its_configuration(rig, fau
     fault(rig.disk / "jetstream/$G/streams/records-0")
     with pytest.raises(InputError, match="has lost part of `records-0`"):
         require_whole_streams(rig.disk)
+
+
+async def test_a_lone_node_whose_log_has_a_sound_end_loses_only_the_damaged_message(rig):
+    await rig.create(stream_configs()[0])
+    seqs = [(await rig.connection.ask("records-0.f.0", body))["seq"] for body in (b"one", b"<two>", b"three")]
+    rig.server.kill()
+    rig.server.wait()
+    (block,) = rig.disk.glob("jetstream/*/streams/records-0/msgs/*.blk")
+    flip_a_bit(block, block.read_bytes().index(b"<two>"))
+    await asyncio.to_thread(
+        skip_lost_ends, StoreSite("a", 0, "a", "a", "127.0.0.1", 0, 0, rig.disk, b"secret")
+    )
+    await rig.start_server()
+    assert (await rig.connection.ask("records-0.f.0", b""))["seq"] == seqs[-1] + 1
+    assert [Span.named(path.name).range for path in rig.disk.rglob("*.lost")] == [(seqs[1], seqs[1])]
 
 
 @pytest.mark.parametrize("is_cut_short", [False, True])
