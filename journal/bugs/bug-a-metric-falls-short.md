@@ -1,12 +1,12 @@
 # A metric of requests fell short of the clients' count
 
-**Status:** no bug
+**Status:** not reproduced
 
 **Found by:** the check of clients' records against the promises.
 
 **How it showed.** One counter was once 12 short, in a run with faults whose records were not kept.
 
-**Why it is no bug.** The counters were rewritten since, and the check held in all 68 comparisons of its latest runs. A
+**What was checked.** The counters were rewritten since, and the check held in all 68 comparisons of its latest runs. A
 request is counted only when it can no longer change: a resumable hang-up at its deadline, and a resumed completion once its
 first scheduler has answered, or after three minutes. A scrape before then is short, and a later one is not. We also compared
 three counters with the final answers in 7 runs of the campaign that had no restart. Six agreed. The other was 4 unfinished

@@ -1,6 +1,6 @@
 # A rollback forgot carried requests
 
-**Status:** fixed
+**Status:** fixed, and its cost is given up
 
 **Found by:** a model that tested the fix beside the earlier release.
 
@@ -16,3 +16,6 @@ that time.
 
 **Cost.** That release cannot tell a copy from a repeat. While it settles, an old recorder's disk that ships a dropped request
 of a carried page again would have it billed again.
+
+**What is given up.** That release knows a settled request only by its verdict, and to keep those would keep the room that the
+archive needs. A repeat takes an old disk as well, and the loss did not. The test after the one above is expected to fail.

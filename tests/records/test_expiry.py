@@ -177,7 +177,7 @@ async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(
     def decode_as_before(body):
         return [replace(fact, carried_through=0) for fact in decode_facts(body)]
 
-    await rig.ship(ended(request(1), ending="cancelled"), OLD)
+    await rig.ship(ended(request(1), ending="cancelled"), opened(request(2)), OLD)
     await rig.settle()
     rig.store.wanted_through[0] = wanted = rig.store.end(0)
     await rig.settle()
@@ -186,6 +186,13 @@ async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(
     monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
     monkeypatch.setattr(OpenPage, "from_store", lambda page: OpenPage(*astuple(page)[:6]), raising=False)
     await rig.ship(ended(request(1), leg=7, rank=1))
+    assert await requests_billed(rig) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 cannot tell a repeat from a copy.")
+async def test_that_release_does_not_bill_a_dropped_request_of_the_same_page_again(rig, monkeypatch):
+    await test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch)
+    await rig.ship(OLD)
     assert await requests_billed(rig) == 2
 
 
