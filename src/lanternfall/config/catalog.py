@@ -123,7 +123,11 @@ def with_history(old: Fleet, new: Fleet) -> Fleet:
 
 def _removed_models(old: Fleet, new: Fleet) -> tuple[RemovedModel, ...]:
     offered = {name for model in new.served_models for name in (model.name, *model.adapters)}
-    served = [RemovedModel(model, old.profiles[model.profile_name]) for model in old.served_models]
+    served = [
+        RemovedModel(model, old.profiles[model.profile_name])
+        for model in old.served_models
+        if model.profile_name in old.profiles
+    ]
     known = [*served, *old.removed_models[:_EARLIER_REMOVALS_KEPT]]
     return tuple(each for each in known if not offered >= {each.model.name, *each.model.adapters})
 

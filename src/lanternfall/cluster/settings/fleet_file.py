@@ -36,7 +36,7 @@ from lanternfall.cluster.settings.order import (
     with_tenant_ids,
 )
 from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
-from lanternfall.config.catalog import catalog_of, founded, redefined_models
+from lanternfall.config.catalog import catalog_of, founded, redefined_models, with_history
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
@@ -161,6 +161,8 @@ class FleetFile:
         catalog = catalog_of(self._founded(last, next(iter(earlier_files.values()), None)))
         if is_kept and last.catalog and self._has_same_models(last):
             catalog = last.catalog
+        elif last.catalog:
+            catalog = catalog_of(with_history(last.over(self._fleet), catalog.over(self._fleet)))
         return Settings(
             serial=serial,
             basis=self._basis,
