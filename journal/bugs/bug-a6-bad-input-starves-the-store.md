@@ -1,6 +1,6 @@
 # A6: A flood of bad input was said to restart a store node
 
-**Status:** not reproduced, and no bug as described
+**Status:** open, and not reproduced
 
 **Found by:** a model that read the tests
 
