@@ -25,7 +25,9 @@ def may_mismatch(client: Client) -> bool:
     """Whether its reply had to be made again, by an engine that does not repeat itself."""
     if client.world.repeats:
         return False
-    if client.lied_at is not None or was_overtaken(client) or client.id in client.world.witness.unkept:
+    if client.lied_at is not None or client.id in client.world.witness.unkept:
+        return True
+    if was_overtaken(client) and _was_touched(client):
         return True
     can_go_on = not (client.dialect or client.body.keys() & {"seed", "temperature", "logprobs"})
     if can_go_on and not is_checked(client.connections[-1]):
@@ -43,6 +45,12 @@ def _lost_an_attempt(client: Client) -> bool:
     return any(
         run.is_broken or between([run.pod], schedulers, run.from_s, client.ended_s) for run in client.runs
     )
+
+
+def _was_touched(client: Client) -> bool:
+    world, schedulers = client.world, {each.scheduler for each in client.connections}
+    during = client.connections[0].sent_s, max(client.deadline_s, client.ended_s)
+    return _lost_an_attempt(client) or bool(world.witness.between(schedulers, world.everyone, *during))
 
 
 def may_time_out(client: Client, reply_tokens: int) -> bool:
@@ -95,6 +103,7 @@ def may_have_rival(client: Client) -> bool:
         and client.habit.resumes
         and client.habit is not Habit.OURS
         and len(client.runs) > 1
+        and _was_touched(client)
     )
 
 

@@ -186,10 +186,11 @@ class World:
             return task.result()
 
     def _is_a_bug(self, record: logging.LogRecord) -> bool:
-        """A node rightly logs the error of a disk that is full or stalled."""
+        """A scheduler that stops while it reaches nobody, and cannot write to its disk, rightly says so."""
         disk = self.disks.get((current_host() or self.outside).me.name)
-        is_from_io = record.exc_info and isinstance(record.exc_info[1], OSError)
-        return not (is_from_io and disk and (disk.is_full or disk.is_stalled))
+        return not (
+            record.msg == "some facts could not be saved" and disk and (disk.is_full or disk.is_stalled)
+        )
 
     def _close(self, handler: logging.Handler) -> None:
         logging.root.removeHandler(handler)
