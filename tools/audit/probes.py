@@ -107,11 +107,6 @@ async def lost_endings(traffic: Traffic) -> str | None:
         await asyncio.sleep(first.sent_s + wait_s - monotonic())
         await client.attempt(traffic.site, exchange, traffic.pick(set()), client.bookmarks(first)[-1], None)
         await traffic.look_up(exchange)
-        while (
-            not exchange.lookups[-1].final and monotonic() < exchange.deadline_s + outcomes.REQUEST_LOG_DUE_S
-        ):
-            await asyncio.sleep(1)
-            await traffic.look_up(exchange)
         if not (exchange.ending and exchange.lookups[-1].final):
             return [f"a resume after {wait_s} s got no ending, or no final outcome"]
         await asyncio.sleep(PULSE_GAP_S)  # For the watcher to say whether the machine held anything up.

@@ -28,7 +28,6 @@ from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host
 
 _DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
-_EJECTED_S = 1.0  # The least for which the shipped client avoids a scheduler that has failed it.
 _WATCH_S = 0.05
 _TIMEOUTS = ClientTimeouts()
 _JUST_FROZEN_S = 2.5
@@ -52,8 +51,6 @@ class StrictClient:
     ended_s: float = 0.0
     connection: "tuple[StrictApiServer, Request] | None" = None
     connected_s: float = 0.0
-    let_go_s: float = 0.0
-    let_go_by: "list[StrictApiServer]" = field(default_factory=list)
 
     @property
     def deadline_s(self) -> float:
@@ -134,9 +131,6 @@ class StrictClients:
         ]
         if client.accepted:
             api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
-            # One that has pods only of other models keeps breaking its connection, so a client ejects it.
-            lately = client.let_go_by if self.clock.now_s < client.let_go_s + _EJECTED_S else []
-            api_servers = [each for each in api_servers if lately.count(each) < 2] or api_servers
         elif client.ask.scheduler:
             api_servers = [each for each in api_servers if each.host.me.name == client.ask.scheduler]
         api_servers = [
@@ -283,8 +277,6 @@ class StrictApiServer(ApiServerInterface):
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):
             client.connection = None  # The watch connects it again.
-            client.let_go_by.append(self)
-            client.let_go_s = self._clients.clock.now_s
         self.cancel(request)
 
     def deliver(self, rows: Rows) -> None:

@@ -49,7 +49,7 @@ def _may_start_at(client: Client, starts: set[int]) -> bool:
 def judge(client: Client, *, is_late: bool = False) -> list[str]:
     """`is_late` says that the request had no final answer some seconds after its deadline."""
     breaches = [*_tokens(client), *_ending(client), *_look_ups(client), *_final(client)]
-    if is_late and not excuses.may_settle_late(client):
+    if is_late:
         breaches.append("unsettled: it had no final answer soon after its deadline")
     return breaches
 

@@ -56,8 +56,6 @@ def _was_touched(client: Client) -> bool:
 def may_time_out(client: Client, reply_tokens: int) -> bool:
     """Whether its last connection had too little time, once its scheduler could reach all that it needed."""
     world, last = client.world, client.connections[-1]
-    if last.is_resume and _has_only_a_fast_clock(world, last.scheduler, client.ended_s):
-        return True
     if not world.repeats and is_checked(last) and is_in_a_gap(client):
         return True
     strikes = world.witness.between(
@@ -67,22 +65,6 @@ def may_time_out(client: Client, reply_tokens: int) -> bool:
     if "service_tier" in client.body:  # Deferred work may wait for three quarters of its time.
         from_s = max(from_s, client.accepted_s or client.deadline_s - client.allowed_s / 4)
     return client.deadline_s - from_s < _MARGIN_S + reply_tokens * world.token_s
-
-
-def _has_only_a_fast_clock(world: World, scheduler: str, at_s: float) -> bool:
-    """A scheduler that has restarted, and hears no other, cannot tell that its clock is fast."""
-    witness = world.witness
-    is_fast = any(from_s <= at_s <= until_s for from_s, until_s in witness.fast_clocks[scheduler])
-    is_alone = all(
-        witness.between([scheduler], [peer], at_s, at_s) for peer in {*world.schedulers} - {scheduler}
-    )
-    return is_fast and is_alone and scheduler in witness.restarted
-
-
-def may_settle_late(client: Client) -> bool:
-    """Whether such a clock gave it its deadline."""
-    firsts = [each for each in client.connections if not each.is_resume]
-    return _has_only_a_fast_clock(client.world, firsts[-1].scheduler, client.accepted_s)
 
 
 def is_in_a_gap(client: Client) -> bool:

@@ -10,8 +10,6 @@ from msgspec.structs import replace
 from lanternfall.cluster.handover import interim_name
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import scheduler_names
-from lanternfall.records.roster import listed_trios, retire
-from lanternfall.records.shipping import Shipper
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.emulation.fake_vllm import UNBOUNDED
@@ -22,7 +20,6 @@ from lanternfall_lab.sim.network import Mischief
 _MAX_LATE_S = 3.0
 _DRAIN_S = 3.0  # Beyond the time that streams are given.
 _HEALS_S = 8.0  # For recorders to ship what they hold.
-_RETIRES_AFTER_S = 60.0
 _RESTART_S = 3.0  # From the end of a fault to its node serving again.
 
 Fault = Callable[[float], Awaitable[None]]  # Given how long it lasts.
@@ -39,7 +36,6 @@ class Faults:
         self._has_wrong_clock = False
         self._bad_disk = ""
         self._killed: set[str] = set()  # Each may have a restart still to come.
-        self._crashed: set[str] = set()
         self._doubtful_disks: set[str] = set()  # Each has missed a write, or lost some.
         self._restarted_on_doubtful_disks: set[str] = set()
 
@@ -155,7 +151,6 @@ class Faults:
     def _kill(self, name: str, for_s: float) -> None:
         self._note(f"kills {name}", for_s)
         self._killed.add(name)
-        self._crashed.add(name)
         self._note_restart(name)
         self._world.faults.strike(name, Kill(for_s=for_s))
 
@@ -232,36 +227,6 @@ class Faults:
                 await asyncio.sleep(0.05)
             self._killed.discard(name)
             await self._stop_in_order(name, for_s, restarts=name not in before - after)
-        for trio in planned_trios(old):
-            if not (self._crashed | self._doubtful_disks).isdisjoint(trio.recorders):
-                for name in sorted((before - after).intersection(trio.recorders)):
-                    await self._retire_if_awaited(name)
-
-    async def _retire_if_awaited(self, leaver: str) -> None:
-        """A trio that had a fault may be unable to close. Its operator must then run `recorders --retire`."""
-        world = self._world
-        records = world.records[world.schedulers[0]]
-
-        async def operate() -> bool:
-            await asyncio.sleep(_HEALS_S)
-            listed = [
-                each for each in listed_trios(*await records.marks.coverages()) if leaver in each.recorders
-            ]
-            if not listed:
-                return False
-            await asyncio.sleep(_RETIRES_AFTER_S)
-            await retire(
-                Shipper(records.log), await records.marks.coverages(), [*listed[0].awaited, leaver][0]
-            )
-            return True
-
-        operating = world.host(world.schedulers[0]).loop.create_task(operate())
-        while not operating.done():
-            await asyncio.sleep(0.25)
-        if operating.result():
-            self._note(f"retires {leaver}", 0)
-            # A settler looks at a request again after an eighth of the time that it has waited.
-            world.witness.gaps_s.append(time.monotonic() + world.clock.now_s / 8)
 
     async def _stop_in_order(self, name: str, for_s: float, *, restarts: bool = True) -> None:
         world = self._world
@@ -307,8 +272,6 @@ class Faults:
         error_s = self._rng.choice((0.5, 5, 100, 30_000)) * self._rng.choice((-1, 1))
         self._note(f"sets the clock of {name} wrong by {error_s} s", for_s)
         self._has_wrong_clock = True
-        if error_s > 0:
-            self._world.witness.fast_clocks[name].append((time.monotonic(), time.monotonic() + for_s))
         self._world.set_wall_clock(name, error_s)
         await asyncio.sleep(for_s)
         self._world.set_wall_clock(name, 0.0)

@@ -46,7 +46,6 @@ _TOKEN_S = 0.25
 _MAX_TOKENS = 40
 CALM_EVERY = 11  # Seeds. Such a one has no fault, so nothing excuses an error or a doubt.
 _SETTLES_WITHIN_S = 12.0  # Of a request's deadline.
-_GAP_S = 3.0  # More, after two recorders have restarted on bad disks.
 # A doubt is settled after six hours, and recorders then get ten minutes to ship.
 _SKIPS_S = (7 * 3600, 15 * 60)
 _SKIP_TAKES_S = 5.0
@@ -241,9 +240,7 @@ async def _story(report: SeedReport, world: World) -> None:
 
 async def _settle(world: World, clients: list[Client]) -> None:
     """Waits until each client has a final answer, or should have."""
-    deadlines_s = [max(each.deadline_s, each.accepted_s + each.allowed_s) for each in clients]
-    gaps_s = world.witness.gaps_s
-    until_s = max(deadlines_s + gaps_s) + _SETTLES_WITHIN_S + _GAP_S * bool(gaps_s)
+    until_s = max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S
     while True:
         is_last_try = time.monotonic() >= until_s
         await asyncio.gather(*(client.look_up() for client in clients if not client.is_final))
@@ -267,8 +264,7 @@ async def _check_service(world: World, rng: Random) -> list[str]:
 async def _read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
     """Lets hours pass if it must. It returns every request's answer, since a client never hears of some tries."""
     answers: dict[str, bills.Answer] = {}
-    may_be_postdated = any(world.witness.fast_clocks[name] for name in world.witness.restarted)
-    for skip_s in (0, *_SKIPS_S * (1 + may_be_postdated)):
+    for skip_s in (0, *_SKIPS_S):
         if skip_s:
             world.skip_time(skip_s)
             await asyncio.sleep(_SKIP_TAKES_S)

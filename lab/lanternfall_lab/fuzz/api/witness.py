@@ -52,10 +52,6 @@ class Witness:
         # When a recorder restarted on a disk that cannot be believed, after another of its trio had.
         self.gaps_s: list[float] = []
         self.floods = defaultdict[tuple[str, str], list[Strike]](list)  # By tenant and scheduler.
-        self.fast_clocks = defaultdict[str, list[tuple[float, float]]](
-            list
-        )  # By node: from when, and until when.
-        self.restarted: set[str] = set()
         self.now_s = now_s
 
     def strike(self, parts: Parts, for_s: float = inf) -> Strike:

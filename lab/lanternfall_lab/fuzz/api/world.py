@@ -174,7 +174,6 @@ class World:
         with ExitStack() as stack:
             stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
             logging.root.addHandler(handler := _ExceptionLog(self.errors))
-            handler.addFilter(self._is_a_bug)
             stack.callback(self._close, handler)
             self.emulation = _Emulation(self.cluster, lambda role: partial(self._build, role), _AUDIT_S)
             self.faults = VirtualFaults(self.emulation, self.rng)
@@ -184,13 +183,6 @@ class World:
             if self.errors:
                 raise RuntimeError(self.errors[0])
             return task.result()
-
-    def _is_a_bug(self, record: logging.LogRecord) -> bool:
-        """A scheduler that stops while it reaches nobody, and cannot write to its disk, rightly says so."""
-        disk = self.disks.get((current_host() or self.outside).me.name)
-        return not (
-            record.msg == "some facts could not be saved" and disk and (disk.is_full or disk.is_stalled)
-        )
 
     def _close(self, handler: logging.Handler) -> None:
         logging.root.removeHandler(handler)
@@ -347,7 +339,6 @@ class World:
     def kill(self, name: str, *, silently: bool = False) -> None:
         if name in self.schedulers and self.host(name).alive:
             self._note_losses(name)
-        self.witness.restarted.add(name)
         if name not in self._deaths:
             self._deaths[name] = self.witness.stop([name])
         self._kill(name, silently=silently)
