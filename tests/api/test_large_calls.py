@@ -7,6 +7,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.pod.admission import Admission
 from lanternfall.protocol.serving import DeclineReason
+from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.fuzz.api.world import TENANTS, World
 
 
@@ -50,3 +51,14 @@ def test_a_prompt_that_the_rest_of_its_call_overtakes_waits_for_them(monkeypatch
 def test_a_call_of_which_no_prompt_finds_room_is_refused_at_once(monkeypatch):
     status, after_s = call_with_declines(monkeypatch, lambda number: True)
     assert status == 429 and after_s < 2
+
+
+def test_a_call_that_took_long_to_read_is_not_refused_before_any_pod_has_answered(monkeypatch):
+    def submit_late(scheduler, request):
+        request.arrived_s -= 2
+        submit(scheduler, request)
+
+    submit = Scheduler.submit
+    monkeypatch.setattr(Scheduler, "submit", submit_late)
+    status, _ = call_with_declines(monkeypatch, lambda number: False)
+    assert status == 200

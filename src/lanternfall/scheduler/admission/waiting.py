@@ -22,6 +22,7 @@ from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.policy import REFUSALS, Verdict
 from lanternfall.scheduler.routing.constraints import size_failure
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
+from lanternfall.scheduler.streams.lifecycle import ANSWER_S
 from lanternfall.scheduler.streams.stream import Stream, Wait, Waiting
 
 if TYPE_CHECKING:
@@ -247,6 +248,8 @@ class WaitingRoom:
         if (group := request.group) and group.has_begun:  # All the rest of its call may go before it.
             prefills_s = group.prompts * self._pool.profile.prefill_s(group.tokens // group.prompts)
             stream.waiting.until_s = max(stream.waiting.until_s, stream.limit_s + _LATE_STRETCH * prefills_s)
+        elif group and is_first_time:  # The others' offers may not have been answered yet.
+            stream.waiting.until_s = max(stream.waiting.until_s, self._io.now_s() + ANSWER_S)
         if is_first_time and not self._admission.is_in_debt(stream):
             stream.avoid.clear()
             self._place(stream)
