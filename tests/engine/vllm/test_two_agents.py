@@ -25,7 +25,7 @@ class Site:
         profile = replace(profile, memory_bytes=BLOCKS * BLOCK_TOKENS * profile.kv_bytes_per_token)
         fleet = fleet_of_engines(profile, hands_off=hands_off)
         region = replace(fleet.regions[0], decode_pods=agents, engines=(engine_url(0) + query,) * agents)
-        self.world = World(seed, replace(fleet, regions=(region,)))
+        self.world = World(seed, replace(fleet, regions=(region,), tenants=fleet.tenants[:1]))
         self.world.engines[0].reply_to, self.world.engines[0].token_s = reply_to, TOKEN_S
         self.most_blocks = 0
         self._readers = 0
