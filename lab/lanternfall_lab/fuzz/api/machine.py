@@ -62,6 +62,7 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (time, "time_ns", lambda: int(1e9 * wall_s())),
         (time, "thread_time", lambda: (current_host() or outside).cpu_s),
         (connection, "read_at_s", monotonic_s),
+        (connection, "unread_s", lambda sock: sock.unread_s()),
         (sockets, "unacked_bytes", lambda _: 0),
         (connection, "unsent_bytes", lambda _: 0),
         (sockets, "unsent_bytes", lambda _: 0),

@@ -25,6 +25,7 @@ class Pipe(asyncio.Transport):
         self._host = host
         self._protocol = protocol
         self._is_closing = False
+        self._unread_s = 0.0
         self.written: list[bytes] = []
 
     @staticmethod
@@ -45,10 +46,15 @@ class Pipe(asyncio.Transport):
     def write(self, data: Any) -> None:
         if not self._is_closing:
             self.written.append(data := bytes(data))
-            self.other._host.loop.call_soon(self.other._receive, data)
+            self.other._host.loop.call_soon(self.other._receive, data, self._host.clock.now_s)
 
-    def _receive(self, data: bytes) -> None:
+    def _receive(self, data: bytes, sent_s: float) -> None:
         if not self._is_closing:
+            if isinstance(
+                self._protocol, HttpConnection
+            ):  # The kernel says how long a paused host left it unread.
+                self._unread_s = self._host.clock.now_s - sent_s
+                self._protocol.before_read()
             self._host.spend(self._host.read_s)
             self._protocol.data_received(data)
 
@@ -70,7 +76,9 @@ class Pipe(asyncio.Transport):
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         if name != "socket" or not isinstance(self._protocol, HttpConnection):
             return default
-        return SimpleNamespace(setsockopt=lambda *_: None, getsockopt=self._tcp_state)
+        return SimpleNamespace(
+            setsockopt=lambda *_: None, getsockopt=self._tcp_state, unread_s=lambda: self._unread_s
+        )
 
     def _tcp_state(self, *_: object) -> bytes:
         return _CLOSE_WAIT if self.other.is_closing() else _ESTABLISHED
