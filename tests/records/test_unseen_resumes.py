@@ -6,9 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.marking import MARK_FILE
+from lanternfall.records.roster import listed_trios
+from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.memory_disk import MemoryDisk
-from tests.records.recorders import FIRST, LAPTOP, SECOND, running
+from tests.records.recorders import FIRST, LAPTOP, SECOND, one_region, running
 from tests.records.test_recorder import FAR, a_resume
+from tests.records.test_regrouping import stop
 
 
 def strand_resumes(rig, count):
@@ -77,3 +80,32 @@ def test_a_scheduler_waits_for_a_trio_that_its_own_fleet_file_lacks():
         rig.cut_off = set()
         rig.wait(10.0)
         assert resume in rig.view(FIRST, resume.request).facts
+
+
+@pytest.mark.parametrize(
+    "loses_a_disk",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="An empty disk closes no trio."
+            ),
+        ),
+    ],
+)
+def test_a_trio_closes_when_its_region_loses_a_scheduler(loses_a_disk):
+    with running(one_region(3, 0)) as rig:
+        first, second, leaver = planned_trios(rig.fleet)[0].recorders
+        rig.fleet = one_region(2, 0)
+        for name in planned_trios(rig.fleet)[0].recorders:
+            if name in rig.hosts:
+                stop(rig, name)
+            if loses_a_disk and name == second:
+                del rig.platters[name]
+            rig.start(name)
+        rig.wait(12.0)
+        stop(rig, leaver)
+        rig.wait(12.0)
+        listed = listed_trios(*rig.finish(first, rig.records[first].marks.coverages()))
+        assert [each for each in listed if leaver in each.recorders] == []
