@@ -1,0 +1,62 @@
+# Excusing only what a fault touched
+
+## The problem
+
+The whole suite passed beside many bugs, partly because the checkers excused too much. In the campaign through the API, one
+scheduler's crash let every request of a run be late or in doubt. An answer in doubt was not compared with what its client had received.
+
+## What we chose
+
+A *witness* notes what really happened: which connections and unsaved facts died with a scheduler, which attempts an engine broke,
+and which nodes could not hear each other when. Each excuse asks it about one request. The simulated wires also keep all that a server wrote, so a
+bill is held between what its client read and what was written to it.
+
+The live audit has no such witness. Its excuses now need a fault on the request's own scheduler at the time in question, or on the store.
+Most narrowed rules have a test with a planted fault that the old rule would have let pass: `tests/lab/fuzz/test_api_excuses.py` and `tests/audit/test_reach_of_faults.py`.
+
+An expected failure must be strict and name its exception, and no mark excuses a fixture. A simulated node's exception used to be
+raised as an `AssertionError`, which any such mark would have excused.
+
+## What it found
+
+- [Tokens were billed to a client that had hung up during a pause](bugs/bug-tokens-after-a-hang-up-in-a-pause-are-billed.md).
+- [A second stop lost unsaved facts](bugs/bug-second-stop-loses-unsaved-facts.md).
+- [A burst stopped a scheduler's event loop](bugs/bug-burst-of-bodies-stops-the-event-loop.md). We first took its `429`s for a tenant's fair debt, and
+  widened our own bound twice before we traced it. The bound is back where it began.
+- A region that lost a scheduler often left its old trio open. [Part of that stays open](bugs/bug-fault-while-trios-change-stops-verdicts.md).
+
+## What we took back
+
+As the new draws failed, we added allowances: for a fast clock, a retired trio, a bad disk's logged error, a slower verdict after a gap, and a
+client that avoids a scheduler. A second reader showed that each was an exemption, and all are gone. So these now fail a seed:
+
+| What fails | What it is |
+|---|---|
+| A fault while trios change | An open bug |
+| A restarted scheduler with a fast clock, which hears no other | An open bug |
+| A scheduler that stops while it is cut off and its disk is stalled | It rightly logs that it could save nothing, and any logged exception fails a seed |
+| A verdict 12 to 15 s after its deadline, after two bad disks | The campaign allows 12 s |
+| In the campaign of the cores, a cut-off region that can decode only another model | Its scheduler lets the stream go, and the campaign's client keeps returning to it |
+
+## What is still excused
+
+- The campaign has no restore, trimming, duplicate name, second wiped disk, front or discovery, and its store loses no write.
+- After two recorders restart on bad disks, any resumable request of that run may be in doubt.
+- The audit cannot see that one request's cache hit is too low. It takes each pod's word for its memory, and looks for leaks only in a run of 600 s.
+  The campaign of the cores checks hits and memory exactly, and looks for anything that a node still holds.
+- The drill compares sums for requests that broke off with no error.
+- A live link meter cannot date the bytes that came during its own stall. In virtual time it is exact.
+
+## Tests that failed now and then
+
+| Test | Cause | What changed |
+|---|---|---|
+| `api/test_flex.py` | A stall of 0.6 s makes the client ask again, and the test counts requests. Pausing the schedulers gave that failure, though we do not know that the earlier one was the same | Its client bears 4 s of silence |
+| `tools.audit.tenants` under load | Its attackers run at a low priority, and in two rounds used up all their time in starting. Two other rounds had late or refused honest requests on oversubscribed cores | An attack is timed from its first connection. Each round says how long the scheduler waited for a core |
+| `audit/test_audit.py`, in the burst | It sent one request for each turn of a starved loop. Beside another audit on four cores, its calm part took over four minutes | It encodes faster, and sends five at a time |
+| The same, in `lost_endings` | One look-up must be final, and waits 6.5 s from the reply's end. On crowded cores 100 verdicts took 0.7 to 3.1 s, so a stall of a few seconds more would fail it. We did not see that happen | A test in virtual time now holds a verdict to 3 s |
+| The same, in `names_its_pods` | A stalled scheduler leaves an attempt running. If a client goes back to it, the check expects another connection's pods | Nothing yet |
+| A run of the suite that was cut off at 100% | Not reproduced | Nothing |
+
+Two planted bugs ran only with `THOROUGH=1`, by a search through seeds. One search took 60 s, and the other found nothing in 100 seeds. Each is now a story with the order of faults that it needs.
+The live drill has its overload and five store nodes again. Hypothesis keeps its fixed examples in CI, and one run of its 30 tests with new ones passed.
