@@ -8,7 +8,7 @@
 
 **Cause.** Each resume got its first event, which counted as a success, and then met the same gap.
 
-**Fix.** From a reply's second silence on, each lengthens its limit four times, by 10 s at most.
+**Fix.** From a reply's second silence on, each lengthens its limit four times, by 5 s at most.
 
 **Test.** The long round trip in `tests/api/test_no_worse_than_stock.py`.
 

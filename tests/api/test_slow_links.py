@@ -311,7 +311,7 @@ def test_some_504s_are_still_the_answer(monkeypatch, why):
 
 @pytest.mark.parametrize(
     ("others_scheduler", "deadline_ms", "borne_s"),
-    [("its own", 600_000, 10.5), ("its own", 3000, 1.5), ("another", 600_000, 0.5), ("", 600_000, 0.5)],
+    [("its own", 600_000, 5.5), ("its own", 3000, 1.5), ("another", 600_000, 0.5), ("", 600_000, 0.5)],
 )
 def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind_a_proxy(
     monkeypatch, others_scheduler, deadline_ms, borne_s

@@ -332,7 +332,7 @@ class Journey:
     def wire_to(self, endpoint: Endpoint, probe: Callable[[Endpoint], HealthProbe]) -> Wire:
         self._sent_s = monotonic()
         waiting = Unanswered(
-            endpoint, self._endpoints, probe, self._sent_s, lambda: self._client.is_link_full
+            endpoint, self._endpoints, probe, self._sent_s, lambda: self._client.is_link_full, self.begun
         )
         return Wire(
             lambda: self.left_s,

@@ -13,6 +13,8 @@ from time import monotonic
 from lanternfall.client.endpoints import Endpoint, Endpoints, HealthProbe
 
 MAX_CROWDED_OUT_S = 10.0
+# Its scheduler may have been told that the connection is dead, and then keeps the reply going for only 10 s.
+_MAX_STREAM_CROWDED_OUT_S = 5.0
 _MIN_UNASKED_S, _MAX_UNASKED_S = 0.4, 2.0  # The silence after which a scheduler is probed.
 _MIN_LOOK_GAP_S = 0.1
 _MAX_PAUSE_S = 60.0
@@ -25,9 +27,9 @@ class Pulse:
     heard_s: float = -math.inf
 
 
-def crowded_out_s(limit_s: float, left_s: float) -> float:
+def crowded_out_s(limit_s: float, left_s: float, more_s: float = _MAX_STREAM_CROWDED_OUT_S) -> float:
     """The longest silence of a connection whose scheduler runs. The connection may be dead, so time is kept."""
-    return max(limit_s, min(limit_s + MAX_CROWDED_OUT_S, left_s / 2))
+    return max(limit_s, min(limit_s + more_s, left_s / 2))
 
 
 def after_silences_s(limit_s: float, silences: int, left_s: float) -> float:
@@ -57,11 +59,12 @@ class Unanswered:
     probe: Callable[[Endpoint], HealthProbe]
     sent_s: float
     is_link_full: Callable[[], bool]
+    is_resume: bool = False
 
     def waits(self, limit_s: float, left_s: float) -> Iterator[float]:
         """The waits that make up one read."""
         endpoint, began_s = self.endpoint, monotonic()
-        most_s = began_s + crowded_out_s(limit_s, left_s)
+        most_s = began_s + crowded_out_s(limit_s, left_s, limit_s if self.is_resume else MAX_CROWDED_OUT_S)
         yield min(limit_s, _MIN_UNASKED_S)
         while True:
             now_s, heard_s = monotonic(), max(began_s, endpoint.alive_s)
