@@ -124,12 +124,17 @@ def test_a_request_that_is_abandoned_after_its_slo_while_it_waits_for_a_pod_coun
         assert scheduler.counters.refused == refused
 
 
-@pytest.mark.parametrize("streams", [1, 3])
-def test_a_very_long_context_fails_over_across_a_narrow_link(streams):
+@pytest.mark.parametrize(("streams", "tokens"), [(1, 900_000), (3, 900_000), (40, 140_000)])
+def test_a_very_long_context_fails_over_across_a_narrow_link(streams, tokens):
     model = Model(name="a", max_context_tokens=2**20)
     quick = {"kv_bytes_per_token": 70_000, "prefill_b_ms": 0.002, "prefill_c_ms": 1e-9}
     rig = Rig(models=(model,), regions=2, decode=1, schedulers=4, gbps=1, **quick)
-    clients = [ask(rig, "a", 900_000, 400, deadline_s=75, scheduler="r0-scheduler-0") for _ in range(streams)]
+    clients = []
+    for _ in range(streams):
+        clients.append(
+            ask(rig, "a", tokens, 400 + 20 * (streams - 1), deadline_s=75, scheduler="r0-scheduler-0")
+        )
+        rig.run_for(0.2)
     rig.run_for(6)
     assert set(map(pod_of, clients)) == {"r0-pod-0"}
     rig.cluster.kill("r0-pod-0")

@@ -82,6 +82,10 @@ class PieceSender:
             self.unfinished[attempt] = pieces
             self._go_on(to, region, attempt, pieces, next(pieces))
 
+    def has_room_at_s(self, region: str) -> float:
+        now_s = self._io.now_s()
+        return max(self._sent_by_s.get(region, now_s) - _QUEUED_S, now_s)
+
     def cancel(self, attempt: int) -> None:
         self.unfinished.pop(attempt, None)
 

@@ -1,7 +1,9 @@
 """Makes one offer in three steps: the stream's constraints, a plan that meets them, and the message to its pods."""
 
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from math import inf
+from typing import NamedTuple
 
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender, for_a_link
@@ -27,6 +29,12 @@ from lanternfall.scheduler.streams.stream import PendingOffer, Stream
 Plans = Callable[[RoutingRequest], Plan | None]
 
 
+class _LongOffer(NamedTuple):
+    stream: Stream
+    pending: PendingOffer
+    pieces: Iterator[Message]
+
+
 class Offers:
     def __init__(self, shared: Shared) -> None:
         self._io = shared.node.io
@@ -37,6 +45,7 @@ class Offers:
         self._lag = shared.lag
         self._hasher = PrefixHasher(shared.node.config.secret)
         self._pieces = PieceSender(shared.node)
+        self._long_offers: defaultdict[str, deque[_LongOffer]] = defaultdict(deque)  # By region.
 
     def make(
         self, stream: Stream, urgency: Urgency, due_s: float, now_s: float, plans: Plans | None = None
@@ -102,7 +111,28 @@ class Offers:
         if not stream.live:
             self._sequencer.expect_by(stream, inf if stream.accepted else pending.due_s)
         wanted = self._while_pending(stream, pending, offer, route, pieces)
-        self._pieces.send(route[0].name, region.spec.name, pending.attempt, wanted)
+        queue = self._long_offers[region.spec.name]
+        queue.append(_LongOffer(stream, pending, wanted))
+        if len(queue) == 1:
+            self._send_next(region.spec.name)
+
+    def _send_next(self, region: str) -> None:
+        """Long offers go one at a time. If they shared a link, none would arrive until nearly all had."""
+        queue = self._long_offers[region]
+
+        def then_the_next(pieces: Iterator[Message]) -> Iterator[Message]:
+            yield from pieces
+            self._io.call_at(self._pieces.has_room_at_s(region), go_on)
+
+        def go_on() -> None:
+            queue.popleft()
+            self._send_next(region)
+
+        while queue and queue[0].stream.pending is not queue[0].pending:
+            queue.popleft()
+        if queue:
+            _, pending, pieces = queue[0]
+            self._pieces.send(pending.plan.route[0].pod, region, pending.attempt, then_the_next(pieces))
 
     def _while_pending(
         self,
