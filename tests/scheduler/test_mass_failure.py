@@ -278,3 +278,28 @@ def test_it_does_if_its_scheduler_only_fell_silent(clients_send_no_text_back, la
     rig.cluster.kill(pod_of(clients[0]))
     rig.finish()
     assert {client.outcome for client in clients} == {"length"} and rig.clients.seen["resumes"] >= 100
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Each asks one full pod after another, with no backoff"
+)
+def test_recoveries_that_must_wait_for_room_make_few_offers():
+    rig = Rig(decode=12, **SLOW_SERVER)
+    for _ in range(60):
+        resume(rig, 10_000)
+    rig.run_for(2)
+    counters = rig.schedulers()[0].counters
+    before = counters.offers
+    rig.run_for(2)
+    assert (counters.offers - before) / 2 / 60 < 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Recoveries go in the order in which they are needed"
+)
+def test_a_short_recovery_is_not_overtaken_by_a_long_one_that_misses_its_deadline_anyway():
+    rig = Rig(decode=1, **SLOW_SERVER)
+    short = resume(rig, 1200, 120, deadline_s=10)
+    long = resume(rig, 6600, 250, deadline_s=10)
+    rig.finish()
+    assert "length" in (short.outcome, long.outcome)

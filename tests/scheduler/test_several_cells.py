@@ -258,3 +258,14 @@ def test_a_stream_leaves_a_crawling_server_for_the_only_other_which_decodes_in_a
     rig.faults.strike(slow, Slow(factor=1000, for_s=inf))
     rig.finish()
     assert (client.outcome, pod_of(client)) == ("length", far)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It hears of a cell only from that cell's schedulers"
+)
+def test_a_scheduler_that_is_cut_off_from_another_cells_schedulers_still_uses_its_pods():
+    rig = cells(2)
+    for other in ("r0-scheduler-1", "r0-scheduler-3"):
+        rig.faults.cut(other, "r0-scheduler-0", inf)
+    rig.run_for(30)
+    assert len(seen_by(scheduler(rig, 0))) == 2 * CELL_PODS
