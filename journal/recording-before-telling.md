@@ -69,4 +69,4 @@ time. The host was busy in the first three of the six runs, and neither commit's
 | Good, of 35,233 requests | 99.87%, 99.98%, 99.97% | 98.94%, 99.99%, 99.73% |
 | Refused | 0, 0, 0 | 225, 0, 44 |
 
-The refusals are new, and were not traced.
+The refusals were [later put down to a shortage of CPU](bugs/bug-busy-machine-refuses-its-load.md).

@@ -1,17 +1,19 @@
 # A flood of long replies keeps the streams that it has begun
 
-**Status:** open
+**Status:** given up
 
 **Found by:** the simulation of floods (K15)
 
 **How it showed.** One tenant filled two pods' memory with long replies in 10 s, and all ten requests of a tenant that came later were refused.
 
-**Cause.** A tenant's share is limited only while another is active, and an accepted stream cannot be taken back.
+**Cause.** A tenant's share was limited only while another was active, and an accepted stream cannot be taken back.
 
-**Fix.** None has landed. One trial refused a tenant's new streams once it had four fifths of the decode pods' room, whenever the fleet has several tenants. That served all ten requests, and the tests of floods and overload passed.
+**Fix.** That case is fixed. Among several tenants, a pod grants one of them no more than 88% of its memory and decode time, by its own account. Servers of a decode pool are packed on purpose, so there the scheduler stops at 80% of the region.
 
-**What failed, or was rejected.** It also refused all 60 short requests of a lone tenant on an idle pod, in `test_other_tenants.py`. The tenant's usage is sampled once a second, so it still counted streams that had just ended. The limit must come from the pod's own account of its memory.
+**What is left.** Replies of unknown length can grow into that room. To reserve all of `max_tokens` would leave pods nearly empty, since most replies end long before it. To take memory back would end accepted streams on engines that cannot repeat them. That part is given up.
 
-**Test.** `tests/scheduler/test_floods.py`, as an expected failure.
+**Test.** `tests/scheduler/test_floods.py`, whose last test is expected to fail.
 
-**Cost.** The trial took a fifth of a lone busy tenant's capacity.
+**Cost.** A lone busy tenant among several loses 7% of a pod's memory and 12% of its decode time, or a fifth of a region's servers. `peak` on 108 simulated servers was 99.4% good, and 99.0% before. `Reply` has a new last field.
+
+**What failed.** A limit from usage that is sampled each second refused short requests on an idle pod. Applying the pods' limit to servers once their region was nearly full kept room on only the last of four.

@@ -1,6 +1,6 @@
 # New: A cut-off region kept a resume that could not catch up in time
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the fix for [a slow pod](bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md)
 
@@ -15,5 +15,4 @@ and did not help: the pods had granted nearly all of the prompt as cached, and t
 
 **Cost.** In the last living region, such a resume starts again every few seconds, until its pods recover or its time is up.
 
-**Known issue.** If a client resumes in a region that is cut off and whose pods are all many times too slow, a long prompt whose reply has no known length (no `ignore_eos` or `min_tokens`), or has little left, is kept there until its first new token and can miss its deadline, so resume in a region that passes `/health`.
-A scheduler cannot tell that from being the last region, where letting go would lose a reply that might have ended in time. That case of the test is expected to fail.
+**The rest (K33).** A resume with no known length was still kept, since a scheduler cannot tell whether its region is the last. Its client can. So such a resume is now sent away for a fifth of its time, or 10 s at most, and is kept if it still comes back. In the last living region that time is lost. Both cases of the test pass.

@@ -1,6 +1,6 @@
 # X17: One tenant's costly text got another refused
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** the outside review of 0.2.0
 
@@ -53,3 +53,5 @@ its fixed receive buffer, the likeliest cause, that gave 73.3 to 79.8% in six (m
 
 **Known issue.** A scheduler that gets only part of a core, and is flooded with connections, serves honest tenants late or
 refuses some of their requests (`429`), so give each scheduler a core of its own and limit new connections in front of it.
+
+**Why the rest is given up (K19).** Until its key is read, an honest connection looks like a hostile one, and accepting and reading it is the cost. Behind a proxy all have one address too. So no rule in the scheduler can prefer the honest ones. `tests/api/test_overload.py` has the expected failure.

@@ -1,0 +1,13 @@
+# A reply that is too long for its deadline is accepted
+
+**Status:** given up
+
+**Found by:** a model that read the manual and the journal (A32)
+
+**How it showed.** A request for 5,000 tokens with `ignore_eos` and 5 s gets `200`, some tokens, and `deadline_exceeded`.
+
+**Cause.** A pod makes that exception on purpose, in `Admission._step_for_deadline_s`.
+
+**What failed.** Refusing it takes one line, and was tried together with [holding every promised step](bug-a11-admission-overbooks-long-replies.md). An idle fleet then answers `429` to a program that asks for as many tokens as fit in a deadline, which the manual has allowed. The fault tests of the deadline's error are such programs, and over 40 of about 2,000 tests failed with both changes. So a fix is possible, but only by breaking that use, and the trial was undone.
+
+**Test.** `tests/scheduler/test_what_can_finish.py::test_a_reply_that_is_too_long_for_its_deadline_is_not_accepted` is expected to fail.
