@@ -54,8 +54,9 @@ client that avoids a scheduler. A second reader showed that each was an exemptio
 | `api/test_flex.py` | A stall of 0.6 s makes the client ask again, and the test counts requests. Pausing the schedulers gave that failure, though we do not know that the earlier one was the same | Its client bears 4 s of silence |
 | `tools.audit.tenants` under load | Its attackers run at a low priority, and in two rounds used up all their time in starting. Two other rounds had late or refused honest requests on oversubscribed cores | An attack is timed from its first connection. Each round says how long the scheduler waited for a core |
 | `audit/test_audit.py`, in the burst | It sent one request for each turn of a starved loop. Beside another audit on four cores, its calm part took over four minutes | It encodes faster, and sends five at a time |
-| The same, in `lost_endings` | One look-up must be final, and waits 6.5 s from the reply's end. On crowded cores 100 verdicts took 0.7 to 3.1 s, so a stall of a few seconds more would fail it. We did not see that happen | A test in virtual time now holds a verdict to 3 s |
-| The same, in `names_its_pods` | A stalled scheduler leaves an attempt running. If a client goes back to it, the check expects another connection's pods | Nothing yet |
+| The same, in `lost_endings` | One look-up must be final, and waits 6.5 s from the reply's end. On crowded cores 100 verdicts took 0.7 to 3.1 s, so a stall of a few seconds more would fail it. We did not see that happen | It asks again only for as long as a scheduler was starved. A test in virtual time holds a verdict to 3 s |
+| The same, in `names_its_pods` | A stalled scheduler leaves an attempt running. If a client goes back to it, the check expects another connection's pods | A resume is held to the pods of the event that it came from |
+| The same, in two probes of the calm cluster | With 40% of the CPU stolen, the watcher measured starvation nearly all the time. Stalled schedulers leave attempts running for a resume, and a reply with a deadline of 3 s did not complete | Nothing |
 | A run of the suite that was cut off at 100% | Not reproduced | Nothing |
 
 Two planted bugs ran only with `THOROUGH=1`, by a search through seeds. One search took 60 s, and the other found nothing in 100 seeds. Each is now a story with the order of faults that it needs.

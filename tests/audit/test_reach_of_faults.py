@@ -1,14 +1,15 @@
 """A fault excuses only the requests that it touched, and only for as long as it lasted."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
-from tests.audit.test_audit import DEADLINE, RESUME_TIMED_OUT, broken, freeze, honest
+from tests.audit.test_audit import DEADLINE, RESUME_TIMED_OUT, broken, freeze, honest, step
 from tests.audit.test_excuses import alone, amend
-from tools.audit import judge, outcomes, sdks, streams
+from tools.audit import judge, outcomes, probes, sdks, streams
 from tools.audit.faults import BLACKOUT
-from tools.audit.record import Attempt, Fault
+from tools.audit.record import Attempt, Fault, Lookup
 
 
 @pytest.mark.parametrize("is_back", [True, False])
@@ -105,3 +106,31 @@ def test_a_request_that_was_sent_to_a_dead_scheduler_is_owed_no_outcome():
     record, exchange = alone("steady", status=None, done=False, closed="broken")
     record.faults, exchange.lookups = [Fault("SIGKILL scheduler", -1, 4, ["a"])], []
     assert not any(outcomes.is_known(record, exchange))
+
+
+@pytest.mark.parametrize(("named", "is_true"), [("d", True), ("other", False)])
+def test_a_resume_that_goes_back_to_an_earlier_connection_has_that_ones_pods(named, is_true):
+    record = honest()
+    (exchange,) = record.exchanges
+    exchange.attempts.insert(1, Attempt("c", 2, exchange.attempts[1].after, 200, closed="left"))
+    timeline = [
+        step("accepted", 0, prefill_pod="p", decode_pod="d"),
+        step("resumed", 2, scheduler="c"),
+        step("moved", 2, scheduler="c", prefill_pod="p", decode_pod="other"),
+        step("resumed", 2.5, scheduler="b"),
+        step("completed", 3, scheduler="b"),
+    ]
+    amend(record, timeline=timeline, decode_pod=named, plan={"prefill_pod": "p", "decode_pod": named})
+    assert any(outcomes.names_its_pods(record, exchange)) != is_true
+
+
+@pytest.mark.parametrize("starved_s", [0, 100])
+async def test_a_verdict_is_asked_for_twice_only_after_starvation(monkeypatch, starved_s):
+    async def look_up(exchange):
+        exchange.lookups.append(Lookup(0, "a", 200, {"final": bool(exchange.lookups)}))
+
+    monkeypatch.setattr(probes, "monotonic", lambda: 200)
+    record, exchange = alone("steady")
+    record.starved, exchange.lookups = {"a": [(0, 0), (200, starved_s)]}, []
+    await probes.look_up_verdict(SimpleNamespace(record=record, look_up=look_up), exchange)
+    assert exchange.lookups[-1].final == bool(starved_s)

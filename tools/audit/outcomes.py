@@ -1,10 +1,12 @@
 """What is promised of the request log, held against what each client saw for itself."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from math import ceil, inf
 
 from tools.audit.causes import PULSE_GAP_S, faults_during, hindered, starved_s, strikes
-from tools.audit.record import Attempt, Exchange, Fault, Json, Record
+from tools.audit.client import bookmarks
+from tools.audit.record import Attempt, Bookmark, Exchange, Fault, Json, Record
 from tools.audit.streams import EXCUSED, delivered, may_not_know_its_hit
 
 REQUEST_LOG_DUE_S = 30  # After the deadline.
@@ -290,12 +292,30 @@ def _pods_of(source: Json) -> tuple[str, str]:
     return source["prefill_pod"], source["decode_pod"]
 
 
-def _placed_completions(timeline: list[Json]) -> list[tuple[Json, Json]]:
-    """Returns each completion, after the last step before it that names pods."""
-    pairs, placed = [], None
+def _planner_of(exchange: Exchange, event: Bookmark) -> str:
+    """Returns the scheduler whose plan an event carries. A resume's opening event repeats an older plan."""
+    for made in reversed(exchange.attempts):
+        if event in bookmarks(made):
+            if not made.after or made.after.tokens < event.tokens:
+                return made.scheduler
+            event = made.after
+    return ""
+
+
+def _placed_completions(exchange: Exchange, timeline: list[Json]) -> list[tuple[Json, Json]]:
+    """Returns each completion, after the step that names its pods. A resume begins with those of its event."""
+    # For each scheduler, those that sent the events which were resumed there, in order.
+    sources = defaultdict[str, list[str]](list)
+    for made in exchange.attempts:
+        if made.after and made.status == 200:
+            sources[made.scheduler].append(_planner_of(exchange, made.after))
+    pairs, placed, placed_by = [], None, dict[str, Json]()
     for step in timeline:
         if "decode_pod" in step:
-            placed = step
+            placed = placed_by[step["scheduler"]] = step
+        elif step["event"] == "resumed" and (senders := sources[step["scheduler"]]):
+            if placed := placed_by.get(senders.pop(0), placed):
+                placed_by[step["scheduler"]] = placed
         elif step["event"] == "completed" and placed:
             pairs.append((placed, step))
     return pairs
@@ -310,7 +330,7 @@ def names_its_pods(record: Record, exchange: Exchange) -> Iterator[str]:
     pods = outcome["prefill_pod"], pod
     if _pods_of(outcome["plan"]) != pods:
         yield f"it names {pods}, unlike {outcome['plan']}"
-    if not (completions := _placed_completions(outcome["timeline"])):
+    if not (completions := _placed_completions(exchange, outcome["timeline"])):
         return
     # A later connection may have had the reply made again. Its pods completed it too.
     if not (named := [(placed, ending) for placed, ending in completions if _pods_of(placed) == pods]):

@@ -8,7 +8,7 @@ from itertools import chain
 from time import monotonic
 
 from tools.audit import client, outcomes
-from tools.audit.causes import PULSE_GAP_S
+from tools.audit.causes import PULSE_GAP_S, starved_s
 from tools.audit.record import Bookmark, Exchange, Json
 from tools.audit.site import COMMAND
 from tools.audit.streams import EXCUSED
@@ -91,6 +91,16 @@ async def disconnects(traffic: Traffic) -> str | None:
     return await leftovers(site, within_s=5)
 
 
+async def look_up_verdict(traffic: Traffic, exchange: Exchange) -> None:
+    """One look-up must do. It is repeated only for as long as the machine kept a scheduler from running."""
+    await traffic.look_up(exchange)
+    record, during = traffic.record, (exchange.attempts[0].closed_s, monotonic())
+    until_s = monotonic() + max((starved_s(record, name, *during) for name in record.starved), default=0)
+    while not exchange.lookups[-1].final and monotonic() < until_s:
+        await asyncio.sleep(min(until_s - monotonic(), 1))
+        await traffic.look_up(exchange)
+
+
 async def lost_endings(traffic: Traffic) -> str | None:
     """A client that loses a reply's end can fetch it until just before the deadline, and the ledger agrees."""
 
@@ -106,7 +116,7 @@ async def lost_endings(traffic: Traffic) -> str | None:
         first.done, first.finish_reason, first.closed = False, None, "broken"
         await asyncio.sleep(first.sent_s + wait_s - monotonic())
         await client.attempt(traffic.site, exchange, traffic.pick(set()), client.bookmarks(first)[-1], None)
-        await traffic.look_up(exchange)
+        await look_up_verdict(traffic, exchange)
         if not (exchange.ending and exchange.lookups[-1].final):
             return [f"a resume after {wait_s} s got no ending, or no final outcome"]
         await asyncio.sleep(PULSE_GAP_S)  # For the watcher to say whether the machine held anything up.
