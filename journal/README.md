@@ -197,6 +197,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
 - [audit-eighth](audit-eighth.md): real machines, and flex work that waits; four faults, of which one made every live server look busy.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
+- [rows-of-the-review](rows-of-the-review.md): what became of each excuse, loosened test, weakened promise and admitted fault of 4dbbd817.
 - [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [a-declared-identity](a-declared-identity.md): a record in the store in place of an election, and digests of the files in place of watching for loads.
@@ -225,7 +226,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [W8: Setting one clock of two moved every deadline](bugs/bug-w8-a-clock-step-moves-deadlines.md)
 - [W9: A scheduler of a newer fleet file was taken for gone](bugs/bug-w9-a-new-scheduler-is-taken-for-gone.md)
 - [W10: A connection that died in silence was billed, and called running](bugs/bug-w10-a-dead-connection-is-billed.md)
-- [W11: The end of a completed reply could not be fetched in the last 1.45 s](bugs/bug-w11-end-of-reply-cannot-be-fetched.md) (**partly fixed**)
+- [W11: The end of a completed reply could not be fetched in the last 1.45 s](bugs/bug-w11-end-of-reply-cannot-be-fetched.md) (**given up for what is left**)
 - [W12: A slow reader lost the end of its reply](bugs/bug-w12-a-slow-reader-is-cut-off.md)
 - [W13: One unstreamed call was completed and billed twice](bugs/bug-w13-unstreamed-call-billed-twice.md)
 - [W14: A stream that the application had closed was resumed](bugs/bug-w14-closed-stream-is-resumed.md)
@@ -251,13 +252,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L9: The last copy of confirmed writes was set aside](bugs/bug-l9-last-copy-set-aside.md)
 - [L10: An expired departure made a whole disk look damaged](bugs/bug-l10-expired-departure.md)
 - [L11: One store node's wrong clock erased outcomes](bugs/bug-l11-a-store-clock-erases-outcomes.md)
-- [L12: A restart left every recent hang-up unknown](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
+- [L12: A restart left every recent hang-up unknown](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md) (**given up for what is left**)
 - [L13: One unreadable file stopped shipping, and then the start](bugs/bug-l13-an-unreadable-file-stops-shipping.md)
 - [L14: The request log did not grow with the fleet](bugs/bug-l14-the-log-does-not-grow.md)
 - [L15: A second store process opened a live disk](bugs/bug-l15-second-store-process.md)
 - [L16: A store node's port was closed while it read its disk](bugs/bug-l16-port-closed-while-reading.md)
 - [L17: One vanished snapshot stopped the store](bugs/bug-l17-lost-snapshot.md)
-- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md) (**open**)
+- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md) (**given up**)
 - [L19: An old store node opened its port before it had caught up](bugs/bug-l19-answers-before-catching-up.md)
 - [L20: A stream that one node had never seen needed an operator](bugs/bug-l20-stream-that-a-node-never-saw.md)
 
@@ -265,7 +266,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [X1: A text part made an engine fetch any URL](bugs/bug-x1-a-text-part-makes-an-engine-fetch.md)
 - [X2: Padding from a stranger froze a node](bugs/bug-x2-padding-freezes-nodes.md)
-- [X3: One long text stalled every engine](bugs/bug-x3-one-tokenize-stalls-every-engine.md) (**partly fixed**)
+- [X3: One long text stalled every engine](bugs/bug-x3-one-tokenize-stalls-every-engine.md) (**given up**)
 - [X4: Unfinished TLS handshakes filled a node's memory](bugs/bug-x4-unfinished-handshakes-fill-memory.md)
 - [X5: Unfinished headers filled any node's memory](bugs/bug-x5-unfinished-headers-fill-memory.md)
 - [X6: Requests with several choices killed every CPU engine](bugs/bug-x6-several-choices-killed-every-engine.md)
@@ -279,7 +280,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X14: `up` let in a key that its fleet file no longer listed](bugs/bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bugs/bug-x15-the-first-key-cannot-be-revoked.md)
 - [X16: One long word kept a tokenizer large](bugs/bug-x16-a-long-word-stays-in-its-tokenizer.md)
-- [X17: One tenant's costly text got another refused](bugs/bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
+- [X17: One tenant's costly text got another refused](bugs/bug-x17-costly-text-gets-others-refused.md) (**given up**)
 - [X18: Deferred work made nginx refuse everybody](bugs/bug-x18-deferred-work-makes-nginx-refuse-all.md)
 - [X19: Forged block hashes crashed a pod's prefix cache](bugs/bug-x19-forged-hashes-spoil-the-prefix-cache.md)
 - [X20: A small tenant's refusals, open routes, salts and memory limits](bugs/bug-x20-small-tenants-rates-salts-and-memory.md)
@@ -296,7 +297,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A8: A resume ended a sampled stream, with every engine well](bugs/bug-a8-sampled-stream-died-on-resume.md)
 - [A9: A sampled stream with no seed died with its engine](bugs/bug-a9-sampled-stream-died-with-its-engine.md) (**partly fixed**)
 - [A10: Replies outgrew the memory, and ended with an error](bugs/bug-a10-full-memory-ended-streams.md)
-- [A11: Admission accepted more long replies than could finish](bugs/bug-a11-admission-overbooks-long-replies.md) (**partly fixed**)
+- [A11: Admission accepted more long replies than could finish](bugs/bug-a11-admission-overbooks-long-replies.md) (**given up**)
 - [A12: Resumes starved behind their own tenant's new requests](bugs/bug-a12-resumes-starve-behind-new-requests.md)
 - [A13: Stalled prefill servers looked idle, and went on granting](bugs/bug-a13-stalled-servers-look-idle.md)
 - [A14: A request that waited at a frozen scheduler got a fresh deadline](bugs/bug-a14-frozen-scheduler-restarts-deadline.md)
@@ -356,20 +357,20 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Beyond a fix
 
-- [H1: Behind two nginx a broken stream ends cleanly](bugs/bug-h1-two-proxies-end-a-stream-cleanly.md) (**partly fixed**)
-- [H2: With one store node dead, restarting another stops all writes](bugs/bug-h2-dead-node-and-a-restart.md) (**open**)
+- [H1: Behind two nginx a broken stream ends cleanly](bugs/bug-h1-two-proxies-end-a-stream-cleanly.md) (**given up**)
+- [H2: With one store node dead, restarting another stops all writes](bugs/bug-h2-dead-node-and-a-restart.md) (**given up**)
 
 ### Found while fixing the others
 
 - [A scheduler that was cut off from its pods hid them from other regions](bugs/bug-new-a-blind-scheduler-hides-its-region.md)
 - [A store node did not notice a checksum that was spoiled as it was written](bugs/bug-new-a-checksum-spoiled-as-it-is-written.md)
-- [A flipped length in a store node's file changed a value, or made up a key](bugs/bug-new-a-flipped-length-passes-the-checksum.md) (**partly fixed**)
+- [A flipped length in a store node's file changed a value, or made up a key](bugs/bug-new-a-flipped-length-passes-the-checksum.md)
 - [A completed reply of a real engine could not be fetched once its pod had forgotten it](bugs/bug-new-a-completed-sample-could-not-be-fetched.md)
 - [One damaged disk wrote its garbage into the healthy store](bugs/bug-new-a-damaged-disk-gives-back-garbage.md)
 - [A completed request's final outcome named no pods](bugs/bug-new-a-completion-without-its-pods.md)
 - [A cut-off region kept its streams for a pod that had all but stopped](bugs/bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
 - [A cut-off region keeps streams that its slow pods cannot finish in time](bugs/bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md)
-- [A cut-off region kept a resume that could not catch up in time](bugs/bug-new-a-cut-off-region-keeps-a-resume.md) (**partly fixed**)
+- [A cut-off region kept a resume that could not catch up in time](bugs/bug-new-a-cut-off-region-keeps-a-resume.md)
 - [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bugs/bug-new-a-dead-kv-event-socket-is-kept.md)
 - [A deposed leader kept a waiting store node out, and stopped writes](bugs/bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bugs/bug-new-a-disk-swapped-twice-hides-a-resume.md)
@@ -380,15 +381,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the store lost its data, pods and schedulers ignored the controller](bugs/bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bugs/bug-new-a-lost-correction-leaves-a-false-hit.md)
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bugs/bug-new-a-lost-probe-keeps-a-link-closed.md)
-- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**partly fixed**)
+- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**given up**)
 - [Restarts in an outage of the store left completions on one disk](bugs/bug-new-a-killed-holder-loses-its-copies.md)
 - [A scheduler that restarted in an outage of the store could log its records twice](bugs/bug-new-a-refill-for-the-last-process.md)
 - [A resumed request became final without its plan, though nothing was lost](bugs/bug-new-a-resume-was-final-before-its-plan.md)
 - [A look-up on a damaged page could hang for ever](bugs/bug-new-a-read-that-never-stops.md)
-- [Losing a region's disks took both copies of a completion](bugs/bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [Losing a region's disks took both copies of a completion](bugs/bug-new-a-regions-disks-take-both-copies.md) (**given up for what is left**)
 - [A reply that was fetched again claimed a hit on its own prefill](bugs/bug-new-a-reply-made-again-hits-its-own-cache.md)
 - [A resume after a failover reported the later attempt's cache hit](bugs/bug-new-a-resume-reports-a-later-hit.md)
-- [A resume waited up to 10 s for the store or a peer](bugs/bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
+- [A resume waited up to 10 s for the store or a peer](bugs/bug-new-a-resume-waited-for-its-trace.md) (**given up**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bugs/bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A pod took a role with less memory while it held more](bugs/bug-new-a-role-with-less-memory.md)
 - [A restart with a slow clock and no store reopened a final request](bugs/bug-new-a-slow-clock-reopens-a-final-request.md)
@@ -418,7 +419,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After an engine paused, a chat showed its reasoning as its content](bugs/bug-new-reasoning-shown-as-content.md)
 - [A revoked key worked for a moment after `up` renamed its regions](bugs/bug-new-renamed-regions-revive-a-key.md)
 - [Under `up`, a restarted node kept its old certificates](bugs/bug-new-restarted-nodes-keep-old-certificates.md)
-- [Two nodes that restarted while the store was away never found each other](bugs/bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
+- [Two nodes that restarted while the store was away never found each other](bugs/bug-new-restarted-nodes-lose-each-other.md)
 - [A resume could be sent other tokens than an earlier connection was](bugs/bug-new-resume-from-an-earlier-event.md)
 - [A revocation waited for the tenants that were added with it](bugs/bug-new-revocation-waits-for-new-tenants.md)
 - [A compare-and-swap that had lost was given back over the one that had won](bugs/bug-new-a-lost-swap-was-given-back.md)
@@ -431,9 +432,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After a restore of the store, a controller that led again forgot another's starts](bugs/bug-new-a-controller-forgot-another-leaders-starts.md)
 - [A scheduler that stops just after losing its trio drops its last ends](bugs/bug-new-a-stop-drops-the-last-ends.md)
 - [`up` does not retire the recorders of an earlier fleet](bugs/bug-new-up-retires-no-trio.md)
-- [A running node whose clock was ahead evicts its replacement](bugs/bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
+- [A running node whose clock was ahead evicts its replacement](bugs/bug-new-a-fast-clock-evicts-a-replacement.md)
 - [A restored store listed nodes at their old addresses for good](bugs/bug-new-a-restored-store-lists-earlier-starts.md)
-- [After a restore of the store, a pod was started twice](bugs/bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
+- [After a restore of the store, a pod was started twice](bugs/bug-new-a-restored-store-starts-a-pod-twice.md) (**given up**)
 - [A store let in a node with another name, count or address](bugs/bug-new-a-store-let-in-a-stranger.md)
 - [`drain` took the last node that streams could use](bugs/bug-new-drain-took-the-last-usable-node.md)
 - [`drain` and `/health` counted a pod that a scheduler had only heard of](bugs/bug-new-drain-trusted-hearsay.md)
@@ -441,9 +442,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One start of `up` with its clock behind brought back a dropped key](bugs/bug-new-a-slow-clock-revived-a-key.md)
 - [`explain` denied a request whose record had expired](bugs/bug-new-explain-denied-an-expired-request.md)
 - [Streams on slow pods were broken again and again while one scheduler was silent](bugs/bug-new-slow-streams-were-let-go-for-nothing.md)
-- [Callers with no secret can make a store node grow](bugs/bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
+- [Callers with no secret can make a store node grow](bugs/bug-new-strangers-at-the-stores-ports.md) (**given up for the port for clients**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bugs/bug-new-empty-or-lent-votes.md)
-- [After a leader was cut off, replacing another disk stopped the store for minutes](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md) (**partly fixed**)
+- [After a leader was cut off, replacing another disk stopped the store for minutes](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)
 - [A store node with a corrupt snapshot on a half-copied disk never came back](bugs/bug-new-a-half-copied-disk-that-cannot-be-read.md)
 - [A node that woke from a long pause logged an exception](bugs/bug-new-an-exception-after-a-long-pause.md)
 - [The Kubernetes job could undo a later publication](bugs/bug-new-the-publish-job-undoes-a-later-publication.md)
@@ -466,12 +467,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A client was held to a reply that its first connection had moved to](bugs/bug-new-a-first-connection-moves-in-a-partition.md)
 - [After hundreds of resumes, a client could void its bill or be sent other tokens](bugs/bug-new-merged-connections-hid-their-replies.md)
 - [Without the store, a failure that was already final named no pods](bugs/bug-new-a-failure-lost-its-pods.md)
-- [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
+- [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**given up for what is left**)
 - [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md)
 - [After a failover, the rest of a tool call's arguments came as text](bugs/bug-new-arguments-became-text.md)
-- [A request whose verdict a restore lacked was billed again](bugs/bug-new-a-lost-verdict-is-billed-again.md) (**partly fixed**)
+- [A request whose verdict a restore lacked was billed again](bugs/bug-new-a-lost-verdict-is-billed-again.md) (**given up for the requests that go free**)
 - [A resume whose claim was lost began another reply](bugs/bug-new-a-lost-claim-began-another-reply.md)
-- [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md)
+- [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md) (**given up for small errors**)
 - [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md)
 - [Two late tries in a partition became the record of a reply that their client never had](bugs/bug-new-two-late-tries.md)
 - [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)
@@ -508,7 +509,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Three nodes gave back the same records, and pushed the first copies out](bugs/bug-new-records-were-given-back-three-times.md)
 - [With a store of one, a flipped bit and a crash made completed replies final as `cancelled`](bugs/bug-new-a-hole-in-the-log-made-a-false-ending.md)
 - [Data that was set aside on every disk was not given back under `up`](bugs/bug-new-set-aside-data-was-not-given-back.md)
-- [A final record said `completed` though its client was told of an error](bugs/bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
+- [A final record said `completed` though its client was told of an error](bugs/bug-new-a-completion-outranked-a-later-error.md) (**given up for what is left**)
 - [A resume was held to a reply that its client had left](bugs/bug-new-a-resume-was-held-to-a-reply-it-had-left.md)
 - [A scheduler that had lost its disk vouched that it took no resume](bugs/bug-new-an-empty-disk-vouched-for-a-bill.md)
 - [A reply's text could differ from the engine's own](bugs/bug-new-text-differed-from-the-engines.md)
@@ -521,12 +522,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bugs/bug-new-a-hand-off-that-cannot-be-fetched.md)
 - [A caller with no key stalled the shipped Envoy](bugs/bug-new-json-stalled-envoy.md)
 - [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bugs/bug-new-our-nginx-answered-http-1-0.md)
-- [Over HTTP/2 behind nginx, too large a body timed out instead of being refused](bugs/bug-new-http-2-hides-a-413.md) (**open**)
+- [Over HTTP/2 behind nginx, too large a body timed out instead of being refused](bugs/bug-new-http-2-hides-a-413.md) (**given up**)
 - [With the SDK's `timeout` set, a call raised seconds after its deadline](bugs/bug-new-the-sdk-slept-through-a-deadline.md)
 - [The blocking client failed once its program's main thread had returned](bugs/bug-new-the-blocking-client-needed-its-main-thread.md)
 - [The shipped client passed on a `finish_reason` twice](bugs/bug-new-the-client-finished-twice.md)
 - [Behind a proxy, the shipped client's own tries got its deferred calls refused](bugs/bug-new-the-clients-tries-got-flex-calls-refused.md)
-- [Behind a proxy, a very slow reader lost the end of its reply](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md) (**partly fixed**)
+- [Behind a proxy, a very slow reader lost the end of its reply](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md)
 - [A restarted pod used KV cache that another adapter had left](bugs/bug-new-a-new-pod-used-a-cache-that-was-given-up.md)
 - [The shipped Envoy's hedge completed one short stream twice](bugs/bug-new-envoys-hedge-completed-twice.md)
 - [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bugs/bug-new-three-small-faults-of-clients.md)
@@ -538,20 +539,20 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One event with over 2 MiB of logprobs broke a stream](bugs/bug-new-one-large-event-broke-a-stream.md)
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bugs/bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [Slow uploads used up the SDK's timeout](bugs/bug-new-slow-uploads-used-up-the-timeout.md)
-- [A slow or shared uplink passed for a scheduler's silence](bugs/bug-new-a-shared-uplink-passed-for-silence.md) (**partly fixed**)
+- [A slow or shared uplink passed for a scheduler's silence](bugs/bug-new-a-shared-uplink-passed-for-silence.md) (**given up**)
 - [Under eventlet, every call with a body over 8 KiB failed](bugs/bug-new-eventlet-failed-long-calls.md)
 - [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bugs/bug-new-tls-tickets-passed-for-an-answer.md)
-- [A busy event loop slowed uploads past their deadlines](bugs/bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
-- [The blocking client waited for DNS past its deadline](bugs/bug-new-a-look-up-outlasted-the-deadline.md) (**partly fixed**)
-- [With slow DNS, the asyncio client found no scheduler](bugs/bug-new-a-look-up-outlasted-every-probe.md) (**partly fixed**)
-- [A full downlink passed for a scheduler's silence](bugs/bug-new-a-full-downlink-passed-for-silence.md) (**partly fixed**)
+- [A busy event loop slowed uploads past their deadlines](bugs/bug-new-a-busy-loop-slowed-uploads.md) (**no bug in what remains**)
+- [The blocking client waited for DNS past its deadline](bugs/bug-new-a-look-up-outlasted-the-deadline.md)
+- [With slow DNS, the asyncio client found no scheduler](bugs/bug-new-a-look-up-outlasted-every-probe.md)
+- [A full downlink passed for a scheduler's silence](bugs/bug-new-a-full-downlink-passed-for-silence.md)
 - [An unstreamed call raised after its deadline](bugs/bug-new-a-whole-reply-raised-after-its-deadline.md)
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bugs/bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bugs/bug-new-stalls-were-waited-out-after-they-ended.md)
-- [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md) (**partly fixed**)
+- [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bugs/bug-new-an-edit-at-the-upgrade-revives-a-key.md)
 - [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bugs/bug-new-a-new-store-took-another-number-of-shards.md)
-- [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bugs/bug-new-publish-stopped-every-scheduler.md) (**partly fixed**)
+- [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bugs/bug-new-publish-stopped-every-scheduler.md)
 - [After the store was made anew, `publish` took another first tenant](bugs/bug-new-a-new-store-took-another-first-tenant.md)
 - [Under `up`, a `publish` soon after the store lost its disks revoked nothing](bugs/bug-new-publish-before-up-had-restored-its-fleet.md)
 - [`status` blamed the secret when every store node that ran was waiting](bugs/bug-new-status-blamed-the-secret.md)
@@ -573,7 +574,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A garbage collection during one scrape got the next refused](bugs/bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bugs/bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
-- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
+- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**given up**)
 - [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md)
@@ -588,7 +589,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Tests took a rightful second ask to render for a fault](bugs/bug-new-a-test-counted-second-asks.md)
 - [A node could go on dialling a dead store node](bugs/bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bugs/bug-new-a-traceback-on-python-3-11-2.md)
-- [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**partly fixed**)
+- [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**given up for what is left**)
 - [A node that lent its vote stalled on a backup with no seal, or deleted it](bugs/bug-new-a-lender-kept-unsealed-data.md)
 - [A resume from the last event lost its count of reasoning tokens](bugs/bug-new-a-resume-lost-its-reasoning-tokens.md)
 - [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md)
@@ -606,20 +607,35 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Found at 4dbbd817, or while fixing those
 
-- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**open**)
-- [A fact that comes after its time was dropped is not billed](bugs/bug-a-late-fact-expires.md) (**open**)
+- [A checked resume times out while the store or a trio is away](bugs/bug-a-checked-resume-needs-every-trio.md) (**given up**)
+- [The error for a deadline can come late](bugs/bug-a-deadlines-error-comes-late.md) (**given up**)
+- [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
+- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up**)
+- [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
-- [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**open**)
-- [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**partly fixed**)
+- [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
+- [A metric of requests fell short of the clients' count](bugs/bug-a-metric-falls-short.md) (**not reproduced**)
+- [A reply on a path with long gaps was resumed for ever](bugs/bug-a-path-with-gaps-is-resumed-for-ever.md)
+- [Metrics count a reply twice if it is fetched again after a restart](bugs/bug-a-refetched-reply-is-counted-twice.md) (**given up**)
+- [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
+- [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**given up for what is left**)
+- [A stream with several prompts broke with its scheduler (A31)](bugs/bug-a-stream-with-several-prompts-breaks.md) (**given up**)
 - [A13: The store went on from two disks that were rolled back together](bugs/bug-a13-two-rolled-back-disks-and-a-third.md)
 - [A18: No metric showed a failed upload](bugs/bug-a18-no-metric-shows-a-failed-upload.md)
 - [A21: One secret authenticates everything](bugs/bug-a21-one-secret-for-everything.md) (**no bug**)
-- [A23: Some of the store's traffic crosses links unpaced](bugs/bug-a23-unpaced-store-traffic.md) (**open**)
-- [A39: A release that cannot adopt the nodes stops the machine](bugs/bug-a39-the-trial-adopts-no-node.md) (**open**)
+- [A23: Some of the store's traffic is not paced](bugs/bug-a23-unpaced-store-traffic.md) (**partly fixed**)
+- [A24: More rented pods than `max_pods` exceeded a link's share](bugs/bug-a24-more-pods-than-quotas.md)
+- [A39: A release that cannot adopt the nodes stops the machine](bugs/bug-a39-the-trial-adopts-no-node.md)
 - [A44: A burst at several schedulers takes several buckets](bugs/bug-a44-a-burst-takes-several-buckets.md) (**open**)
+- [A45: A stream can outlast its scheduler's drain](bugs/bug-a45-a-stream-outlasts-a-drain.md) (**given up**)
+- [A6: A flood of bad input was said to restart a store node](bugs/bug-a6-bad-input-starves-the-store.md) (**open**)
 - [Abandoned calls escaped the limit on tokens](bugs/bug-abandoned-calls-escape-the-token-limit.md)
+- [A tool call that its engine aborted passed as whole](bugs/bug-aborted-tool-call-passes-as-whole.md)
 - [A20: A new tenant inherited a dropped one's bill, records and cache](bugs/bug-added-tenant-inherits-a-dropped-one.md)
 - [Admitted faults of real engines that are no bugs](bugs/bug-admitted-engine-behaviour.md) (**no bug**)
+- [A restarted settler could export no lag](bugs/bug-aged-cluster-never-pages-for-silent-recorders.md)
+- [New weights of an alias moved conversations needlessly](bugs/bug-alias-moves-conversations-needlessly.md)
+- [A seeded, greedy or passed-through reply can fail after its client was away](bugs/bug-an-absent-client-gets-a-mismatch.md) (**given up**)
 - [A completion's ending was sent though its record was only in memory](bugs/bug-an-unsaved-completion-was-sent.md)
 - [Anthropic's SDK lost the token ids of a stop sequence](bugs/bug-anthropic-sdk-skips-token-ids.md)
 - [The archive believed one witness, in three places](bugs/bug-archive-believed-one-witness.md)
@@ -630,6 +646,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Backups stopped after about 47 days](bugs/bug-backups-stop-after-some-weeks.md)
 - [A streamed call with several prompts hung after a loss of packets](bugs/bug-batch-hangs-after-a-network-blip.md)
 - [Our client had a call with several prompts billed twice](bugs/bug-batch-is-billed-twice-by-our-client.md)
+- [Bodies that vLLM reads were called bad JSON](bugs/bug-body-with-a-byte-order-mark-is-refused.md)
+- [On real engines, one tenant's burst stopped a scheduler's event loop](bugs/bug-burst-of-bodies-stops-the-event-loop.md)
+- [A busy machine refused part of a load that it had held](bugs/bug-busy-machine-refuses-its-load.md) (**no bug**)
 - [`cache_domain=null` named a shared cache](bugs/bug-cache-domain-of-no-value-is-shared.md)
 - [The chart could not start data-parallel engines](bugs/bug-chart-cannot-start-data-parallel-engines.md)
 - [The chart failed obscurely on about 2,500 tenants](bugs/bug-chart-fails-on-many-tenants.md)
@@ -639,15 +658,20 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Our client dropped a stream with several prompts at a short pause](bugs/bug-client-drops-a-batch-at-a-short-pause.md)
 - [`client_metadata` was refused](bugs/bug-client-metadata-is-refused.md)
 - [Our client replaced its caller's call key](bugs/bug-client-replaces-the-callers-call-key.md)
+- [The client waited at a frozen scheduler for a call with no heartbeats](bugs/bug-client-waits-at-a-frozen-scheduler.md)
+- [A19: A scheduler that nobody reaches takes a revoked key](bugs/bug-commands-overlook-a-silent-scheduler.md) (**given up for that scheduler itself**)
 - [`usage` and `explain` tried only one region](bugs/bug-commands-try-only-one-region.md)
 - [A crash while a restored store was founded stopped it](bugs/bug-crash-while-founding-stops-store.md)
 - [A stream looked dead while a custom tool's input was made](bugs/bug-custom-tool-input-is-not-streamed.md)
 - [A backup that was cut short restored short bills](bugs/bug-cut-backup-restores-short-bills.md)
+- [A cut between schedulers hides a cell's pods](bugs/bug-cut-between-schedulers-hides-a-cell.md) (**open**)
 - [Two agents promised more KV cache than their engine had](bugs/bug-cut-off-agent-loses-its-claim.md) (**partly fixed**)
+- [A cut-off region refuses the models that it does not run](bugs/bug-cut-off-region-lacks-a-model.md) (**no bug**)
 - [A19: `revoke` overlooked a scheduler that was cut off](bugs/bug-cut-off-scheduler-is-not-named.md)
 - [A tool call that the limit cut passed as complete](bugs/bug-cut-tool-call-passes-as-complete.md)
 - [A node deleted the bucket's good copy of a file that it had found damaged](bugs/bug-damaged-file-is-deleted-from-the-bucket.md)
 - [A flipped bit in an archive's index hid final answers](bugs/bug-damaged-index-hides-final-answers.md)
+- [A bad byte in a recorder's last frame passed for a torn write](bugs/bug-damaged-last-frame-passes-for-torn.md)
 - [A lone store with a damaged table reported no usage](bugs/bug-damaged-lone-store-reports-no-usage.md)
 - [A data-parallel engine passed with old weights](bugs/bug-data-parallel-engine-passes-with-old-weights.md)
 - [A dead machine blocked every upgrade of the engines](bugs/bug-dead-machine-blocks-every-engine-upgrade.md)
@@ -664,13 +688,17 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`drain` called a running pod stopped](bugs/bug-drain-calls-a-running-pod-stopped.md)
 - [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
+- [A recorder that left in good order was still waited for](bugs/bug-drained-pod-leaves-its-trio-short.md) (**given up for the first of two pods in a trio**)
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
-- [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md) (**partly fixed**)
+- [A resume from before the first token reported no cache hit](bugs/bug-early-resume-reports-a-null-hit.md)
+- [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
 - [An engine with another chat template served](bugs/bug-engine-with-another-template-serves.md)
 - [Engines with different parsers served one model](bugs/bug-engine-with-other-parsers-serves.md) (**partly fixed**)
+- [Many equal tenants got a light one refused](bugs/bug-equal-tenants-get-a-light-one-refused.md)
 - [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)
 - [A failed response had no `response.failed`](bugs/bug-failed-response-never-says-failed.md)
+- [A fault while trios change holds up verdicts until the old trio is retired](bugs/bug-fault-while-trios-change-stops-verdicts.md) (**open**)
 - [Running one scheduler fewer blocked verdicts](bugs/bug-fewer-schedulers-block-verdicts.md)
 - [The fleet file merged its tenant with one that `add` had made](bugs/bug-file-merges-its-tenant-with-an-added-one.md)
 - [A final answer stopped being final](bugs/bug-final-answer-stops-being-final.md)
@@ -678,49 +706,65 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The first chat's tools lifted the model's limit on a reply](bugs/bug-first-chats-tools-lift-the-reply-limit.md)
 - [A new cluster's first edit was told that the store had no majority](bugs/bug-first-edit-denies-the-majority.md)
 - [`--first-wins` restored the older of a place's two stores](bugs/bug-first-wins-restores-the-older-store.md)
+- [A fine-tuned model's own tokens were missing from its replies](bugs/bug-fleets-tokenizer-is-not-compared.md)
 - [New requests were taken for expired](bugs/bug-fresh-facts-are-taken-for-expired.md)
 - [The front broke a stream that it could not resume](bugs/bug-front-breaks-a-stream-at-a-pause.md)
 - [The front did not resume a list of one prompt](bugs/bug-front-does-not-resume-a-list-of-one-prompt.md)
+- [The front's own `response.failed` had no id](bugs/bug-front-fails-a-response-with-no-id.md)
 - [The front failed calls that it could repeat](bugs/bug-front-fails-calls-that-it-could-repeat.md)
 - [The front gave up on a slow upload](bugs/bug-front-gives-up-on-a-slow-upload.md)
 - [The front had a call with several prompts billed twice](bugs/bug-front-has-a-batch-billed-twice.md)
 - [The front was silent while it looked for a scheduler](bugs/bug-front-is-silent-while-it-looks-for-a-scheduler.md)
+- [Frozen schedulers elsewhere broke sound streams](bugs/bug-frozen-cell-breaks-sound-streams.md)
 - [A full archive never uploaded after a restart](bugs/bug-full-archive-never-uploads-after-a-restart.md)
 - [A trio that was half retired blocked verdicts](bugs/bug-half-retired-trio-blocks-verdicts.md)
+- [Hang-ups from before a restore waited six hours](bugs/bug-hang-ups-before-a-restore-wait-unseen.md)
 - [Alerts paged for what the fleet does not have](bugs/bug-healthy-fleet-pages-for-a-controller.md)
 - [A reply with hidden reasoning was billed for no tokens](bugs/bug-hidden-reasoning-is-billed-as-nothing.md)
 - [A reply with hidden reasoning was not streamed](bugs/bug-hidden-reasoning-is-not-streamed.md)
-- [A Responses stream repeated its request for each hidden token](bugs/bug-hidden-reasoning-repeats-the-request.md) (**partly fixed**)
+- [A Responses stream repeated its request for each hidden token](bugs/bug-hidden-reasoning-repeats-the-request.md)
 - [An offer of HTTP/2 dropped the query](bugs/bug-http2-offer-drops-the-query.md)
 - [An idle fleet refused a large call however often it was sent](bugs/bug-idle-fleet-refuses-a-batch-for-ever.md)
 - [A JSON fleet file lost the first of two equal keys](bugs/bug-json-fleet-repeated-key-is-dropped.md)
 - [K16: A revoked key worked for a moment during a hand-over](bugs/bug-k16-revoked-key-during-a-hand-over.md)
+- [Nobody saw to an interim scheduler's records](bugs/bug-killed-interim-leaves-requests-unbilled.md)
+- [Idle pods often refused a call of 128 prompts](bugs/bug-large-call-is-often-refused-by-idle-servers.md)
 - [One tenant's large prompts held up others in the late queue](bugs/bug-large-prompts-block-the-late-queue.md)
+- [A resume that was read after its deadline left no record](bugs/bug-late-read-resume-leaves-a-timeout-as-a-hang-up.md)
 - [Messages could lose a later system message](bugs/bug-later-system-message-is-placed-otherwise.md)
-- [The later of two completed tries can be the one that is billed](bugs/bug-later-try-is-billed-and-first-is-waived.md) (**open**)
+- [The later of two completed tries was the one that was billed](bugs/bug-later-try-is-billed-and-first-is-waived.md) (**given up for a region that is cut off for over**)
+- [A scheduler that restarted alone stopped the marks' time](bugs/bug-lone-restarted-scheduler-stops-the-marks.md)
 - [A lone store forgot a log whose configuration had a bad byte](bugs/bug-lone-store-with-a-bad-config-byte-forgets-a-log.md)
 - [A lone store whose log had lost its end stopped billing](bugs/bug-lone-store-with-a-short-log-stops-billing.md)
+- [A long context could not fail over a narrow link](bugs/bug-long-context-cannot-fail-over-a-narrow-link.md)
 - [A conversation over the window could not be counted](bugs/bug-long-conversation-cannot-be-counted.md)
+- [A long overload gave few good replies](bugs/bug-long-overload-leaves-no-bad-state.md) (**no bug**)
 - [A long prompt killed CPU engines that had no prefix cache](bugs/bug-long-prompt-kills-engines-without-a-cache.md)
 - [A long reply could not fail over a narrow link](bugs/bug-long-reply-cannot-fail-over-a-narrow-link.md)
 - [Look-ups expired while two archives had the records](bugs/bug-lookups-expire-while-two-archives-have-them.md)
+- [Loosely typed values were refused](bugs/bug-loosely-typed-values-are-refused.md)
+- [A machine could not rejoin once the first model's tokenizer was gone](bugs/bug-machine-cannot-rejoin-with-another-tokenizer.md)
 - [A machine could not return after a rollout](bugs/bug-machine-cannot-return-after-a-rollout.md) (**partly fixed**)
 - [Messages dropped `is_error`, `input_examples` and `allowed_callers`](bugs/bug-messages-ignores-is-error.md)
+- [Messages judged a chat template by the scheduler's copy](bugs/bug-messages-judges-the-schedulers-template.md)
 - [The metrics counted each connection of a request as an unfinished request](bugs/bug-metrics-count-each-resume-as-a-failed-request.md)
 - [A missing file of a table emptied later backups](bugs/bug-missing-table-file-empties-backups.md)
 - [Mistral's settings escaped the digests](bugs/bug-mistral-settings-escape-the-digests.md)
 - [A limit on a model lapsed in its rollout](bugs/bug-model-limit-lapses-in-a-rollout.md)
 - [A name or a hash could end with a line break](bugs/bug-name-with-a-newline-cannot-be-removed.md)
 - [New: A node could read half of a new pair of certificate files](bugs/bug-new-certificates-read-in-two-halves.md)
+- [A new folder in the chart ended a model's only engine](bugs/bug-new-folder-in-the-chart-stops-serving.md)
+- [Behind nginx or the front, flex work was not deferred](bugs/bug-nginx-stops-flex-work-from-waiting.md)
 - [R6: A node on an IPv6 address crashed](bugs/bug-node-on-ipv6-crashes.md)
 - [Null counts broke typed clients of Responses](bugs/bug-null-cached-tokens-break-responses.md)
 - [One bad file stopped every backup of a lone store](bugs/bug-one-bad-file-stops-backups-of-a-lone-store.md)
-- [One call key bought many samples](bugs/bug-one-call-key-buys-free-samples.md) (**partly fixed**)
+- [One call key bought many samples](bugs/bug-one-call-key-buys-free-samples.md) (**given up**)
 - [One crash of a data-parallel server failed a stream](bugs/bug-one-crash-of-two-ranks-fails-a-stream.md)
 - [One hang-up stopped the archive from dropping anything](bugs/bug-one-hang-up-stops-the-archive-dropping.md)
 - [One large file stopped uploads for good (R10)](bugs/bug-one-large-file-stops-uploads-for-good.md)
 - [One server under two addresses got two pods](bugs/bug-one-server-gets-two-pods.md)
 - [One setting crashed every scheduler at every start](bugs/bug-one-setting-kills-every-scheduler.md)
+- [`s3:/bucket` was taken for a directory](bugs/bug-one-slash-makes-a-bucket-a-directory.md)
 - [One tenant filled the queue of a model with no pod](bugs/bug-one-tenant-fills-a-cold-models-queue.md)
 - [One tenant's grammars could take an engine's whole compiler](bugs/bug-one-tenants-grammars-take-the-compiler.md)
 - [One unanswered upload stopped all others for an hour](bugs/bug-one-unanswered-upload-stops-all-for-an-hour.md)
@@ -729,17 +773,25 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The refusal of a server's tool did not name it](bugs/bug-optional-web-search-refuses-every-turn.md)
 - [Edits that overlapped were told that the store had no majority (R18)](bugs/bug-overlapping-edits-deny-the-majority.md)
 - [An adapter was served after its files were overwritten](bugs/bug-overwritten-adapter-is-served.md)
+- [A path with a last slash got 404](bugs/bug-path-with-a-last-slash-is-refused.md)
+- [A pause failed a stream that had tools and hidden reasoning](bugs/bug-pause-fails-a-stream-with-hidden-reasoning.md)
 - [A paused or lost aggregator refilled token buckets](bugs/bug-paused-scheduler-refills-token-limits.md)
 - [A settler that woke counted verdicts twice in its metrics](bugs/bug-paused-settler-counts-verdicts-twice.md)
+- [A chat with no tools skips the engine's tool parser](bugs/bug-plain-chat-skips-the-tool-parser.md) (**open**)
 - [Pods took keys that a command had revoked](bugs/bug-pod-doors-take-revoked-keys.md)
+- [Streams timed out after a preemption on crowded cores](bugs/bug-preempted-streams-time-out-on-crowded-cores.md)
 - [A rise in spot prices retired a model's last pod](bugs/bug-price-change-retires-a-models-last-pod.md)
 - [A prompt that no pod read was billed](bugs/bug-prompt-that-no-pod-read-is-billed.md)
+- [A prompt that none of its model's pods could hold got 429 for ever](bugs/bug-prompt-too-large-for-its-models-pods.md)
 - [`publish` forgot the options of `up`](bugs/bug-publish-turns-shedding-back-on.md)
 - [Pods ignored a published limit on their memory](bugs/bug-published-memory-limit-is-ignored.md)
 - [Quick replies missed their deadlines from 17 streams on](bugs/bug-quick-replies-miss-deadlines-from-17-streams.md)
+- [Rebuilding an old archive's index would take hours](bugs/bug-rebuilding-the-index-takes-hours.md)
 - [One machine or one drain could take two recorders](bugs/bug-recorders-share-a-fate.md)
 - [A recount after a restore billed expired facts again](bugs/bug-recount-after-restore-bills-expired-facts.md)
+- [A recovery never tried another cell's decode pool](bugs/bug-recovery-overlooks-another-cells-decode-pool.md)
 - [The metrics counted a prompt at its grant, before its call was accepted](bugs/bug-refused-prompts-are-counted-as-accepted.md)
+- [A refused restore erased the finished one](bugs/bug-refused-restore-erases-the-finished-one.md)
 - [A bucket that refused uploads kept the archive from dropping anything (R2)](bugs/bug-refusing-bucket-fills-the-disk.md)
 - [A region without pods hid a reply that could not fit](bugs/bug-region-without-pods-hides-a-reply-that-cannot-fit.md)
 - [Going back to an earlier trio made outcomes unknown](bugs/bug-regrouping-back-makes-outcomes-unknown.md)
@@ -748,6 +800,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A repeated backup crawled after four weeks](bugs/bug-repeated-backup-crawls-after-weeks.md)
 - [A repeated call was billed twice in a partition](bugs/bug-repeated-call-billed-twice-in-partition.md)
 - [Replacing the store's disks in turn destroyed the archive](bugs/bug-replacing-disks-in-turn-loses-archive.md)
+- [A reply that is too long for its deadline is accepted](bugs/bug-reply-too-long-for-its-deadline-is-accepted.md) (**given up**)
 - [A call that its engine rejected was billed](bugs/bug-request-that-got-400-is-billed.md)
 - [Requests after a restore onto a small disk were not billed](bugs/bug-requests-after-restore-are-not-billed.md)
 - [A second `migrate` billed old requests again](bugs/bug-rerun-of-migrate-bills-twice.md)
@@ -755,15 +808,18 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Responses dropped a message's `tool_calls`](bugs/bug-responses-drops-a-messages-tool-calls.md)
 - [Responses dropped a tool's fields, and one of two tools of one name](bugs/bug-responses-ignores-allowed-callers.md)
 - [A restart beside a dead recorder blocked verdicts, unseen](bugs/bug-restart-beside-a-dead-recorder-blocks-verdicts.md)
-- [A restore can give a new tenant an old one's id](bugs/bug-restore-gives-a-new-tenant-the-old-ones-id.md) (**open**)
+- [An engine's restart hid behind its folder of metrics](bugs/bug-restart-hides-behind-a-metrics-folder.md)
+- [A restore can give a new tenant an old one's id](bugs/bug-restore-gives-a-new-tenant-the-old-ones-id.md)
 - [A restore hid the keys that a disk had lost](bugs/bug-restore-hides-keys-that-a-disk-lost.md)
 - [A restore skipped an archive behind a link](bugs/bug-restore-skips-a-linked-archive.md)
 - [`up` did not migrate old disks that were restored](bugs/bug-restored-old-disks-are-not-migrated.md)
 - [A resume without its call key had the call billed twice](bugs/bug-resume-forgets-its-call-key.md)
 - [The resume of a removed model's stream never ended](bugs/bug-resume-of-a-removed-model-never-ends.md)
 - [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
+- [A request whose resume had failed stayed unknown](bugs/bug-resumed-and-failed-request-stays-unknown.md)
 - [A reply that was resumed before its first token lost its cache hit](bugs/bug-resumed-reply-loses-its-cache-hit.md)
 - [A removed model's files were needed for ever](bugs/bug-retired-models-files-block-roll.md)
+- [Retiring a trio did not settle the requests that waited for it](bugs/bug-retiring-a-trio-settles-nothing.md)
 - [An archive that returned had requests billed twice](bugs/bug-returning-archive-bills-twice.md)
 - [A region that returned made outcomes unknown](bugs/bug-returning-region-makes-outcomes-unknown.md)
 - [An upgrade with `--reuse-values` failed on the new `tls` setting](bugs/bug-reused-values-lack-tls.md)
@@ -771,36 +827,53 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
-- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**open**)
-- [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**open**)
+- [A rollback forgot carried requests](bugs/bug-rollback-forgets-carried-requests.md)
+- [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**given up if only**)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
 - [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)
 - [A pod that could not start kept its GPU after its model was rolled back](bugs/bug-rolled-back-models-pod-keeps-its-gpu.md)
+- [A restarted scheduler could not resume a removed model's stream](bugs/bug-scheduler-restart-ends-stream-of-removed-model.md)
+- [A schema that refers to itself was refused](bugs/bug-schema-that-refers-to-itself-is-refused.md)
 - [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)
-- [A second upgrade overlooks a killed scheduler](bugs/bug-second-migrate-overlooks-a-killed-scheduler.md) (**open**)
+- [A second upgrade overlooked a killed scheduler](bugs/bug-second-migrate-overlooks-a-killed-scheduler.md)
 - [A second `roll` ended every node](bugs/bug-second-roll-kills-the-cluster.md)
+- [A second stop without the store lost unsaved facts](bugs/bug-second-stop-loses-unsaved-facts.md)
 - [A second `up` gave the cluster's key to another tenant](bugs/bug-second-up-gives-first-key-to-another-tenant.md)
 - [A second upgrade was not migrated](bugs/bug-second-upgrade-is-not-migrated.md)
 - [`set` gave a key that outlived its tenant](bugs/bug-set-gives-a-key-that-outlives-its-tenant.md)
 - [Nobody settled when a settler and its stand-in lost the store](bugs/bug-settler-and-its-stand-in-lose-the-store.md)
+- [A short pause failed our client's several prompts at the front](bugs/bug-short-pause-fails-several-prompts-at-the-front.md)
+- [A resume got no token for seconds beyond its plan](bugs/bug-short-recovery-is-overtaken.md) (**open**)
 - [A failover to a smaller window cut a reply short](bugs/bug-smaller-window-cuts-a-reply-short.md)
+- [A stalled archive reported fresh uploads](bugs/bug-stalled-archive-reports-fresh-uploads.md)
 - [A leader whose disk stalled stopped billing](bugs/bug-stalled-leader-stops-usage.md)
-- [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md)
-- [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md) (**partly fixed**)
+- [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md) (**given up in part**)
+- [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md)
 - [Stopping every node at once lost the last scheduler's records](bugs/bug-stopping-every-node-loses-completions.md)
 - [Killing the store crashed a scheduler](bugs/bug-store-kill-crashes-a-scheduler.md)
+- [A scheduler waited for ever for a frozen one's port](bugs/bug-successor-waits-for-a-frozen-holder.md)
+- [Text after a tool call was held back until the reply ended](bugs/bug-text-after-a-tool-call-is-not-streamed.md)
+- [The client could give up before a scheduler would (A37)](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)
 - [A limit of `90.000` was 90](bugs/bug-thousands-point-cuts-tenants-limit.md)
+- [Tokens were billed to a client that had hung up during a pause](bugs/bug-tokens-after-a-hang-up-in-a-pause-are-billed.md)
 - [Clients did not recognise our error for a long prompt](bugs/bug-too-long-prompt-is-not-recognised.md)
 - [`tool_choice` with no tools was refused](bugs/bug-tool-choice-without-tools-is-refused.md)
 - [Totals could stand still with no sign](bugs/bug-totals-stand-still-in-silence.md)
 - [Our transport spoiled a gzipped stream](bugs/bug-transport-spoils-a-gzipped-stream.md)
 - [`truncate_prompt_tokens: -1` cut a prompt that fitted](bugs/bug-truncation-cuts-a-prompt-that-fits.md)
-- [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**open**)
+- [Two agents of one CPU engine killed it](bugs/bug-two-agents-kill-a-cpu-engine.md)
+- [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**given up**)
 - [Tries that never complete are each billed](bugs/bug-unfinished-tries-are-each-billed.md) (**not a bug**)
+- [A scheduler that hears no scheduler of another cell refuses that cell's model](bugs/bug-unheard-cell-hides-its-model.md) (**open**)
 - [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)
 - [An upgrade beside a dead store node stopped the store](bugs/bug-upgrade-beside-a-dead-store-node-stops-writes.md)
 - [An upgraded settler waived a call's only try](bugs/bug-upgraded-settler-waives-a-sole-try.md)
+- [`lanternfall usage` did not say how far it had counted](bugs/bug-usage-command-omits-counted-through.md)
 - [`usage` left a short CSV](bugs/bug-usage-csv-stops-at-a-name.md)
+- [A verdict made in a partition omitted the first plan](bugs/bug-verdict-in-a-partition-omits-the-first-plan.md)
+- [Recovery is slow after every node is killed](bugs/bug-waiting-recoveries-flood-their-scheduler.md) (**open**)
+- [A waiting stream had no event](bugs/bug-waiting-stream-has-no-event.md)
 - [A waiver vanished after the final answer](bugs/bug-waiver-vanishes-after-final-answer.md)
+- [A scheduler that had just woken answered look-ups with 503](bugs/bug-woken-scheduler-refuses-look-ups.md)
 - [A scheduler that woke undid a confirmed setting](bugs/bug-woken-scheduler-undoes-a-confirmed-setting.md)
