@@ -1,5 +1,6 @@
 """Opens the state directories that earlier releases left (see `freeze.py`), and checks what they hold."""
 
+import asyncio
 import fcntl
 import json
 import os
@@ -18,6 +19,7 @@ from tempfile import gettempdir
 import httpx2
 
 from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.cluster.manifest import store_greets
 from tests.cluster.bare import free_port_pair
 from tests.cluster.live import eventually
 
@@ -191,6 +193,8 @@ class FrozenState:
         self._ports = FreePorts("127.0.0.1")
         self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={self.state / 'secret'}"]
         self._spawn("store", "--name=store", f"--state={self.disks[0]}", *self.access)
+        # It opens only once it has written what was restored, and a node waits for it no more than 20 s.
+        self._until(lambda: asyncio.run(store_greets(self.access[0].partition("=")[2], 10)))
         where = "--region=home", f"--state={self.state}", *self.access
         if self._has_old_log and (self.state / "disks").exists():  # Without those it has been restored.
             self.run("migrate", f"--state={self.state}", *self.access)
