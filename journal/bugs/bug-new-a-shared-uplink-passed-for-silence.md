@@ -1,6 +1,6 @@
 # New: A slow or shared uplink passed for a scheduler's silence
 
-**Status:** given up, behind a proxy
+**Status:** given up, for small bodies and behind a proxy
 
 **Found by:** an independent tester of the clients, and of the fix for [slow uploads](bug-new-slow-uploads-used-up-the-timeout.md)
 
@@ -16,11 +16,11 @@ An upload that stalls is left as soon as before if its peer's window is shut, as
 While slow uploads make progress, the time does not count towards giving up, and lost probes do not end a call. The deadline still does.
 All 100 streams now complete, and so do the 40 calls, in the stock SDK's time and with 1.1 times their bytes.
 
-Where the kernel shows nothing, a try is now kept while [its scheduler answers probes](../whose-silence.md). Behind a proxy that was rejected: another scheduler may answer them, so a call at a frozen one would stay. There each try still gets twice as long as the last.
+Where the kernel shows nothing, a try with a body of over 8 KiB is now kept while [its scheduler answers probes](../whose-silence.md). Behind a proxy that was rejected: another scheduler may answer them, so a call at a frozen one would stay. For small bodies it was tried and undone, since a TCP balancer does the same unseen. There each try still gets twice as long as the last.
 
 **Test.** `tests/api/test_slow_links.py`, and for the pieces `tests/api/test_heartbeats.py::test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress` and the one after it.
 
 **Cost.** The HTTP library does not show which socket a request uses, so `client/wire.py` wraps the reads and writes of each connection that its `trace` extension reports.
 An upload is polled, which can delay its answer by an eighth of the time that it took, and by 50 ms at most. On a slow link a frozen scheduler is noticed only once its kernel's buffer is full.
 
-**Known issue.** Behind a proxy, if the client cannot see its uploads advance, it sends slow ones several times.
+**Known issue.** Behind a proxy, or with small bodies, if the client cannot see its uploads advance, it sends slow ones several times.

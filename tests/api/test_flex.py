@@ -44,7 +44,8 @@ async def ask(client, prompt, deadline_s, on_accepted=lambda at_s: None):
         extra_headers={"X-Deadline-Ms": str(1000 * deadline_s)},
     )
     on_accepted(accepted_s := time.monotonic())
-    *chunks, last = [chunk async for chunk in stream]
+    async with stream:
+        *chunks, last = [chunk async for chunk in stream]
     assert "".join(chunk.choices[0].text for chunk in chunks) == TOKENIZER.decode(expected(prompt, 5))
     return last, accepted_s
 
@@ -52,7 +53,7 @@ async def ask(client, prompt, deadline_s, on_accepted=lambda at_s: None):
 def connect(cluster):
     """It outwaits a stall. Without heartbeats it would still leave, since deferred work waits for 5 s."""
     urls = [node.url for node in cluster.nodes("scheduler")]
-    timeouts = ClientTimeouts(silence_s=4, admission_s=4)
+    timeouts = ClientTimeouts(silence_s=4, admission_s=4, follows_hints=False)
     return connect_async(urls, cluster.api_key, timeouts, max_retries=0)
 
 
@@ -68,18 +69,28 @@ async def test_it_waits_for_idle_lanes_before_its_200_and_its_usage_and_record_a
     prompt = prompt_of(1100, seed=0)
     async with connect(cluster) as client:
         await ask(client, prompt, 600)
-        began_s, accepted = time.monotonic(), []
-        blockers = asyncio.gather(
-            *[ask(client, prompt_of(10_000, seed), 600, accepted.append) for seed in (1, 2, 3)]
-        )
+        accepted = []
+        blockers = [  # Each has a minute of work for a lane, so only the test ends the wait.
+            asyncio.create_task(ask(client, prompt_of(60_000, seed), 600, accepted.append))
+            for seed in (1, 2, 3)
+        ]
         await asyncio.to_thread(eventually, lambda: len(accepted) == 3)
-        await asyncio.sleep(4)  # Idleness is averaged over time, and no route shows it.
-        waiting = asyncio.create_task(ask(client, prompt, 3600))
-        await asyncio.to_thread(eventually, lambda: metric(cluster, "lanternfall_scheduler_flex_waiting"))
+        waiting = None
+        async with asyncio.timeout(45):  # Idleness is averaged over time, so the first few may start at once.
+            while not (
+                waiting and await asyncio.to_thread(metric, cluster, "lanternfall_scheduler_flex_waiting")
+            ):
+                if not waiting or waiting.done():
+                    offered = await asyncio.to_thread(metric, cluster, "lanternfall_scheduler_offered_total")
+                    waiting = asyncio.create_task(ask(client, prompt, 3600))
+                await asyncio.wait([waiting], timeout=5)
+        freed_s = time.monotonic()
+        for blocker in blockers:
+            blocker.cancel()
+        await asyncio.wait(blockers)
         last, accepted_s = await waiting
-        await blockers
-    assert accepted_s - began_s > 9  # Each lane had ten seconds of work.
-    assert metric(cluster, "lanternfall_scheduler_offered_total") == 5  # The client never left.
+    assert accepted_s > freed_s
+    assert metric(cluster, "lanternfall_scheduler_offered_total") == offered + 1  # The client never left.
     assert last.usage.prompt_tokens_details.cached_tokens == 1024
     for node in cluster.nodes("scheduler"):
         record = json.loads(fetch(cluster, f"{node.url}/v1/requests/{last.id}"))

@@ -15,7 +15,7 @@ import pytest
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
 from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
-from lanternfall.client.silence import Pulse, Unanswered
+from lanternfall.client.silence import Pulse
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 from tests.api.test_no_worse_than_stock import Path
@@ -330,19 +330,20 @@ def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind
     assert now_s == pytest.approx(borne_s, abs=0.03)
 
 
-@pytest.mark.parametrize(
-    ("is_direct", "is_link_full", "borne_s"),
-    [(True, False, 10.6), (None, False, 10.6), (False, True, 10.6), (False, False, 0.6)],
-)
-def test_so_does_a_new_call_unless_a_proxy_may_have_given_it_to_another(
-    monkeypatch, is_direct, is_link_full, borne_s
+@pytest.mark.parametrize(("is_link_full", "borne_s"), [(True, 10.6), (False, 0.6)])
+def test_so_does_a_new_call_on_a_full_link_but_not_behind_an_unseen_balancer(
+    monkeypatch, is_link_full, borne_s
 ):
-    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
-    monkeypatch.setattr("lanternfall.client.silence.monotonic", lambda: now_s)
+    now_s, endpoints, client = 0.0, Endpoints.of(["http://a"], Random(0)), ClientState()
+    for module in ("call", "state", "silence"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
     (endpoint,) = endpoints.all
-    endpoint.sends_early_heartbeats = is_direct
-    for wait_s in Unanswered(endpoint, endpoints, lambda _: None, 0.0, lambda: is_link_full).waits(0.6, 600):
+    endpoint.sends_early_heartbeats = True
+    journey = Journey(post("http://a", "", deadline_ms=600_000), endpoints, ClientTimeouts(), client)
+    for wait_s in journey.wire_to(endpoint, lambda _: None).timeouts(0.6):
         endpoint.heard_s = now_s = now_s + max(wait_s, 1e-6)
+        if is_link_full:
+            client.note_slow_progress()
     assert now_s == pytest.approx(borne_s, abs=0.01)
 
 

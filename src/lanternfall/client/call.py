@@ -330,14 +330,15 @@ class Journey:
         )
 
     def wire_to(self, endpoint: Endpoint, probe: Callable[[Endpoint], HealthProbe]) -> Wire:
+        def is_link_suspect() -> bool:
+            may_be_uploading = len(self._request.content) > PIECE_BYTES and not wire.sending()
+            return self._client.is_link_full or (may_be_uploading and bool(endpoint.sends_early_heartbeats))
+
         self._sent_s = monotonic()
-        waiting = Unanswered(
-            endpoint, self._endpoints, probe, self._sent_s, lambda: self._client.is_link_full, self.begun
-        )
-        return Wire(
-            lambda: self.left_s,
-            waits=lambda limit_s: waiting.waits(min(limit_s, max(self.left_s, 0.001)), self.wait_s),
-        )
+        waiting = Unanswered(endpoint, self._endpoints, probe, self._sent_s, is_link_suspect, self.begun)
+        wire = Wire(lambda: self.left_s)
+        wire.waits = lambda limit_s: waiting.waits(min(limit_s, max(self.left_s, 0.001)), self.wait_s)
+        return wire
 
     def waits_for_events(self, limit_s: float) -> Iterator[float]:
         left_s = 0.0 if self.over else min(self.wait_s, self._patience_s)

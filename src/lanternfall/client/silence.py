@@ -58,7 +58,7 @@ class Unanswered:
     endpoints: Endpoints
     probe: Callable[[Endpoint], HealthProbe]
     sent_s: float
-    is_link_full: Callable[[], bool]
+    is_link_suspect: Callable[[], bool]
     is_resume: bool = False
 
     def waits(self, limit_s: float, left_s: float) -> Iterator[float]:
@@ -68,9 +68,8 @@ class Unanswered:
         yield min(limit_s, _MIN_UNASKED_S)
         while True:
             now_s, heard_s = monotonic(), max(began_s, endpoint.alive_s)
-            # Behind a proxy, it may be another scheduler that was heard. The first probe shows if there is one.
-            is_excused = endpoint.sends_early_heartbeats is not False or self.is_link_full()
-            until_s = min((heard_s if is_excused else began_s) + limit_s, most_s)
+            # Behind a balancer, even one that cannot be seen, it may be another scheduler that was heard.
+            until_s = min((heard_s if self.is_link_suspect() else began_s) + limit_s, most_s)
             if now_s >= until_s:
                 return
             unasked_s = max(min((now_s - began_s) / 4, limit_s / 4, _MAX_UNASKED_S), _MIN_UNASKED_S)

@@ -292,7 +292,10 @@ class Relay:
         heard_s = max(upstream.heard_s, endpoint.alive_s)
         is_quiet = now_s - heard_s > self._silence_s
         if self._mode is not Mode.VERBATIM and not (self._mode is Mode.BATCH and self._has_events):
-            is_lost = is_quiet or silent_s > crowded_out_s(self._silence_s, left_s + silent_s)
+            most_s = (
+                crowded_out_s(self._silence_s, left_s + silent_s) if self._status else 4 * self._silence_s
+            )
+            is_lost = is_quiet or silent_s > most_s
         else:  # Some routes have no heartbeats, and to leave a reply that has begun would only end it.
             is_lost = left_s < _ENDING_S
         can_go_on = not self._has_events or _resumes_by_itself(self._http)
