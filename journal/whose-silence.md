@@ -18,5 +18,5 @@ A try with no limit of its own leaves once its scheduler has missed a probe that
 longer a pause it bears, since it would start again. The HTTP library closes a connection at a timeout, so `client/wire.py` splits
 each read into shorter waits below it.
 
-**Figures.** 120 streams over 1 Mb/s, with no proxy, all completed with 144 to 150 tries, in four runs. They took 18 to 21 s, and the
-stock SDK 8 to 9 s, since streams with event ids had about twice the bytes. A full link behind a proxy was tested only in virtual time.
+**Figures.** 120 streams over 1 Mb/s, with no proxy, all completed with 192 and 288 tries, in two runs, and with about 150
+under the first rule for unanswered tries. They took 21 s, and the stock SDK 8 s, mostly since streams with event ids had about twice the bytes. A full link behind a proxy was tested only in virtual time.

@@ -12,4 +12,4 @@
 
 **Test.** The last three tests of `tests/api/test_slow_links.py`.
 
-**Cost.** A connection that dies alone and in silence is left up to 5 s later. That was 10 s at first, which outlasted a scheduler's wait for a resume, so a seeded reply could end with `resume_mismatch`. `bench` and `sim` do not follow this rule.
+**Cost.** A connection that dies alone and in silence is left up to 5 s later. That was 10 s at first, which outlasted a scheduler's wait for a resume, so a seeded reply could end with `resume_mismatch`. In a sudden burst, new calls are still [sent again](bug-new-a-shared-uplink-passed-for-silence.md) until the link is known to be full. `bench` and `sim` do not follow this rule.
