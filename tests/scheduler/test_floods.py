@@ -156,3 +156,16 @@ def test_so_does_one_whose_replies_turn_out_much_longer_than_its_earlier_ones():
     others = [rig.ask(3000, 100, tenant="small") for _ in range(4)]
     rig.run_for(8)
     assert all(client.accepted for client in others)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Room is kept from each tenant, and not from several"
+)
+def test_so_do_the_floods_of_two_tenants():
+    rig = Rig(decode=2, memory_bytes=memory_of(2000))
+    for number in range(400):
+        rig.ask(500, 2000, tenant=f"team-{number % 2}")
+        rig.run_for(0.025)
+    others = [rig.ask(3000, 100, tenant="small") for _ in range(10)]
+    rig.run_for(8)
+    assert all(client.accepted for client in others)
