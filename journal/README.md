@@ -149,6 +149,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
 - [a-pool-for-each-model](a-pool-for-each-model.md): several models on one fleet, what they share, and prompts too long for a link's quota.
 - [changing-models-while-serving](changing-models-while-serving.md): names that keep their meaning, aliases without state, and a call that was billed twice.
+- [choosing-the-billed-try](choosing-the-billed-try.md): which of a call's tries is billed.
+- [whose-silence](whose-silence.md): how a client tells a frozen scheduler from a full link.
 
 ## Operating
 
@@ -197,6 +199,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
 - [audit-eighth](audit-eighth.md): real machines, and flex work that waits; four faults, of which one made every live server look busy.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
+- [excusing-only-what-a-fault-touched](excusing-only-what-a-fault-touched.md): how the checkers' excuses were narrowed, and what that found.
+- [older-cases-still-covered](older-cases-still-covered.md): the tests of cases whose scripts can no longer be set up.
 - [rows-of-the-review](rows-of-the-review.md): what became of each excuse, loosened test, weakened promise and admitted fault of 4dbbd817.
 - [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.

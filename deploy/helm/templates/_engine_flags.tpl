@@ -28,7 +28,12 @@ tool-strict-level use-fp64-gumbel watermark watermark-config
 {{- range (lookup "v1" "Pod" .namespace "").items }}
   {{- $own := .metadata.annotations | default dict }}
   {{- if eq (get $own "lanternfall/model") $.model }}
-    {{- $change := ternary "" "`folder` names other files for %s" (has (printf "--model=/models/%s" $.folder) (first .spec.initContainers).args) }}
+    {{- $change := "" }}
+    {{- range .spec.initContainers }}
+      {{- if and (eq .name "engine") (not (has (printf "--model=/models/%s" $.folder) .args)) }}
+        {{- $change = "`folder` names other files for %s" }}
+      {{- end }}
+    {{- end }}
     {{- if ne (dig "lanternfall/flags-digest" $.digest $own) $.digest }}
       {{- $change = "`engine.args` changes a flag that can change the replies of %s, such as a parser" }}
     {{- end }}

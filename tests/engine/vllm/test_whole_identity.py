@@ -154,10 +154,13 @@ def test_flags_are_compared_by_their_meaning():
         "--hf-overrides",
         '{"rope": {"factor": 8}}',
         "--enforce-eager",
-        "--response-role=assistant",
     ]
     assert launch.flags_among(one) == launch.flags_among(other) != launch.flags_among(other[:1])
     assert launch.flags_among([*one, "--config", "more.yaml"]) is None
+
+
+def test_a_default_that_is_spelled_out_matches_its_stored_identity():
+    assert launch.flags_among(["--logprobs-mode=raw_logprobs"])["--logprobs-mode"] == "'raw_logprobs'"
 
 
 def test_a_precision_is_the_same_whether_a_flag_or_the_model_sets_it(tmp_path):

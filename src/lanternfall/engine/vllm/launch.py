@@ -60,7 +60,7 @@ _DTYPE = "--dtype"
 _DTYPE_NAMES = {"half": "float16", "float": "float32"}
 _SHORT_FLAGS = {"-q": "--quantization"}
 _NOT_ABBREVIATED = ("--chat-template", "--config", "--model", "--tokenizer")
-_UNSET = ("auto", "{}", "assistant", "raw_logprobs")  # Each is the default of every flag that takes it.
+_UNSET = ("auto", "{}")  # Stored identities depend on these.
 _FLAG = re.compile(r"(?P<name>--?[a-z][\w-]*)(?P<key>\.[^=]*)?(?:=(?P<value>.*))?", re.DOTALL)
 
 
