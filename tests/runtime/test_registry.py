@@ -161,3 +161,13 @@ def test_a_copy_that_is_far_behind_a_large_roster_ends_up_equal_to_it():
         pass
     member_list.settle(100)
     assert member_list.members == roster.members | {"me": me}
+
+
+def test_look_ups_do_not_keep_a_dead_scheduler_listed(fleet):
+    fleet.kill(dead := FIRST_CELL[0])
+    for _ in range(600):
+        fleet.run(0.1)
+        for host in fleet.hosts.values():
+            if host.me.role == "scheduler" and dead not in host.member_list.members:
+                host.registry.look_up(dead)  # As when a recorder sends it a heartbeat.
+    assert not who_lists(fleet, dead)

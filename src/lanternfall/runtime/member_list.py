@@ -86,6 +86,10 @@ class MemberList:
     def hears(self, member: Member, now_s: float) -> bool:
         return now_s - self._heard_at_s(member) < _HEARD_S
 
+    def may_be_gone(self, member: Member, now_s: float) -> bool:
+        """Such a member must not be passed on, or two nodes would keep giving it back to each other."""
+        return member.name in self._suspects and not self.hears(member, now_s)
+
     def sources_of(self, name: str) -> tuple[str, ...]:
         return self._sources.get(name, ())
 

@@ -118,7 +118,9 @@ class Registrar(Watcher):
     def _on_ask_address(self, sender: str, question: AskAddress) -> None:
         member_list = self._io.member_list
         member = member_list.members.get(question.name)
-        if member and not member_list.is_outsider(member.name):
+        if member and not (
+            member_list.is_outsider(member.name) or member_list.may_be_gone(member, self._io.now_s())
+        ):
             self._io.send(sender, TellAddress(member, question.for_pod))
         elif sender in self._registered.members:
             self.look_up(question.name, for_pod=sender)
