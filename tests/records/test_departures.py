@@ -121,6 +121,18 @@ def test_the_last_recorder_of_a_former_trio_vouches_for_anothers_crash():
         assert is_covered_since(rig, since_ms)
 
 
+def test_a_recorder_that_restarts_beside_a_dead_scheduler_marks_again():
+    with running(one_region(3, 0)) as rig:
+        _, restarted, dead = rig.schedulers
+        rig.kill(dead)
+        stop(rig, restarted)
+        rig.wall_errors_s[restarted] = 3600
+        rig.start(restarted)
+        rig.wait(5.0)
+        assert is_covered_since(rig, rig.now_ms())
+        assert abs(rig.now_ms(restarted) - rig.now_ms()) < 100
+
+
 def test_a_scheduler_that_restarts_alone_shows_how_long_its_trio_has_been_silent():
     with running(one_region(2, 1)) as rig:
         now_ms = rig.now_ms()

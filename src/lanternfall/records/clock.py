@@ -170,4 +170,6 @@ class FleetClock:
         )
         has_all &= self._answered == self._recorders or now_s > self._started_s + _LONGEST_TRIP_S
         if not self.is_settled and (leads_s or has_all or now_s > self._started_s + _SETTLE_S):
-            self.is_settled = self.has_heard_most
+            # A settled time needs no second vote, which the dead could hold up for good.
+            has_taken_time = bool(leads_s) and now_s > self._started_s + _LONGEST_TRIP_S
+            self.is_settled = has_taken_time or self.has_heard_most
