@@ -31,7 +31,8 @@ def test_excuses_itself(): pytest.xfail()
 """
 
 
-def test_only_a_strict_failure_with_its_named_exception_is_expected(tmp_path):
+def test_only_a_strict_failure_with_its_named_exception_is_expected(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTEST_ADDOPTS", raising=False)
     (tmp_path / "test_cases.py").write_text(CASES)
     command = [sys.executable, "-m", "pytest", "-p", "tests.expected_failures", "--tb=no", "-rfE", tmp_path]
     lines = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True).stdout

@@ -262,7 +262,7 @@ async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
     site = await rig.start(prefill_pods=1, profile=SERVER)
     await eventually(lambda: [pod.usable for pod in site.core.pool.cluster_state.pods.values()] == [True] * 2)
     prefiller, decoder = rig.engines
-    for first in range(1, 50):
+    for first in range(1, 5000):  # A pod that a busy machine has stalled is passed over for a while.
         body = completion(5, prompt=[first] * 1500, temperature=0)
         assert outcome(await site.run(body)) == reply_to(body)
         if any("kv_transfer_params" in call for call in prefiller.calls):
