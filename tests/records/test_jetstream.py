@@ -12,7 +12,7 @@ from nats.aio.subscription import Subscription
 
 from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.records.jetstream import MIN_LIVE_BYTES, StoreLog, UsageTable, stream_configs, stream_name
-from lanternfall.records.log import PARTITIONS, Entry, Kind
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind
 from lanternfall.records.reading import PageCache
 from lanternfall.runtime.store import (
     FOUNDING_TABLE,
@@ -64,10 +64,10 @@ async def test_a_partition_and_its_pages_are_read_in_order(connection):
     await log.append(Kind.FACTS, 1, b"another partition's")
     assert (await log.read(0, 0)).entries == written
     assert (await log.read(0, written[-1].sequence)).entries == []
-    assert await log.read_page(Kind.FACTS, 2**63) == ([written[0], written[3]], 0, (), 0)
+    assert await log.read_page(Kind.FACTS, 2**63) == History([written[0], written[3]])
     assert (await log.read_page(Kind.FACTS, 2**63, through=written[2].sequence)).entries == [written[0]]
     assert (await log.read_page(Kind.FACTS, 2**63, after=written[0].sequence)).entries == [written[3]]
-    assert await log.read_page(Kind.FACTS, 4) == ([], 0, (), 0)
+    assert await log.read_page(Kind.FACTS, 4) == History([])
     assert await log.peek_page(Kind.FACTS, 2**63, written[0].sequence) == [written[3]]
 
 
