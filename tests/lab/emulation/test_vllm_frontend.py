@@ -118,8 +118,8 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(frontends, wrap):
     next(tokens for tokens in events if tokens >= 80)
     os.kill(named(cluster, first.name).pid, signal.SIGKILL)
     list(reply.follow(second.url, key, prompt, 200))
-    # The engine that had the prefix died before it could say so, so the hit is not known.
-    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", None)
+    # The hit is that of the engine which had the opening's whole blocks.
+    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 2944)
 
 
 def test_a_pod_added_by_hand_serves_and_finishes_its_stream_when_stopped(frontends, start_cluster, tmp_path):
