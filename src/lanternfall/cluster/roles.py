@@ -426,7 +426,9 @@ async def _run_behind_admin_server(
     if door:
         tenants = follower_for(setup, node, door.tenants, runtime.connection)
         tenants.offer_on(server.offer)
-        lease = DoorLease(settings, tenants, runtime.registrar)
+        lease = DoorLease(
+            settings, tenants, lambda: runtime.io.member_list.members.get(runtime.registrar()), setup
+        )
         server.app.middlewares.append(lease.guard)
         jobs += [tenants.follow(), lease.keep()]
 

@@ -68,6 +68,7 @@ class _Run:
         self._tables: dict[str, dict[Span, Ranges]] = {}  # The same, by file.
         self._markers: dict[str, set[Span]] = {name: set() for name in states}  # Of every archive so far.
         self._has_tried_all = False
+        self._flush_s = _FLUSH_S
 
     @classmethod
     async def begin(cls, connection: StoreConnection, place: Place) -> "_Run":
@@ -89,7 +90,7 @@ class _Run:
         for rank in ranks:
             began_s, files = time.monotonic(), self.backup.files
             try:
-                async with asyncio.timeout(_FLUSH_S):
+                async with asyncio.timeout(self._flush_s):
                     listing = await ask_to_flush(self._connection, rank)
             except (StoreAway, TimeoutError):
                 self.wasted_s += time.monotonic() - began_s
@@ -102,6 +103,7 @@ class _Run:
             heard.add(rank)
             if not lacking:
                 break
+        self._flush_s = min(2 * self._flush_s, 4 * _FLUSH_S)  # Every disk may be slow.
         await asyncio.to_thread(self._copy.save_receipts)
         had_tried_all, self._has_tried_all = self._has_tried_all, True
         if not lacking:

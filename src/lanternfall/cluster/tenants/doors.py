@@ -6,14 +6,17 @@ open only on a shorter lease, which the pod renews while it is registered. After
 
 import asyncio
 from collections.abc import Callable
+from contextlib import aclosing
 from time import monotonic
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lanternfall.cluster.admin import json_response
+from lanternfall.cluster.admin import AdminClient, Operator, json_response
+from lanternfall.cluster.settings.confirmation import status_of
 from lanternfall.cluster.settings.follower import SettingsFollower
 from lanternfall.cluster.tenants.follower import TenantFollower
+from lanternfall.protocol.node import Member
 from lanternfall.runtime.process import rest
 
 _LEASE_S = 5.0
@@ -22,9 +25,14 @@ _POLL_S = 0.1
 
 class DoorLease:
     def __init__(
-        self, settings: SettingsFollower, tenants: TenantFollower, registrar: Callable[[], str]
+        self,
+        settings: SettingsFollower,
+        tenants: TenantFollower,
+        registrar: Callable[[], Member | None],
+        operator: Operator,
     ) -> None:
         self._settings, self._tenants, self._registrar = settings, tenants, registrar
+        self._operator = operator
         self._until_s = 0.0
 
     async def keep(self) -> None:
@@ -45,10 +53,12 @@ class DoorLease:
         return await handler(request)
 
     async def _catch_up(self) -> bool:
-        """Returns whether a scheduler has answered."""
+        """Returns whether the pod has all that its registrar had at this call. Silence does not show that."""
         settings, peers = self._settings, self._tenants.peers
+        async with aclosing(AdminClient(self._operator)) as client:
+            theirs = await status_of(registrar, client) if (registrar := self._registrar()) else None
         peers.has_heard_all = False
         peers.ask()
         settings.ask_peers()
         await asyncio.gather(settings.catch_up(), settings.hear_peers_out())
-        return peers.has_heard_all and not settings.status().is_busy
+        return theirs is not None and settings.status().serial >= theirs.serial and peers.has_heard_all
