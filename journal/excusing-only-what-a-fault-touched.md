@@ -41,7 +41,7 @@ client that avoids a scheduler. A second reader showed that each was an exemptio
 ## What is still excused
 
 - The campaign has no restore, trimming, duplicate name, second wiped disk, front or discovery, and its store loses no write.
-- After two recorders restart on bad disks, any resumable request of that run may be in doubt.
+- After two recorders restart on bad disks, any resumable request that had arrived by then may be in doubt.
 - The audit cannot see that one request's cache hit is too low. It takes each pod's word for its memory, and looks for leaks only in a run of 600 s.
   The campaign of the cores checks hits and memory exactly, and looks for anything that a node still holds.
 - The drill compares sums for requests that broke off with no error.

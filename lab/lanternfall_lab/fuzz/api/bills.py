@@ -111,6 +111,8 @@ def _bill(purchase: Purchase, final: Answer, *, is_lost: bool) -> Iterator[str]:
         is_in_doubt and (purchase.may_branch or (is_lost and not is_completed))
     ):
         yield f"all of {delivery.received} tokens were received"
-    has_hung_up = any(call.has_hung_up for call in purchase.calls)
+    was_left = any(step.get("reason") == "client_disconnected" for step in final["timeline"])
+    may_be_the_one = final["status"] != "failed" or was_left or purchase.may_branch
+    has_hung_up = may_be_the_one and any(call.has_hung_up for call in purchase.calls)
     if not (tokens or is_completed or final.get("waived") or has_hung_up or delivery.written):
         yield "it got no token, and its client did not hang up"

@@ -32,7 +32,8 @@ def may_mismatch(client: Client) -> bool:
     can_go_on = not (client.dialect or client.body.keys() & {"seed", "temperature", "logprobs"})
     if can_go_on and not is_checked(client.connections[-1]):
         return False
-    return _lost_an_attempt(client) or (not can_go_on and client.longest_absence_s > _RUNS_ON_S)
+    needs_its_attempt = bool(client.body.keys() & {"seed", "temperature", "logprobs", "tools"})
+    return _lost_an_attempt(client) or (needs_its_attempt and client.longest_absence_s > _RUNS_ON_S)
 
 
 def was_overtaken(client: Client) -> bool:

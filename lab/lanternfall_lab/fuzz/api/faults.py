@@ -151,14 +151,14 @@ class Faults:
     def _kill(self, name: str, for_s: float) -> None:
         self._note(f"kills {name}", for_s)
         self._killed.add(name)
-        self._note_restart(name)
+        self._note_restart(name, for_s)
         self._world.faults.strike(name, Kill(for_s=for_s))
 
-    def _note_restart(self, name: str) -> None:
+    def _note_restart(self, name: str, after_s: float = 0.0) -> None:
         if name in self._doubtful_disks:
             self._restarted_on_doubtful_disks.add(name)
             if len(self._restarted_on_doubtful_disks) > 1:
-                self._world.witness.gaps_s.append(self.calm_from_s)
+                self._world.witness.gaps_s.append(time.monotonic() + after_s + _RESTART_S)
 
     async def _lose_disk(self, for_s: float) -> None:
         """Only one recorder's disk goes bad in a run, and never a lone recorder's: that is all that is promised."""

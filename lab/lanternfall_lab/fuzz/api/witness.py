@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, cast
 
 from aiohttp import web
 
-from lanternfall_lab.emulation.fake_vllm import FakeVllm
+from lanternfall_lab.emulation.fake_vllm import UNBOUNDED, FakeVllm
 from lanternfall_lab.fuzz.api.pipes import Pipe
 
 Parts = Callable[[str, str], bool]
@@ -82,7 +82,10 @@ class WatchedVllm(FakeVllm):
         run = Run(self.pod, self._witness.now_s(), self.is_draining)
         if isinstance(prompt[0], int):
             self._witness.runs[prompt[0]].append(run)
+        is_faulty = self.max_queued < UNBOUNDED or not self.can_fetch
         pipe = cast(Pipe, http.transport)
         response = await super()._complete(http)
-        run.is_broken |= response.status != 200 or bool(pipe and pipe.is_closing() > pipe.other.is_closing())
+        run.is_broken |= (is_faulty and response.status != 200) or bool(
+            pipe and pipe.is_closing() > pipe.other.is_closing()
+        )
         return response
