@@ -578,7 +578,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A garbage collection during one scrape got the next refused](bugs/bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bugs/bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
-- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**given up**)
+- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
 - [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md)
@@ -614,7 +614,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A checked resume times out while the store or a trio is away](bugs/bug-a-checked-resume-needs-every-trio.md) (**given up**)
 - [The error for a deadline can come late](bugs/bug-a-deadlines-error-comes-late.md) (**given up**)
 - [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
-- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up**)
+- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**open**)
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
@@ -680,6 +680,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A data-parallel engine passed with old weights](bugs/bug-data-parallel-engine-passes-with-old-weights.md)
 - [A dead machine blocked every upgrade of the engines](bugs/bug-dead-machine-blocks-every-engine-upgrade.md)
 - [A dead machine's engine was never replaced](bugs/bug-dead-machines-engine-is-never-replaced.md)
+- [A dead recorder never left its peers' lists](bugs/bug-dead-recorder-stays-listed.md)
 - [A frozen store node raised no alert under `up`](bugs/bug-dead-store-node-raises-no-alert.md)
 - [The default deadline allowed for one choice](bugs/bug-default-deadline-forgets-choices.md)
 - [A deferred request was never billed](bugs/bug-deferred-request-is-never-billed.md)
@@ -694,6 +695,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
 - [A recorder that left in good order was still waited for](bugs/bug-drained-pod-leaves-its-trio-short.md) (**given up for the first of two pods in a trio**)
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
+- [After a stall, a stream that was left before its first token could not be resumed](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md) (**open**)
 - [A resume from before the first token reported no cache hit](bugs/bug-early-resume-reports-a-null-hit.md)
 - [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
@@ -791,6 +793,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Pods ignored a published limit on their memory](bugs/bug-published-memory-limit-is-ignored.md)
 - [Quick replies missed their deadlines from 17 streams on](bugs/bug-quick-replies-miss-deadlines-from-17-streams.md)
 - [Rebuilding an old archive's index would take hours](bugs/bug-rebuilding-the-index-takes-hours.md)
+- [A recorder that restarted beside a dead scheduler never marked again](bugs/bug-recorder-beside-a-dead-scheduler-never-marks.md)
 - [One machine or one drain could take two recorders](bugs/bug-recorders-share-a-fate.md)
 - [A recount after a restore billed expired facts again](bugs/bug-recount-after-restore-bills-expired-facts.md)
 - [A recovery never tried another cell's decode pool](bugs/bug-recovery-overlooks-another-cells-decode-pool.md)
@@ -872,6 +875,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that hears no scheduler of another cell refuses that cell's model](bugs/bug-unheard-cell-hides-its-model.md) (**open**)
 - [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)
 - [An upgrade beside a dead store node stopped the store](bugs/bug-upgrade-beside-a-dead-store-node-stops-writes.md)
+- [An upgrade refused engines that spelled a default out](bugs/bug-upgrade-refuses-engines-with-a-default-flag.md)
 - [An upgraded settler waived a call's only try](bugs/bug-upgraded-settler-waives-a-sole-try.md)
 - [`lanternfall usage` did not say how far it had counted](bugs/bug-usage-command-omits-counted-through.md)
 - [`usage` left a short CSV](bugs/bug-usage-csv-stops-at-a-name.md)

@@ -388,3 +388,26 @@ Models that had written none of the changes read them, each for one part of the 
 | `api/test_two_completions.py` holds the store away while one resume ends | The same assertions. It no longer covers a receipt that arrives apart from its completion |
 | `api/test_flex.py` waits until its blockers are accepted | As strict. It had failed once on a crowded machine, which could not be repeated |
 | The tests under `engine/vllm/` | Stricter, or as strict. The test of equal rendering times checks the padding, and no attack |
+
+## The bug fixes after dc10bba2
+
+Models that had written none of the changes read them. Changes that are stricter, or as strict, are left out. The last few changes had no reader: those to `test_jetstream.py`,
+`test_vllm_frontend.py`, `sizing.py`, the frozen clusters' start, and the loop of `test_whole_identity.py`.
+
+| Change | Verdict |
+|---|---|
+| The API campaign gained six allowances, for fast clocks, bad disks, late verdicts and a client that shuns a scheduler | Undone |
+| Its excuses for a missing ending, a billed try with no token, an absent client of a dialect, doubt after two bad disks and an engine's `400` were wider in part | Narrowed as the reader advised, and not read again |
+| The audit waits longer for a verdict by a scheduler's measured starvation, and holds a resume to its own event's pods | The reader found both sound. A plain wait of 30 s was rejected |
+| `api/test_flex.py` bears 4 s of silence, and lets calls start at once for 45 s | **Looser.** It had failed on crowded cores |
+| `api/test_slow_links.py` has an easier `admission_s` for a slower upload, and `test_nginx.py` a deadline of 30 s | **Looser** in those limits. Both check more |
+| `api/test_heartbeats.py` no longer checks giving up after read timeouts | It follows from waiting as the stock SDK does |
+| `api/test_resume.py` and `test_long_histories.py` let an early resume read the records | It is the cost of reporting the billed hit |
+| `api/test_cache_hits.py`, `records/test_departures.py` and `cluster/test_repeated_commands.py` | **Each lost a case:** a first connection that is still open, a pod that returns at once, and a live check of another customer's id |
+| `scheduler/test_open_refusals.py` takes a cut-off region's `503` for right | One reader agreed that it is no bug |
+| Tests that fill a pod have one tenant, or two | They follow from the room that is kept for other tenants |
+| Three tests freeze a lone store's keeper before they delete a stream | The same assertions, but the store is not run as shipped |
+| `engine/vllm/test_slow_engines.py` waits for two failovers in the test of hidden tokens | Its form as an expected failure waited for five. The test beside it waits for two |
+
+The readers disputed these rows of [the review](rows-of-the-review.md): A28's cause is not known, A38 fails where tenants fill the memory, K21 and K22 are not shown to be
+impossible, and the arguments of K29 and W12 leave a case out.

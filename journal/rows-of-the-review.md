@@ -59,7 +59,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | W2 | given up | It is [K7](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). |
 | W3 | given up | It is [K12](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | W4 | restored | A key fails once `revoke` has succeeded, also during a hand-over ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
-| W5 | given up | The caveat of 5% is gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| W5 | open | The caveat of 5% is gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | W6 | open | It is [K5](bugs/bug-totals-stand-still-in-silence.md). |
 | W7 | cost | A look-up without the store gets `503` where an answer [could contradict a final one](recording-first.md). |
 | W8 | open | It is K14. |
@@ -136,13 +136,13 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K12 | given up | [A hang-up and a lost resume leave the same records](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | K13 | no bug | [A tenant could otherwise stream and hang up for free](bugs/bug-unfinished-tries-are-each-billed.md). |
 | K14 | open | A cut-off agent keeps its claim, but [a frozen one does not](bugs/bug-cut-off-agent-loses-its-claim.md). |
-| K15 | given up | Room is now kept for other tenants, but replies of unknown length can grow into it ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| K15 | open | Room is now kept from any one tenant, but several can fill it together, and replies of unknown length can grow into it ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | K16 | fixed | Every process at a port confirms a revocation ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
 | K17 | fixed | Among several tenants, rendering takes as long as unseen text would. |
 | K18 | given up | A lone engine renders on [one thread](bugs/bug-x3-one-tokenize-stalls-every-engine.md). |
 | K19 | given up | Connections look alike until their keys are read ([journal](bugs/bug-x17-costly-text-gets-others-refused.md)). |
 | K20 | given up | A whole disk and a rolled-back one look alike, and `roll` refuses that restart ([journal](bugs/bug-h2-dead-node-and-a-restart.md)). |
-| K21 | given up | Restarting the deposed leader beside a dead node was tried earlier, and was neither safe nor reliable ([journal](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)). |
+| K21 | open | Restarting the deposed leader beside a dead node was tried earlier, and was neither safe nor reliable ([journal](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)). |
 | K22 | given up | Three earlier attempts to bound strangers each shut the cluster's own nodes out ([journal](bugs/bug-new-strangers-at-the-stores-ports.md)). |
 | K23 | no bug | No key that anything reads is changed or lost ([journal](bugs/bug-new-a-flipped-length-passes-the-checksum.md)). |
 | K24 | given up | Without the header, the client [may hold later tokens](bugs/bug-a9-sampled-stream-died-with-its-engine.md). |
@@ -150,7 +150,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K26 | given up | Holding every promised step made an idle fleet refuse replies that it could finish ([journal](bugs/bug-a11-admission-overbooks-long-replies.md)). |
 | K27 | open | It is mostly a true shortage, but the order of recoveries (A30) is left to fix ([journal](bugs/bug-a24-overloaded-servers-miss-deadlines.md)). |
 | K28 | open | An engine does not say [which time it printed](bugs/bug-a27-new-cache-domain-breaks-resumes.md). Refusing such templates has not been tried. |
-| K29 | given up | With no metrics, [a full engine and a hung one look alike](bugs/bug-new-a-full-engine-was-taken-for-hung.md). |
+| K29 | open | With no metrics, [a full engine and a hung one look alike](bugs/bug-new-a-full-engine-was-taken-for-hung.md). |
 | K30 | open | It is fixed for a begun stream whose loss the metrics show, and [not for other requests](bugs/bug-new-a-lost-stream-was-never-tried-again.md). |
 | K31 | given up | [Serving such a resume made false final answers](bugs/bug-new-a-resume-waited-for-its-trace.md). |
 | K32 | fixed | A late request uses a link only if that beats computing its prompt ([journal](bugs/bug-new-late-behind-a-recovery.md)). |
@@ -163,7 +163,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K39 | fixed | In our Envoy file a TCP proxy keeps the client's socket ([bug](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md)). |
 | K40 | given up | Our nginx file now passes over a frozen scheduler, but one that freezes between taking and accepting an unstreamed call looks like a queue ([bug](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)). |
 | K41 | given up | Our client now gets `413`, and the stock SDK's wait is in httpcore ([bug](bugs/bug-new-http-2-hides-a-413.md)). |
-| K42 | given up | It is fixed where the client reaches a scheduler directly, but behind a proxy a probe says nothing of the call's scheduler ([bug](bugs/bug-new-a-shared-uplink-passed-for-silence.md)). |
+| K42 | given up | It is fixed for large bodies sent straight to a scheduler, but behind a balancer a probe says nothing of the call's scheduler ([bug](bugs/bug-new-a-shared-uplink-passed-for-silence.md)). |
 | K43 | fixed | A connection is kept while its scheduler is heard on others ([bug](bugs/bug-new-a-full-downlink-passed-for-silence.md)). |
 | K44 | no bug | What remains is speed ([bug](bugs/bug-new-a-busy-loop-slowed-uploads.md)). |
 | K45 | fixed | The deadline covers a look-up through any transport, and under gevent and eventlet ([bug](bugs/bug-new-a-look-up-outlasted-the-deadline.md)). |
@@ -200,7 +200,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A25 | no bug | [The engine keeps the limit](bugs/bug-admitted-engine-behaviour.md). |
 | A26 | fixed | A long prompt goes to a CPU engine with no prefix cache without a seed. |
 | A27 | open | Recoveries that wait for room make offers with no backoff ([journal](bugs/bug-waiting-recoveries-flood-their-scheduler.md)). |
-| A28 | no bug | It is a missed target of speed, probably on a machine that was short of CPU, and the benchmarks state it ([journal](bugs/bug-busy-machine-refuses-its-load.md)). |
+| A28 | open | It is a missed target of speed, probably on a machine that was short of CPU, and the benchmarks state it ([journal](bugs/bug-busy-machine-refuses-its-load.md)). |
 | A29 | no bug | `503` is the promised answer with no pod of the model in reach ([journal](bugs/bug-cut-off-region-lacks-a-model.md)). |
 | A30 | open | A long recovery that must miss can overtake a short one ([journal](bugs/bug-short-recovery-is-overtaken.md)). |
 | A31 | given up | The front now resumes gzipped bodies, but repeating a stream with several prompts could bill it twice, and was undone ([bug](bugs/bug-a-stream-with-several-prompts-breaks.md)). |
@@ -210,7 +210,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A35 | given up | [A reply that must be made again may differ](bugs/bug-an-absent-client-gets-a-mismatch.md). |
 | A36 | given up | [A lone scheduler cannot know that its clock is a little fast](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md). |
 | A37 | fixed | The client gives up only inside the scheduler's margin ([bug](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)). |
-| A38 | fixed | A light tenant gets its second chance beside many heavy ones ([journal](bugs/bug-equal-tenants-get-a-light-one-refused.md)). |
+| A38 | open | A light tenant gets its second chance beside many heavy ones, though their long replies can still fill the pods (K15) ([journal](bugs/bug-equal-tenants-get-a-light-one-refused.md)). |
 | A39 | fixed | The trial adopts stand-ins ([journal](bugs/bug-a39-the-trial-adopts-no-node.md)). |
 | A40 | not reproduced | The case was never traced, and did not recur in 68 comparisons; [a counter is short only until its requests can no longer change](bugs/bug-a-metric-falls-short.md). |
 | A41 | given up | [Both versions that read the log overloaded the store](bugs/bug-a-refetched-reply-is-counted-twice.md). |

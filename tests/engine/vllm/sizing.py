@@ -46,7 +46,10 @@ class Site:
         return {pod: f"http://127.0.0.1:{self.first_port + slot}" for pod, slot in slots.items()}
 
     def pod_of(self, reply: Reply) -> str:
-        return self.cluster.get(SCHEDULER, f"/v1/requests/{reply.id}").json()["decode_pod"]
+        """A look-up may be put off while the store is slow."""
+        return eventually(
+            lambda: self.cluster.get(SCHEDULER, f"/v1/requests/{reply.id}").json().get("decode_pod")
+        )
 
     @contextmanager
     def load(self, clients: int, prompt_tokens: int, max_tokens: int, pause_s: float = 0.0) -> Iterator[None]:
