@@ -43,7 +43,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | T14 | restored | A lone ending has its 20 ms again; endings in a row keep 50 ms, [the cost of batching](recording-first.md). |
 | T15 | restored | The stalls are 0.08 s again, but with 16 streams and not 8, since that is the documented threshold ([journal](refusing-at-the-headers.md)). |
 | T16 | cost | The test waits as long as the manual says that a verdict may take; [the run with 80 tokens and 72 on record](changed-tests-checked.md) predates the present rule and was not traced. |
-| T17 | restored | The drill has its load of 0.3, its overload and its five store nodes again ([journal](excusing-only-what-a-fault-touched.md)). |
+| T17 | restored | The drill has its load of 0.3, its overload and its five store nodes again; it passed twice on four crowded cores, and failed once in a starved CI run, for no known cause ([journal](excusing-only-what-a-fault-touched.md)). |
 | T18 | no bug | At the defaults the reserve covers those losses, every second was fully served in four runs, and the manual does not promise to leave such a region ([journal](changed-tests-checked.md)). |
 | T19 | no bug | A new controller waits on purpose before it takes a last pod, and another test requires that ([journal](changed-tests-checked.md)). |
 | T20 | open | A test in virtual time keeps six conversations on two busy ranks. The test on vLLM is still the looser one. |
