@@ -153,7 +153,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K29 | open | With no metrics, [a full engine and a hung one look alike](bugs/bug-new-a-full-engine-was-taken-for-hung.md). |
 | K30 | open | It is fixed for a begun stream whose loss the metrics show, and [not for other requests](bugs/bug-new-a-lost-stream-was-never-tried-again.md). |
 | K31 | given up | [Serving such a resume made false final answers](bugs/bug-new-a-resume-waited-for-its-trace.md). |
-| K32 | fixed | A late request uses a link only if that beats computing its prompt ([journal](bugs/bug-new-late-behind-a-recovery.md)). |
+| K32 | open | A late request uses a link only if that beats computing its prompt ([journal](bugs/bug-new-late-behind-a-recovery.md)). A later check still showed a few cases. |
 | K33 | fixed | Such a resume is sent to look elsewhere for a while ([journal](bugs/bug-new-a-cut-off-region-keeps-a-resume.md)). |
 | K34 | given up | It is fixed for the first model, but nodes must still stop if only a later one has another meaning ([journal](bugs/bug-new-publish-stopped-every-scheduler.md)). |
 | K35 | given up | [A lost order and none look alike](bugs/bug-new-a-restored-store-starts-a-pod-twice.md). |
@@ -181,7 +181,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A6 | open | It was not reproduced, even on one core, so it has no test and no known cause ([journal](bugs/bug-a6-bad-input-starves-the-store.md)). |
 | A7 | fixed | Each tenant has one grammar compiled at a time. |
 | A8 | given up | [A reply cannot cross a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md); the two old cases have no records left to trace. |
-| A9 | fixed | New runs traced P40 to [a first scheduler that stayed away](bugs/bug-resumed-and-failed-request-stays-unknown.md) and [an unrecorded late resume](bugs/bug-late-read-resume-leaves-a-timeout-as-a-hang-up.md), and P41 and P43 held. |
+| A9 | open | New runs traced P40 to [a first scheduler that stayed away](bugs/bug-resumed-and-failed-request-stays-unknown.md) and [an unrecorded late resume](bugs/bug-late-read-resume-leaves-a-timeout-as-a-hang-up.md), and P41 and P43 held. A later check still showed a few cases. |
 | A10 | fixed | The hit is [taken first](bugs/bug-stop-string-loses-the-cache-hit.md). An engine that never reports hits stays listed. |
 | A11 | fixed | An adapter whose files have changed is refused, and `weights=fixed` is the operator's word. |
 | A12 | given up | [A false header looks like a true one](bugs/bug-a-false-latest-resume-gets-other-tokens.md). |
@@ -212,7 +212,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A37 | fixed | The client gives up only inside the scheduler's margin ([bug](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)). |
 | A38 | open | A light tenant gets its second chance beside many heavy ones, though their long replies can still fill the pods (K15) ([journal](bugs/bug-equal-tenants-get-a-light-one-refused.md)). |
 | A39 | fixed | The trial adopts stand-ins ([journal](bugs/bug-a39-the-trial-adopts-no-node.md)). |
-| A40 | not reproduced | The case was never traced, and did not recur in 68 comparisons; [a counter is short only until its requests can no longer change](bugs/bug-a-metric-falls-short.md). |
+| A40 | open | The case was never traced, and did not recur in 68 comparisons; [a counter is short only until its requests can no longer change](bugs/bug-a-metric-falls-short.md). A later check still showed a few cases. |
 | A41 | given up | [Both versions that read the log overloaded the store](bugs/bug-a-refetched-reply-is-counted-twice.md). |
 | A42 | fixed | [A resume reports the hit that is billed](bugs/bug-early-resume-reports-a-null-hit.md), or `null` while that is not known. |
 | A43 | fixed | [Totals could stand still with no sign](bugs/bug-totals-stand-still-in-silence.md). |
