@@ -1,6 +1,6 @@
 # New: A full engine was taken for hung, and its finished replies were held
 
-**Status:** partly fixed
+**Status:** given up in part
 
 **Found by:** an independent tester, on a real vLLM with `--max-num-seqs=4` and no fault
 
@@ -30,4 +30,4 @@ examined before its answers are used, and that waits for a slot.
 **Known issue.** With `--disable-log-stats`, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on. An engine that crawls can keep an unstreamed passthrough until its deadline, beside an idle one.
 Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so is one case of `test_so_is_one_that_crawls`.
 
-**What is left.** With no metrics, a full engine and a hung one give the same answers. To stop new work and fail none was considered: a hung engine would then keep every unstreamed reply until its deadline, beside a sound one. That is worse than making a reply again. That argument does not cover a fleet's only engine.
+**Given up.** With no metrics, a full engine and a hung one give the same answers. Excusing the silence while calls are open was built and undone. In virtual time the full engine then stayed in service, but a reply on a hung one missed its deadline of 30 s beside two sound engines, where it otherwise completes in 15.3 s. On a fleet's only engine, the full engine's reply comes after 15.0 s either way.
