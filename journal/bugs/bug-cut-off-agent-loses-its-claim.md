@@ -1,6 +1,6 @@
 # Two agents promised more KV cache than their engine had
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a model that read the manual for admitted faults
 
@@ -14,4 +14,4 @@
 
 **Cost.** One small call to the engine at each failed read of the store.
 
-**What is left.** An agent that is frozen for over 30 s looks dead to the engine too, and its streams still hold memory when it wakes. To keep a dead agent's claim for good would idle that memory.
+**A frozen agent** looks dead to the engine too, and to keep a dead agent's claim would idle that memory for good. So the claim still lapses, but its owner knows that it may have: after a freeze of 8 s it promises nothing until it has written a new claim. Its schedulers have given up its streams by then, and the other agent counts what the engine's gauge shows of them. `test_an_agent_that_wakes_promises_nothing_from_a_claim_that_has_lapsed` shows it. The cost is that an agent which wakes while the store is away takes no work until the store is back.

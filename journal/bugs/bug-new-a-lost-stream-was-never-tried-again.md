@@ -1,6 +1,6 @@
 # New: With one engine, a stream whose connection was lost between health checks was never tried again
 
-**Status:** partly fixed
+**Status:** given up in part
 
 **Found by:** an independent tester, on vLLM
 
@@ -28,4 +28,6 @@ On vLLM the tester's case now gave the exact reply in two runs of two, after gap
 
 **Later.** A stream that has begun is now watched even while the engine has a queue. A first version dropped the counts too, on the argument that a preempted stream is ahead of the probe. A model that tested it showed that with `--long-prefill-token-threshold` the probe overtakes, so a sound stream was given up. The counts are needed again. `test_so_is_a_stream_that_is_lost_while_its_engine_has_a_queue` shows that. For other calls, the wait now begins at the first scrape that counts no request, and not at the third. Their tests have their first limits again, of 9 and 10 s.
 
-**What is left.** A request that has had no token yet, or is an unstreamed passthrough, still waits until the engine has no other request. To send it again beside the first has not been tried. It would take a second reservation of memory, on evidence that a busy engine gives by chance.
+**Later still.** A silent call no longer waits for the engine to be empty. It is watched once the engine counts no more requests than the streams that are flowing, since it cannot then be among them. `test_so_is_a_whole_reply_if_the_engine_counts_only_the_streams_that_flow` shows that.
+
+**Given up.** Beside another silent call, or another client's, the counts do not say which call is lost, or that any is. The attempt to do without the counts, above, failed sound streams. To send a second copy beside the first was not built: it needs memory that a busy pod has promised to others, and it would double every long unstreamed reply on an engine with no fault.

@@ -1,10 +1,12 @@
 """Messages on an engine whose parser closes unfinished calls, and whose template the scheduler lacks."""
 
 import re
+import subprocess
 
 import httpx2
 import pytest
 
+from lanternfall.engine.vllm.launch import PARSERS_OF_EVERY_CHAT
 from lanternfall_lab.fuzz.api.dialects import MESSAGES
 from tests.engine.vllm.agents import QUESTION
 from tests.real.servers import vllm_servers
@@ -46,9 +48,15 @@ def test_a_call_that_a_stop_string_cut_short_is_not_to_be_run(cluster):
     assert reply["stop_reason"] == "stop_sequence"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a reasoning parser makes a chat a passthrough."
-)
+def test_the_tool_parsers_that_read_every_chat_are_known(tools):
+    script = (
+        "from vllm.tool_parsers import ToolParserManager as M;"
+        "print(*[name for name in M.list_registered() if M.get_tool_parser(name).engine_based_streaming])"
+    )
+    said = subprocess.check_output([tools / "vllm/bin/python", "-c", script], text=True)
+    assert set(said.splitlines()[-1].split()) == set(PARSERS_OF_EVERY_CHAT)
+
+
 def test_a_chat_with_no_tools_goes_through_a_parser_that_reads_every_chat(cluster, engines):
     def chats_of_engines():
         pages = [httpx2.get(f"{url}/metrics").text for url in engines]

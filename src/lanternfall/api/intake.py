@@ -240,7 +240,9 @@ class Preprocessor:
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
-        terms = terms_of(relays := self._has_real_engines and self._models.engines_spell_otherwise(model))
+        terms = terms_of(
+            relays := self._has_real_engines and self._models.engines_spell_otherwise(model, chat)
+        )
         if resumed and self._has_real_engines and not self._is_signed_over(terms, http, account):
             terms = terms_of(not relays)  # Its first scheduler may have heard more of the engines, or less.
         prompt_tokens = len(tokens) // TOKEN_BYTES

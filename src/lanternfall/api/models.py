@@ -189,10 +189,12 @@ class ModelDirectory:
     def window_tokens(self, model: ApiModel) -> int:
         return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
 
-    def engines_spell_otherwise(self, model: ApiModel) -> bool:
-        """Whether its engines are known to have other tokens than the fleet's tokenizer."""
-        served = self._served(model.spec.name)
-        return bool(served and served.added_tokens not in (0, model.tokenizer.added_tokens_checksum))
+    def engines_spell_otherwise(self, model: ApiModel, chat: bool) -> bool:
+        """Whether its engines are known to make other text of some tokens than the fleet's tokenizer does."""
+        if not (served := self._served(model.spec.name)):
+            return False
+        has_other_tokens = served.added_tokens not in (0, model.tokenizer.added_tokens_checksum)
+        return has_other_tokens or (chat and served.parses_every_chat)
 
     def cards(self) -> list[dict[str, object]]:
         """Returns the entries of `/v1/models`."""

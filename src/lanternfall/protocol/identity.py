@@ -24,6 +24,7 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     is_proven: bool = False  # Its pod knows the engine's files and flags, and not only its answers.
     server: int = 0  # Names one start of the engine's server, which data-parallel ranks share. 0 if unknown.
     added_tokens: int = 0  # The `added_tokens_checksum` of the engine's tokenizer.
+    parses_every_chat: bool = False  # Its tool parser is known to read even a chat with no tools.
 
     def id_with(self, adapter: str) -> int:
         """Returns the identity of replies that are made with that adapter, or with none. 0 if it is unknown."""

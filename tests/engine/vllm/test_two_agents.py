@@ -12,7 +12,6 @@ from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
 from tests.engine.vllm.test_moves import GREEDY, TOKEN_S, TOKENS, Reader, busiest, replies_asked
 
 BLOCKS = 80  # A reader needs seven or eight.
-STAYS = {"seed": 7}
 
 
 class Site:
@@ -48,7 +47,7 @@ class Site:
     def shares(self) -> list[int]:
         return [each.share_percent for each in self._accounts()]
 
-    def read(self, count: int, options: dict = STAYS) -> list[Reader]:
+    def read(self, count: int, options: dict = GREEDY) -> list[Reader]:
         self._readers += count
         return [Reader(self.world, options, n % 14) for n in range(self._readers - count, self._readers)]
 
@@ -96,20 +95,19 @@ def test_no_request_waits_while_an_engine_with_room_changes_hands():
     site.run(story)
 
 
-NAMED_SEED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two agents cannot take turns.")
-
-
-@pytest.mark.parametrize("options", [{}, pytest.param(STAYS, marks=NAMED_SEED)])
+@pytest.mark.parametrize("options", [{}, {"seed": 7}])
 def test_prompts_of_two_agents_kill_no_cpu_engine(options):
     site = Site(2)
     site.world.engines[0].prefill_s = 0.2
 
     async def story(world: World) -> None:
         prompts = [[int(token)] * 1500 for token in world.alphabet[:4]]
-        await asyncio.wait(
-            [Reader(world, options | {"prompt": each, "max_tokens": 5}).task for each in prompts], timeout=10
-        )
-        assert world.engines[0].calls and not world.engines[0].is_dead
+        readers = [Reader(world, options | {"prompt": each, "max_tokens": 5}) for each in prompts]
+        await asyncio.wait([reader.task for reader in readers], timeout=10)
+        assert not world.engines[0].is_dead
+        await world.stop_pod(world.pods[0], 60)
+        await asyncio.wait([reader.task for reader in readers], timeout=30)
+        assert [reader.ending for reader in readers] == ["length"] * 4
 
     site.run(story)
 
@@ -144,16 +142,41 @@ def test_an_agent_that_is_cut_off_from_the_store_keeps_its_claim_until_it_is_gon
     site.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A frozen agent and a dead one look alike.")
-def test_so_does_one_that_is_frozen():
+@pytest.mark.parametrize("reads_the_store", [True, False])
+def test_an_agent_that_wakes_promises_nothing_from_a_claim_that_has_lapsed(reads_the_store):
     site = Site(2)
 
     async def story(world: World) -> None:
         far, near = world.pods
+        site.read(8)
+        await asyncio.sleep(1)
         world.host(far).pause()
         world.nodes[near]._share._is_member = lambda name: name != far
         await asyncio.sleep(20)
-        assert site.shares() == [50, 50]
+        assert site.shares()[1] == 100
+        site.read(10)
+        await asyncio.sleep(1)
+        if not reads_the_store:
+            world.nodes[far].io.store.read = lambda _, then: then(None)
+        world.host(far).wake()
+        site.most_blocks = 0
+        assert site.shares() == [0, 100]
+        site.read(10)
+        await asyncio.sleep(10)
+
+    site.run(story)
+    assert BLOCKS / 2 < site.most_blocks <= BLOCKS
+
+
+def test_an_agent_that_wakes_with_its_claim_intact_serves_again():
+    site = Site(1)
+
+    async def story(world: World) -> None:
+        world.host(world.pods[0]).pause()
+        await asyncio.sleep(12)
+        world.host(world.pods[0]).wake()
+        await asyncio.sleep(2)
+        assert site.shares() == [100]
 
     site.run(story)
 

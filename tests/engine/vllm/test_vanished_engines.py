@@ -255,6 +255,21 @@ def test_so_is_a_call_that_a_busy_engine_loses_before_its_first_token():
     assert world_of(engine_url(0), prefill_s=0.5, running=0).run(story)
 
 
+@pytest.mark.parametrize(("counted", "sent"), [(1, 2), (2, 1)], ids=["lost", "counted"])
+def test_so_is_a_whole_reply_if_the_engine_counts_only_the_streams_that_flow(counted, sent):
+    async def story(world):
+        engine, streaming = world.engines[0], asyncio.create_task(ask(world, [3, 4], 1200))
+        await asyncio.sleep(1)
+        asking = asyncio.create_task(ask(world, [1, 2], 260, **WHOLE))
+        await asyncio.sleep(12)
+        assert not streaming.done()
+        engine.running = 2
+        assert (await asking).is_exact and (await streaming).is_exact
+        return [call.get("max_tokens") for call in engine.calls].count(260)
+
+    assert world_of(engine_url(0), token_s=0.05, running=counted).run(story) == sent
+
+
 def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod():
     async def story(world):
         lost = asyncio.create_task(ask(world, [1, 2], 100))

@@ -16,8 +16,10 @@ from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import launch
 from lanternfall.protocol.added_tokens import added_tokens_checksum
 from lanternfall_lab.emulation.fake_vllm import reply_to
+from lanternfall_lab.fuzz.api.world import engine_url
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.engine.vllm.agents import added_up
+from tests.engine.vllm.agents import QUESTION, added_up
+from tests.engine.vllm.test_deployments import world_of
 from tests.engine.vllm.test_identity import CHANGES, GREEDY, digest_of, write_model
 from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_real_engine_paths import SERVER
@@ -55,13 +57,31 @@ async def test_a_restart_is_noticed_though_the_engines_metrics_outlast_it(rig):
     assert ["chat template" in each for each in await refusals_in(rig)] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No call failed, and the metrics are the same.")
-async def test_so_is_one_that_its_pod_slept_through(rig):
-    del rig.engines[1]
-    rig.set_all(started_s=0, times_calls=True)
+@pytest.mark.parametrize("weights", [0, 1], ids=["the same weights", "other weights"])
+def test_so_is_one_that_its_pod_slept_through(weights):
+    async def story(world):
+        (pod,) = world.pods
+        world.host(pod).pause()
+        await asyncio.sleep(20)
+        world.engines[0].weights = weights
+        await asyncio.sleep(20)
+        world.host(pod).wake()
+        await asyncio.sleep(10)
+        return world.nodes[pod].engine.fault
+
+    fault = world_of(engine_url(0), started_s=0, times_calls=True).run(story)
+    assert "other weights" in fault if weights else not fault
+
+
+@pytest.mark.parametrize(("parser", "is_relayed"), [("qwen3_coder", True), ("hermes", False)])
+async def test_a_chat_with_no_tools_goes_through_a_tool_parser_that_reads_every_chat(rig, parser, is_relayed):
+    rig.url_query = f"?flag=--tool-call-parser={parser}"
     site = await rig.start()
-    rig.set_all(weights=1)
-    assert outcome(await site.run(GREEDY)) != reply_to(GREEDY | {"weights": 1})
+    body = {"messages": QUESTION, "stream": True, "max_tokens": 7, "temperature": 0}
+    assert (await site.run(body, path="/v1/chat/completions")).ending in ("length", "tool_calls")
+    await site.run(GREEDY | {"max_tokens": 8})
+    chat, text = ([c for e in rig.engines for c in e.calls if c.get("max_tokens") == n] for n in (7, 8))
+    assert ["messages" in call for call in chat + text] == [is_relayed, False]
 
 
 async def test_engines_do_not_differ_by_the_date_in_their_template_or_by_their_windows(rig):

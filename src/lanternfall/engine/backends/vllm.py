@@ -80,6 +80,9 @@ class VllmBackend(Backend):
     async def with_text_handling(self, evidence: Evidence) -> Evidence:
         return await text_handling.added_to(evidence, self.client)
 
+    def parses_every_chat(self, evidence: Evidence) -> bool:
+        return launch.parses_every_chat(evidence.traits)
+
     async def exact_answers(self, adapter: str) -> tuple[float, ...]:
         return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
 

@@ -105,6 +105,10 @@ class Backend(ABC):
         """Adds how it makes a prompt of text, how it parses a reply, and where it ends one."""
         return evidence
 
+    def parses_every_chat(self, evidence: Evidence) -> bool:
+        """Whether it is known to have a tool parser that can change the text of a chat with no tools."""
+        return False
+
     async def exact_answers(self, adapter: str) -> tuple[float, ...]:
         """Returns logprobs that the same model, on the same kind of machine, would repeat to the last bit."""
         return ()

@@ -202,6 +202,11 @@ class EngineClient(ABC):
         """Whether every request can be sent with its seed."""
         return True
 
+    @property
+    def takes_seeds(self) -> bool:
+        """Whether any can be, just now."""
+        return True
+
     # HTTP.
 
     async def aclose(self) -> None:

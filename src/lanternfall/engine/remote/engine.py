@@ -26,6 +26,7 @@ from lanternfall.engine.remote.errors import (
     OTHER_IDENTITY,
     EngineError,
 )
+from lanternfall.engine.remote.freezes import FreezeWatch
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.identity import IdentityCheck
 from lanternfall.engine.remote.identity_records import Copy, IdentityRecords
@@ -39,6 +40,7 @@ from lanternfall.engine.remote.sequence import (
     News,
     RemoteSequence,
     StepCounter,
+    needs_seed,
     sampling_of,
     window_failure,
 )
@@ -134,6 +136,8 @@ class RemoteEngine(Engine[RemoteSequence]):
             expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
         )
+        self._freezes = FreezeWatch(io)
+        self._freezes.listeners.append(self._health.on_waking)
         self._requests = EngineRequests(
             io,
             self._client,
@@ -161,6 +165,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             self.capabilities = _capabilities(has_connector=self._health.hands_off)
             on_change()
 
+        self._freezes.keep_ticking()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._health.keep_watching(take_note))
@@ -176,7 +181,9 @@ class RemoteEngine(Engine[RemoteSequence]):
     def share_memory(
         self, name: str, takes_work: Callable[[], bool], is_member: Callable[[str], bool]
     ) -> MemoryShare:
-        return MemoryShare(self._io, name, self.memory, self._client, takes_work, is_member)
+        share = MemoryShare(self._io, name, self.memory, self._client, takes_work, is_member)
+        self._freezes.listeners.append(share.on_waking)
+        return share
 
     def is_starting(self) -> bool:
         return self._health.is_starting
@@ -189,6 +196,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._identity.adapter_names = tuple(dict.fromkeys((*self._identity.adapter_names, *names)))
 
     async def _on_answer(self, adapter: str) -> None:
+        self._freezes.check()
         await self._health.confirm_model(adapter)
 
     def _on_new_era(self, era: bytes) -> None:
@@ -212,6 +220,9 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def on_return(self, away_s: float) -> None:
         self._silence.on_return(list(self._sequences), away_s)
+
+    def flowing_streams(self) -> int:
+        return sum([sequence.has_flowed() for sequence in self._sequences])
 
     def on_no_calls(self) -> None:
         self._silence.on_no_calls(list(self._sequences))
@@ -253,7 +264,10 @@ class RemoteEngine(Engine[RemoteSequence]):
         self, sequence: RemoteSequence, end_block: int, max_fraction: float, *, receives: bool
     ) -> bool:
         offer = sequence.offer
+        self._freezes.check()
         if self._client.overflow.waiting and offer.urgency >= Urgency.NEW:
+            return False
+        if offer.reply and needs_seed(offer.reply) and not self._client.takes_seeds:
             return False
         # The engine finds a block that another request is computing, but not one that another is fetching.
         shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)

@@ -74,7 +74,10 @@ class Listener(Protocol):
         """It counts fewer requests than it was sent."""
 
     def on_no_calls(self) -> None:
-        """It counts no request, though it was sent some."""
+        """It counts no request beyond the streams that flow, though it was sent more."""
+
+    def flowing_streams(self) -> int:
+        """Returns how many open streams have had tokens since this was last asked."""
 
     def on_stats(self, stats: Stats) -> None: ...
 
@@ -118,7 +121,7 @@ class EngineHealth:
         self._stats = Stats()
         self._scraped_s = -inf
         self._short_scrapes = 0  # In a row, at which it counted fewer requests than there were open calls.
-        self._empty_scrapes = 0  # Likewise, at which it counted none.
+        self._empty_scrapes = 0  # Likewise, at which it counted only the streams that flow.
         # Its absences.
         self._away_since_s: float | None = None
         self._answered_s = -inf  # When it last answered a check. The examination after that is no absence.
@@ -211,11 +214,17 @@ class EngineHealth:
 
     @property
     def counts_no_request(self) -> bool:
-        """Whether it has lately counted none at all, though calls were open."""
+        """Whether it has lately counted none but the streams that flow, though more calls were open."""
         return self._empty_scrapes > 1 and not self._doubt
 
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
+
+    def on_waking(self) -> None:
+        """The agent was frozen, and would have seen no absence."""
+        if self._identity.on_absence():
+            self._listener.on_restart()
+            self._raise_doubt(EngineError("it may have restarted while its agent was frozen"))
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
@@ -338,7 +347,8 @@ class EngineHealth:
             counts and sum(counts) < len(calls & self._client.open_calls) - self._client.overflow.waiting
         )
         self._short_scrapes = self._short_scrapes + 1 if is_short else 0
-        self._empty_scrapes = self._empty_scrapes + 1 if is_short and not sum(counts) else 0
+        is_empty = sum(counts) <= self._listener.flowing_streams()
+        self._empty_scrapes = self._empty_scrapes + 1 if is_short and is_empty else 0
         if self._empty_scrapes % _SHORT_SCRAPES == 1:
             self._listener.on_no_calls()
         if is_short and self._short_scrapes % _SHORT_SCRAPES == 0:

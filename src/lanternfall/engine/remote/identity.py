@@ -81,10 +81,11 @@ class IdentityCheck:
         self._exact = {}
         self._files.on_start(start)
 
-    def on_absence(self) -> None:
-        """A mark that is no start time is kept in the engine's metrics, and those can outlast a restart."""
-        if self._start.mark and not self._start.started_s:
+    def on_absence(self) -> bool:
+        """Returns whether its mark could hide a restart. One that is no start time lasts as long as its metrics."""
+        if may_be_stale := bool(self._start.mark and not self._start.started_s):
             self.on_start(self._start)
+        return may_be_stale
 
     async def read_files(self) -> None:
         """Digests the model's files and the adapters'. That can take minutes, and asks little of the engine."""
@@ -241,6 +242,7 @@ class IdentityCheck:
             is_proven,
             server,
             self._added_tokens,
+            self._backend.parses_every_chat(evidence),
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:

@@ -25,6 +25,7 @@ from lanternfall.engine.remote.sequence import (
     Export,
     RemoteSequence,
     StepCounter,
+    needs_seed,
     sampling_of,
 )
 from lanternfall.protocol.node import NodeIO
@@ -179,7 +180,7 @@ class EngineRequests:
             adapter=offer.adapter,
             offloads=sequence.offloads,
             wants_hit_first=sequence.measured_hit_tokens is None and (reply.has_stops or expects_hit),
-            needs_seed=reply.names_a_sample,
+            needs_seed=needs_seed(reply),
         )
         length = prompt_tokens
         self._grow(sequence, length)

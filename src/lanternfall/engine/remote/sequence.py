@@ -97,6 +97,7 @@ class RemoteSequence(Sequence):
     began_at_steps: float = 0.0  # The engine's count of steps at its first output.
     outputs: int = 0  # How many times the engine has given it tokens.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
+    scraped_outputs: int = 0  # How many it had when the engine's metrics were last read.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
     deltas: list[Delta] = field(default_factory=list)  # Of a passthrough reply, from its start.
     sent_deltas: int = 0
@@ -149,6 +150,11 @@ class RemoteSequence(Sequence):
         if reply is None or not self.outputs or sampling_of(reply).choices > 1:
             return self.tokens[: self.cached_blocks * BLOCK_BYTES]
         return self.tokens + self.sent[len(reply.given) : -TOKEN_BYTES]
+
+    def has_flowed(self) -> bool:
+        """Whether it is a stream that has had tokens since this was last asked, and is due more."""
+        before, self.scraped_outputs = self.scraped_outputs, self.outputs
+        return self.is_owed_tokens and self.outputs > before and bool(self.task and not self.task.done())
 
     def handoff_of(self, export: Export) -> Handoff:
         """The pod that made it had its offer from this one, so no clocks need agree."""
@@ -247,6 +253,10 @@ SMALLER_WINDOW = EngineFailure(
 
 def sampling_of(reply: Reply) -> Sampling:
     return reply.sampling or _GREEDY
+
+
+def needs_seed(reply: Reply) -> bool:
+    return reply.names_a_sample and sampling_of(reply).temperature != 0
 
 
 def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:

@@ -6,7 +6,7 @@ that up. So the new agent serves before the old one stops, and while the store i
 
 An agent that is cut off from the store looks dead there, though a scheduler may still give it work. It can use its
 share only if it reaches the engine, so the engine is the witness: such an agent waves to it, and no claim lapses
-while the engine counts waves.
+while the engine counts waves. One that is frozen cannot wave, so it claims afresh when it wakes.
 """
 
 import asyncio
@@ -59,10 +59,15 @@ class MemoryShare:
         self._others: dict[str, Claim] = {}  # By agent. They outlast a store that loses the record.
         self._unlisted_polls = Counter[str]()
         self._was_drained = False  # At the last read.
+        self._has_woken = False  # Since the last read.
         memory.share_percent = 0
 
     def start(self) -> None:
         self._poll_by(self._io.now_s())
+
+    def on_waking(self) -> None:
+        """Its claim may have lapsed, so it has no share until it has written a new one."""
+        self._memory.share_percent, self._client.is_alone, self._has_woken = 0, False, True
 
     def _poll_later(self) -> None:
         self._poll_by(self._io.now_s() + _POLL_S * self._io.rng.uniform(0.8, 1.2))
@@ -82,6 +87,7 @@ class MemoryShare:
             self._poll_later()
             return
         memory, stored = self._memory, self._claims_in(entry)
+        self._has_woken = False
         self._note_others(stored)
         self._client.is_alone = not any(claim.percent or claim.takes_work for claim in self._others.values())
         share_percent = self._due_percent()
@@ -94,7 +100,7 @@ class MemoryShare:
             return
 
         def on_written(revision: int | None) -> None:
-            if revision:
+            if revision and not self._has_woken:
                 memory.share_percent = share_percent
             self._poll_later()
 

@@ -218,6 +218,10 @@ class VllmClient(EngineClient):
         """`PrefillGuard` needs the prefix cache for a long prompt, and knows nothing of another agent's."""
         return (self.caches_prefixes and not self._is_shared) or not self.is_cpu
 
+    @property
+    def takes_seeds(self) -> bool:
+        return self.is_alone or not self.is_cpu
+
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
         return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
@@ -295,7 +299,9 @@ class VllmClient(EngineClient):
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         prompt_tokens = len(generation.prompt) // TOKEN_BYTES
-        if self.is_cpu and not (self.is_alone or generation.needs_seed):
+        if not self.takes_seeds:
+            if generation.needs_seed:
+                raise EngineError("a seed could kill it while it has another agent")
             generation = generation._replace(sends_seed=False)
         elif not self.caches_prefixes and self._would_split(prompt_tokens, generation.sampling):
             if generation.needs_seed:

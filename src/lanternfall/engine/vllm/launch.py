@@ -56,6 +56,29 @@ _FILE_FLAGS = (
     "--tokenizer",
     "--tool-parser-plugin",
 )
+# These tool parsers run even when a chat has no tools, and drop a call's markup from its text.
+PARSERS_OF_EVERY_CHAT = (
+    "deepseek_v32",
+    "deepseek_v4",
+    "deepseek_v41",
+    "gemma4",
+    "glm45",
+    "glm47",
+    "granite",
+    "inkling",
+    "k2_horizon",
+    "kimi_k2",
+    "ling3",
+    "mimo",
+    "minimax_m2",
+    "minimax_m3",
+    "mistral",
+    "plamo3",
+    "qwen3_coder",
+    "qwen3_xml",
+    "seed_oss",
+    "step3p5",
+)
 _DTYPE = "--dtype"
 _DTYPE_NAMES = {"half": "float16", "float": "float32"}
 _SHORT_FLAGS = {"-q": "--quantization"}
@@ -138,6 +161,10 @@ def flags_among(
         if flags[name] == "given":
             flags[f"{name}'s digest"] = digest_of(value)
     return flags
+
+
+def parses_every_chat(flags: dict[str, str]) -> bool:
+    return flags.get("--tool-call-parser", NONE) in map(repr, PARSERS_OF_EVERY_CHAT)
 
 
 def _in_full(name: str) -> str:

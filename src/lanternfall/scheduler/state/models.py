@@ -40,6 +40,7 @@ class ServedModels:
             adapters=adapters,
             repeats_itself=repeats_itself,
             added_tokens=model.added_tokens or known.added_tokens,
+            parses_every_chat=model.parses_every_chat or known.parses_every_chat,
         )
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
