@@ -8,12 +8,8 @@ from lanternfall_lab.fuzz.api.clients import Habit
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.lab.fuzz.test_api_excuses import client_at, read_for
 
-DOOMED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It is sent a stopped attempt's tokens."
-)
 
-
-@pytest.mark.parametrize("has_stalled", [False, pytest.param(True, marks=DOOMED)])
+@pytest.mark.parametrize("has_stalled", [False, True])
 def test_a_seeded_stream_that_was_left_before_its_first_token_is_resumed(has_stalled):
     async def story(world):
         world.set_token_s(2.0)

@@ -51,7 +51,7 @@ class RegenerateRules(RecoveryRules):
     def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
         if not stream.request.may_resume:
             return 0.0
-        if has_begun:
+        if has_begun or may_come_back:
             return self.awaits_resume_s
         return super().left_running_s(stream, has_begun=has_begun, may_come_back=may_come_back)
 
