@@ -173,3 +173,15 @@ def test_an_idle_fleet_serves_a_call_whose_prompts_cannot_all_be_on_time(monkeyp
     region = Region(name="here", cloud="any", prefill_pods=0, decode_pods=1, schedulers=1)
     fleet = Fleet(name="small", regions=(region,), stores=1, controllers=0, tenants=TENANTS)
     assert World(0, fleet).run(story) == 64
+
+
+@either_way
+async def test_every_prompt_that_misses_its_calls_deadline_has_failed(rig, streams):
+    site = await rig.start(stepping=True)
+    body = completion(prompt=PROMPTS, stream=streams)
+    asking = asyncio.create_task(site.run(body, x_resumable="0", x_deadline_ms="600000"))
+    await eventually(lambda: len(site.core.jobs) == 3 and all(each.client.accepted for each in site.core.jobs))
+    requests = list(site.core.jobs)
+    site.core.end(requests[1], Ending.DEADLINE)
+    await asking
+    assert [(await rig.final(site, each.id))["status"] for each in requests] == ["failed"] * 3

@@ -33,6 +33,23 @@ async def test_a_resume_that_is_read_just_after_its_deadline_is_on_record_as_fai
     assert [leg.ending for leg in await rig.legs(site, heard.id)][-1:] == ["failed"]
 
 
+async def test_so_is_one_whose_deadline_passes_in_the_turn_of_the_loop_that_read_it(rig, monkeypatch):
+    site = await rig.start(stepping=True)
+    await hang_up(site, heard := await begun(site, 5))
+    streams = site.api_server.streams
+
+    def begin_and_stall(*arguments, begin=streams._resume):
+        begin(*arguments)
+        streams.sweep(time.monotonic() + 601)
+
+    monkeypatch.setattr(streams, "_resume", begin_and_stall)
+    rig.is_store_away = True
+    await rig.pass_time(599.9)
+    assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
+    await saved(site)
+    assert [leg.ending for leg in await rig.legs(site, heard.id)][-1:] == ["failed"]
+
+
 async def test_a_look_up_waits_for_the_connection_to_the_store_that_a_pause_broke(rig):
     first, second = await rig.start("a"), await rig.start("b")
     answer = await rig.final(first, (await first.run(completion())).id)

@@ -14,7 +14,7 @@ from typing import cast
 
 from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
-from lanternfall.api.errors import UNREAD, ApiError, invalid, unsupported
+from lanternfall.api.errors import DEADLINE, UNREAD, ApiError, invalid, unsupported
 from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.response import Responder
@@ -146,9 +146,10 @@ class Batch:
     def _cancel_the_rest(self, error: ApiError) -> None:
         if not (self.members or self._ended):
             self._connection.refuse(error)
+        have_all_failed = error.code == DEADLINE.code and not self.last_due.has_default_deadline
         for member in self.members:
             if not (member.stage is Stage.ENDED or (member.closed and member.parsed.streamed)):
-                member.fail(error, "cancelled")
+                member.fail(error, "failed" if have_all_failed and member.accepted else "cancelled")
 
     def _respond_if_ended(self) -> None:
         connection, error = self._connection, self._error

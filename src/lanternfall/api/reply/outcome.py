@@ -59,6 +59,7 @@ class Outcome:
         self.ending: Ending | None = None
         self.reason = ""
         self.is_recorded = False
+        self.must_record_failure = False  # Even one that comes before its open.
         self._hit = Hit.FIXED if token else Hit.MEASURED
         self._inherited = self._outline_plans() if token else ()
         self._dating = Dating.WAITING
@@ -241,8 +242,8 @@ class Outcome:
             self._begin_attempt()
 
     def record_end(self, *, is_refused: bool) -> None:
-        """A leg that was never recorded has sent nothing, and needs no end."""
-        if self.is_recorded:
+        """A leg that was never recorded has sent no token, so its hang-up needs no record."""
+        if self.is_recorded or (self.must_record_failure and self.ending == "failed"):
             self._records.writer.record(self._next_fact(is_refused=is_refused))
 
     def save_end(self, then: Callable[[], None]) -> Wait:

@@ -60,8 +60,11 @@ class Pace:
     def __init__(self) -> None:
         self._by_request: OrderedDict[str, tuple[int, float]] = OrderedDict()  # A count, and its next turn.
 
+    def until_turn_s(self, request_id: str) -> float:
+        return self._by_request.get(request_id, (0, 0.0))[1] - time.monotonic()
+
     async def wait_for_turn(self, request_id: str) -> None:
-        while (wait_s := self._by_request.get(request_id, (0, 0.0))[1] - time.monotonic()) > 0:
+        while (wait_s := self.until_turn_s(request_id)) > 0:
             await asyncio.sleep(max(wait_s, 0.001))
         count = self._by_request.pop(request_id, (0, 0.0))[0] + 1
         self._by_request[request_id] = count, time.monotonic() + _PACE_S if count >= _UNPACED_RESUMES else 0.0
@@ -114,6 +117,11 @@ class Resolver:
         repeats = engines_repeat_themselves or token.stem.attempt is None
         is_late = self._needs_tokens and self._request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S
         is_latest = self._may_be_latest() and not (repeats or is_late)
+        stream.outcome.must_record_failure = (
+            self._needs_tokens
+            and time.monotonic() < self._request.deadline_s + _UNSETTLED_FOR_S
+            and self._pace.until_turn_s(self._request.id) <= 0
+        )
         stream.hold()
         stream.accept_resume(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
         stream.start(self._run(is_late))
@@ -276,9 +284,7 @@ class Resolver:
         record as completed is owed its end until the deadline.
         """
         stream = self._stream
-        if (late_s := time.monotonic() - self._request.deadline_s) > 0:
-            if late_s < _UNSETTLED_FOR_S:
-                stream.outcome.record()
+        if time.monotonic() > self._request.deadline_s:
             raise TimeoutError
         stream.start(self._open())
         repeat = await self._finish_if_kept(extends_time=True)
