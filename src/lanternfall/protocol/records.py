@@ -58,6 +58,7 @@ class RecorderBeat(Message, tag="RecorderBeat"):
     # The number of its own run since which it has forgotten no run of the others. 0 if it has none yet.
     remembers_from: Amount = 0
     closed: tuple[str, ...] = ()  # The recorders that it knows to have closed, whatever their disks say.
+    shipped_ms: Amount | None = None  # The log has all that it had taken by then.
 
 
 class AskFacts(Message, tag="AskFacts"):

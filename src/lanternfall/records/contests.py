@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark, quorum_of
+from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark
 
 SILENT_AFTER_MS = 15_000
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
@@ -35,7 +35,7 @@ class _Word(NamedTuple):
     """A recorder's last mark."""
 
     shipped_ms: int
-    heard_ms: int  # In marked time.
+    heard_ms: int  # In marked time. A word that lags counts as that much older.
 
 
 class ContestsState(Struct, frozen=True, array_like=True):
@@ -80,12 +80,16 @@ class Contests:
         if call := self._calls.pop(request_id, None):
             del self._claims[call]
 
-    def note_mark(self, mark: Mark, step_ms: int) -> None:
-        """`step_ms` is how far it is ahead of all earlier marks."""
-        self._marked_ms += min(step_ms, _LONGEST_STEP_MS)
+    def note_mark(self, mark: Mark, newest_ms: int) -> None:
+        """`newest_ms` is how far the earlier marks had got."""
+        self._marked_ms += min(max(mark.through_ms - newest_ms, 0), _LONGEST_STEP_MS)
         if mark.trio != NO_TRIO:
-            shipped_ms = FOREVER_MS if mark.is_closing else max(mark.shipped_ms, mark.through_ms)
-            self._words.setdefault(mark.trio, {})[mark.recorder] = _Word(shipped_ms, self._marked_ms)
+            words = self._words.setdefault(mark.trio, {})
+            last = words.pop(mark.recorder, None)
+            shipped_ms = mark.shipped_ms or mark.through_ms
+            heard_ms = self._marked_ms - max(newest_ms - shipped_ms, 0)
+            if not mark.is_closing:
+                words[mark.recorder] = _Word(shipped_ms, max(heard_ms, last.heard_ms) if last else heard_ms)
         since_ms = self._marked_ms - SILENT_AFTER_MS
         self._words = {
             trio: heard
@@ -98,12 +102,4 @@ class Contests:
                 self.close(claim.request_id)
 
     def _shipped_by_all_ms(self) -> int:
-        """Any quorum of a trio includes a recorder that has each saved fact."""
-        return min(
-            (
-                sorted(words.values())[-quorum_of(trio)].shipped_ms
-                for trio, words in self._words.items()
-                if len(words) >= quorum_of(trio)
-            ),
-            default=FOREVER_MS,
-        )
+        return min((max(words.values()).shipped_ms for words in self._words.values()), default=FOREVER_MS)

@@ -176,6 +176,7 @@ class Marker:
             not self._shipped_through_ms(),
             self._remembers_from,
             tuple(sorted(self._closed)),
+            min(self._clock.now_ms(), self._shipped_through_ms()),
         )
         self._io.broadcast(self._peers, beat)
 
@@ -219,7 +220,7 @@ class Marker:
             )
 
     def _until_turn_s(self) -> float:
-        """A trio's recorders take turns, since a completed try of a call waits for the next marks of two."""
+        """A trio's recorders take turns, since a completed try of a call waits for the next mark of any."""
         names = recorders_of(self._trio)
         turn_s = MARK_EVERY_S * names.index(self._io.me.name) / len(names)
         shortest_s = MARK_EVERY_S / 10
@@ -394,10 +395,20 @@ class Marker:
         shipped_ms = self._shipped_through_ms()
         through_ms = min(now_ms - TRAIL_MS, shipped_ms)
         if through_ms > self._run.through_ms:
-            self._run = replace(self._run, through_ms=through_ms, shipped_ms=min(now_ms, shipped_ms))
+            shipped_ms = self._shipped_by_trio_ms(min(now_ms, shipped_ms))
+            self._run = replace(self._run, through_ms=through_ms, shipped_ms=shipped_ms)
             self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
             self._learn_of_mark(through_ms)
             await self._send(self._run)
+
+    def _shipped_by_trio_ms(self, own_ms: int) -> int:
+        """Any two recorders have each saved fact between them. One that hears no peer holds up no call."""
+        since_s = self._io.now_s() - _FRESH_BEAT_S
+        words_ms = [beat.shipped_ms for beat, heard_s in self._beats.values() if heard_s > since_s]
+        if not words_ms:
+            return FOREVER_MS
+        furthest_ms = sorted(each for each in (own_ms, *words_ms) if each is not None)[-2:]
+        return max(furthest_ms[0], 1)  # A mark with 0 says nothing of it.
 
     async def _vouch_for_absent(self) -> None:
         """One that is left alone says that a peer with no mark has taken nothing, which holds until its first."""

@@ -51,7 +51,7 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     intact_from_ms: int  # For later stamps, the disk showed no sign of having lost what earlier runs took.
     through_ms: int
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
-    shipped_ms: int = 0  # The log has all that it had taken by then, though it may yet take earlier stamps.
+    shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
 
     @property
     def key(self) -> tuple[str, str, int]:

@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 SHIP_EVERY_S = 0.25
 # Each page of a shipment is an append, which every store node syncs. So a busy recorder ships less often.
-_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.125, 1.0
+_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.03, 1.0
 # For the first that stands in for a batch's shipper. Each further one waits longer.
 AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5

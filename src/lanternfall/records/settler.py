@@ -220,7 +220,7 @@ class Settler:
                 self._unheld_until_ms = mark.through_ms + _UNSEEN_LEAD_MS
             if self._schedulers.floor_ms == FOREVER_MS and mark.through_ms > self.now_ms:
                 self._schedulers.floor_ms = max(self.begun_ms, mark.through_ms + _UNSEEN_LEAD_MS)
-            self._waivers.contests.note_mark(mark, max(mark.through_ms - self.now_ms, 0))
+            self._waivers.contests.note_mark(mark, self.now_ms)
             self.now_ms = max(self.now_ms, mark.through_ms)
         else:
             page = self._use(entry.page)
