@@ -180,7 +180,9 @@ async def test_every_prompt_that_misses_its_calls_deadline_has_failed(rig, strea
     site = await rig.start(stepping=True)
     body = completion(prompt=PROMPTS, stream=streams)
     asking = asyncio.create_task(site.run(body, x_resumable="0", x_deadline_ms="600000"))
-    await eventually(lambda: len(site.core.jobs) == 3 and all(each.client.accepted for each in site.core.jobs))
+    await eventually(
+        lambda: len(site.core.jobs) == 3 and all(each.client.accepted for each in site.core.jobs)
+    )
     requests = list(site.core.jobs)
     site.core.end(requests[1], Ending.DEADLINE)
     await asking
