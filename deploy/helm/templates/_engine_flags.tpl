@@ -37,10 +37,8 @@ tool-strict-level use-fp64-gumbel watermark watermark-config
     {{- if ne (dig "lanternfall/flags-digest" $.digest $own) $.digest }}
       {{- $change = "`engine.args` changes a flag that can change the replies of %s, such as a parser" }}
     {{- end }}
-    {{- range dig "status" "conditions" list . }}
-      {{- if and $change (eq .type "Ready") (eq .status "True") }}
-        {{- fail (print (printf $change $.model) ". List the new engines as a model with a new name, and move an alias to it") }}
-      {{- end }}
+    {{- if and $change (include "isReady" .) }}
+      {{- fail (print (printf $change $.model) ". List the new engines as a model with a new name, and move an alias to it") }}
     {{- end }}
   {{- end }}
 {{- end }}

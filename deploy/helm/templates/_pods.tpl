@@ -10,6 +10,11 @@ securityContext:
   seccompProfile: { type: RuntimeDefault }
 {{- end }}
 
+{{/* Empty unless that pod is ready. */}}
+{{- define "isReady" -}}
+{{ range dig "status" "conditions" list . }}{{ if and (eq .type "Ready") (eq .status "True") }}true{{ end }}{{ end }}
+{{- end }}
+
 {{/* Spreads a role's pods over machines and zones. */}}
 {{- define "spread" -}}
 topologySpreadConstraints:

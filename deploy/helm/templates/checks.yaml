@@ -9,11 +9,7 @@
     {{- $down := "" }}
     {{- range until (int .spec.replicas) }}
       {{- $name := printf "store-%d" . }}
-      {{- $isReady := false }}
-      {{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace $name) }}
-        {{- if eq .type "Ready" }}{{ $isReady = eq .status "True" }}{{ end }}
-      {{- end }}
-      {{- if not $isReady }}{{ $down = $name }}
+      {{- if not (include "isReady" (lookup "v1" "Pod" $.Release.Namespace $name)) }}{{ $down = $name }}
       {{- else if $down }}{{ fail (printf "%s is not ready, and this upgrade would restart %s too. Bring it back first" $down $name) }}
       {{- end }}
     {{- end }}

@@ -20,6 +20,7 @@ template:
       lanternfall/model: {{ quote .name }}
       lanternfall/fleet-digest: {{ include "fleetDigest" $ }}
       lanternfall/flags-digest: {{ quote $flagsDigest }}
+      lanternfall/model-volume: {{ include "modelVolume" $ | fromYamlArray | first | toJson | quote }}
   spec:
     {{- include "pod" $ | nindent 4 }}
     automountServiceAccountToken: false
