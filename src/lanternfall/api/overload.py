@@ -12,7 +12,7 @@ import asyncio
 import time
 from bisect import insort
 from collections.abc import Callable
-from math import exp, inf
+from math import exp, inf, log
 from typing import NamedTuple
 
 from lanternfall.api.tenants.cpu import CpuBudget
@@ -21,10 +21,11 @@ TURN_S = 0.04  # A first token waits for about four turns.
 MAX_QUEUED = 1024
 _BURST_S = 1.0
 _MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the process was paused with it.
-# In an overload the queue holds what is served in the first of these, and nothing for longer than the second.
+# In an overload the queue holds what is served in the first of these, and no flood's for longer than the second.
 _QUEUE_S, _STALE_S = 0.12, 0.25
 _USUAL_ROOM = 12  # It holds this many however few were served lately, unless each takes long.
 _LEAST_USE_S = 0.01  # Added to every tenant's, so that tenants who hardly use anything rank alike.
+_CLEARLY_LIGHTER = log(1.5)
 _SLACK = 1.5  # A request whose body has been read is turned out only once the queue is this much too long.
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
@@ -55,7 +56,7 @@ class CpuGate:
         self._numbers = 0
         # Places that are kept for bodies still being read. Otherwise short prompts would take them all.
         self._promised = 0
-        self._promised_heaviness = -inf  # Of the last one.
+        self._heaviest_promised: tuple[float, CpuBudget | None] = -inf, None
         self._empty_s = -inf  # When the queue was last empty.
         self._overloaded_until_s = -inf
         self._serves_until_s: float | None = None  # In this turn. None if no next turn is planned.
@@ -77,8 +78,9 @@ class CpuGate:
         room = self._room
         has_place = len(queue) + self._promised < room or self._is_lighter(cpu, now_s)
         if has_place and len(cpu.waiting) < room:
+            if (heaviness := self._heaviness(cpu, now_s)) > self._heaviest_promised[0] or not self._promised:
+                self._heaviest_promised = heaviness, cpu
             self._promised += 1
-            self._promised_heaviness = self._heaviness(cpu, now_s)
             self._note_turn(now_s)
             return True
         self._note_refusal(now_s)
@@ -115,11 +117,11 @@ class CpuGate:
         return cpu.heaviness(now_s, _LEAST_USE_S + cpu.at_gate * self._usual_s)
 
     def _is_lighter(self, cpu: CpuBudget, now_s: float) -> bool:
-        """Whether a request of that tenant would go ahead of another's that is last in the queue."""
-        if not self._queue:
-            return self._heaviness(cpu, now_s) < self._promised_heaviness
-        last = self._queue[-1]
-        return cpu is not last.cpu and self._heaviness(cpu, now_s) < last.heaviness
+        """Whether a request of that tenant would go ahead of another's that is queued, or has a place kept."""
+        last = [(waiter.heaviness, waiter.cpu) for waiter in self._queue[-1:]]
+        rivals = [*last, self._heaviest_promised] if self._promised else last
+        own = self._heaviness(cpu, now_s)
+        return any(cpu is not other and own < heaviness for heaviness, other in rivals)
 
     def _is_overrun(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether this queue, or the one for the tenant's own share, holds more than a burst."""
@@ -158,14 +160,23 @@ class CpuGate:
         left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - (now_s - self._served_s)
         self._begin_turn(until_s := now_s + min(left_s, _MAX_SERVING_S))
         self._serve(queue.pop(0).leave)
-        if now_s < self._overloaded_until_s:
-            self._refuse_stale(now_s - _STALE_S)
+        if queue and now_s < self._overloaded_until_s:
+            self._refuse_stale(now_s)
         while queue and self._served_s < until_s:
             self._serve(queue.pop(0).leave)
 
-    def _refuse_stale(self, before_s: float) -> None:
-        stale = [waiter for waiter in self._queue if waiter.queued_s < before_s]
-        self._queue[:] = [waiter for waiter in self._queue if waiter.queued_s >= before_s]
+    def _refuse_stale(self, now_s: float) -> None:
+        """One long turn makes the whole queue stale. That is no reason to refuse a tenant that did not fill it."""
+        heavy = self._heaviness(self._queue[-1].cpu, now_s) - _CLEARLY_LIGHTER
+        stale, kept = list[_Waiter](), list[_Waiter]()
+        for waiter in self._queue:
+            if waiter.queued_s >= now_s - _STALE_S:
+                kept.append(waiter)
+            elif self._heaviness(waiter.cpu, now_s) < heavy:
+                kept.append(waiter._replace(queued_s=now_s))
+            else:
+                stale.append(waiter)
+        self._queue[:] = kept
         for waiter in stale:
             waiter.leave(False)
 
