@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from itertools import count
@@ -15,6 +16,7 @@ import pytest
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import text_of
 from lanternfall.cluster.local.up import tls_from
+from lanternfall.front.relay import Mode, Relay
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
 from lanternfall.protocol.reply import Refusal
@@ -238,3 +240,47 @@ async def test_a_later_try_may_be_deferred_if_its_first_could(
     front = await start_front(podless.url, well.url)
     await post(front, completion(service_tier=tier), x_deadline_ms=str(deadline_ms))
     assert well.core.last.is_deferrable == is_deferrable
+
+
+@pytest.mark.parametrize(("its_scheduler", "is_left"), [(b"running", False), (b"frozen", True), (None, True)])
+async def test_behind_a_balancer_only_its_own_scheduler_excuses_a_silent_connection(
+    monkeypatch, its_scheduler, is_left
+):
+    def relay_to(scheduler):
+        http = Mock(headers={}, arrived_s=time.monotonic())
+        relay = Relay(schedulers, Mock(congested=False), http, Mode.STREAM, Mock())
+        relay.task.cancel()
+        upstream = relay._upstream = Upstream(schedulers.endpoints.all[0])
+        upstream.transport = Mock()
+        relay._silence_s = 0.6
+        if scheduler:
+            headers = {b"content-type": b"text/event-stream", b"x-lanternfall-instance": scheduler}
+            relay.on_head(200, headers)
+        return relay, upstream
+
+    schedulers = Schedulers([["http://balancer"]], httpx2.create_ssl_context(), ClientTimeouts(silence_s=0.6))
+    (relay, silent), (_, flowing) = relay_to(its_scheduler), relay_to(b"running")
+    monkeypatch.setattr("lanternfall.front.upstream.monotonic", lambda: silent.heard_s + 0.7)
+    flowing.data_received(b"")
+    relay.check_silence(flowing.heard_s)
+    assert silent.transport.abort.called == is_left
+
+
+async def test_a_look_up_that_outlasts_the_wait_for_a_connection_fails_no_call(
+    site, start_front, monkeypatch
+):
+    async def look_up(host, port, **_):
+        await asyncio.sleep(1.5 * (host == "slow.test"))
+        return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", ("127.0.0.1", port))]
+
+    async def connect(protocol, host, port, **options):
+        await look_up(host, port)
+        return await really_connect(protocol, "127.0.0.1", port, **options)
+
+    loop = asyncio.get_running_loop()
+    really_connect = loop.create_connection
+    monkeypatch.setattr(loop, "getaddrinfo", look_up)
+    monkeypatch.setattr(loop, "create_connection", connect)
+    url = site.url.replace("127.0.0.1", "slow.test")
+    front = await start_front(url, timeouts=ClientTimeouts(silence_s=100, admission_s=0.2))
+    assert (await post(front, completion())).status_code == 200

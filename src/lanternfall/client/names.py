@@ -11,7 +11,7 @@ import math
 import socket
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
@@ -120,14 +120,25 @@ class SlowNames:
         self._look_ups: dict[tuple[str, int], _LookUp] = {}
 
     def spared(self, request: httpx2.Request, *, is_probe: bool = False) -> httpx2.Request:
-        """For a request that has been tapped."""
-        theirs, name, address = request.extensions["trace"], ("", 0), None
+        theirs, ours = request.extensions.get("trace"), self.tracer(may_ask=is_probe)
+
+        async def trace(event: str, info: dict[str, Any]) -> None:
+            await ours(event, info)
+            if theirs:
+                await theirs(event, info)
+
+        request.extensions["trace"] = trace
+        return request
+
+    def tracer(self, *, may_ask: bool) -> Callable[[str, dict[str, Any]], Awaitable[None]]:
+        """It is told each step of one try, as the HTTP library names them, and may replace the `host`."""
+        name, address = ("", 0), None
 
         async def trace(event: str, info: dict[str, Any]) -> None:
             nonlocal name, address
             if event.endswith("connect_tcp.started"):
                 name = info["host"], info["port"]
-                address = self._address_of(name, may_ask=is_probe)
+                address = self._address_of(name, may_ask=may_ask)
                 info["host"] = address or info["host"]
             elif event.endswith("connect_tcp.complete") and not address:
                 self._forget(name)
@@ -139,10 +150,8 @@ class SlowNames:
                     if not event.endswith("connect_tcp.failed"):  # It may only have paused.
                         known.addresses.append(address)
                         known.ask(name)
-            await theirs(event, info)
 
-        request.extensions["trace"] = trace
-        return request
+        return trace
 
     def close(self) -> None:
         for name in list(self._look_ups):

@@ -21,7 +21,7 @@ from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
-from lanternfall.client.silence import after_silences_s, crowded_out_s, is_worth_repeating
+from lanternfall.client.silence import Pulse, after_silences_s, crowded_out_s, is_worth_repeating
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
 
@@ -43,6 +43,7 @@ _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to", 
 # A client that sends one of these resumes by itself.
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
+_STOCK_CONNECT_S = 5.0  # The stock SDKs wait this long for a look-up and a connection.
 KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
 
 
@@ -175,7 +176,8 @@ class Relay:
             self._sent_s = monotonic()
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
-            self._note_failure(endpoint, is_timeout=isinstance(error, TimeoutError))
+            self._note_failure(endpoint, is_timeout=(is_timeout := isinstance(error, TimeoutError)))
+            self._fell_silent = is_timeout and monotonic() < self._http.arrived_s + _STOCK_CONNECT_S
             return
         finally:
             schedulers.in_use[endpoint] -= 1
@@ -289,7 +291,8 @@ class Relay:
                 self._client.transport.abort()
             return
         endpoint, left_s = upstream.endpoint, self._deadline_s - now_s
-        heard_s = max(upstream.heard_s, endpoint.alive_s)
+        # Behind a balancer, it may be another scheduler that was heard at the same URL.
+        heard_s = max(upstream.heard_s, upstream.pulse.heard_s)
         is_quiet = now_s - heard_s > self._silence_s
         if self._mode is not Mode.VERBATIM and not (self._mode is Mode.BATCH and self._has_events):
             most_s = (
@@ -298,6 +301,7 @@ class Relay:
             is_lost = is_quiet or silent_s > most_s
         else:  # Some routes have no heartbeats, and to leave a reply that has begun would only end it.
             is_lost = left_s < _ENDING_S
+        heard_s = max(heard_s, endpoint.alive_s)
         can_go_on = not self._has_events or _resumes_by_itself(self._http)
         if can_go_on and not is_lost and now_s - heard_s > KEEP_ALIVE_S:
             worked_s = 0.0 if self._has_events else heard_s - self._sent_s
@@ -312,6 +316,8 @@ class Relay:
 
     def on_head(self, status: int, headers: dict[bytes, bytes]) -> None:
         self._end_turn()
+        if self._upstream and (instance := headers.get(b"x-lanternfall-instance")):
+            self._upstream.pulse = self._schedulers.pulses.setdefault(instance, Pulse())
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
         silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))

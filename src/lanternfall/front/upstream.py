@@ -10,8 +10,9 @@ from collections.abc import Callable, Sequence
 from random import Random
 from ssl import SSLContext
 from time import monotonic
-from typing import Protocol, cast
+from typing import Any, Protocol, cast
 from urllib.parse import urlsplit
+from weakref import WeakValueDictionary
 
 import httptools
 import httpx2
@@ -24,7 +25,9 @@ from lanternfall.client.endpoints import (
     Search,
     finish_search,
 )
+from lanternfall.client.names import SlowNames
 from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
+from lanternfall.client.silence import Pulse
 from lanternfall.client.wire import sending_of
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
@@ -45,6 +48,7 @@ class Upstream(asyncio.Protocol):
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
         self.heard_s = monotonic()
+        self.pulse = Pulse()  # Its scheduler's, once that has named itself.
         self.is_reusable = False
         # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
         self.shortcut: Callable[[bytes], bool] | None = None
@@ -91,7 +95,7 @@ class Upstream(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes) -> None:
-        self.heard_s = self.endpoint.heard_s = monotonic()
+        self.heard_s = self.endpoint.heard_s = self.pulse.heard_s = monotonic()
         if self._is_between_chunks and self.shortcut and self.shortcut(data):
             return
         try:
@@ -136,7 +140,9 @@ class Schedulers:
         self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
         self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
         self.in_use = Counter[Endpoint]()  # Connections.
+        self.pulses = WeakValueDictionary[bytes, Pulse]()  # By scheduler.
         self._ssl = ssl
+        self._names = SlowNames()
         self._idle: dict[Endpoint, list[Upstream]] = {
             each: [] for each in self.endpoints.all
         }  # Oldest first.
@@ -156,10 +162,21 @@ class Schedulers:
                 return upstream
         url = urlsplit(endpoint.url)
         ssl = self._ssl if url.scheme == "https" else None
-        async with asyncio.timeout(within_s):
-            _, upstream = await asyncio.get_running_loop().create_connection(
-                lambda: Upstream(endpoint), url.hostname or "", url.port or (443 if ssl else 80), ssl=ssl
-            )
+        place: dict[str, Any] = {"host": url.hostname or "", "port": url.port or (443 if ssl else 80)}
+        trace = self._names.tracer(may_ask=True)
+        await trace("connect_tcp.started", place)
+        try:
+            async with asyncio.timeout(within_s):
+                _, upstream = await asyncio.get_running_loop().create_connection(
+                    lambda: Upstream(endpoint),
+                    **place,
+                    ssl=ssl,
+                    server_hostname=url.hostname if ssl else None,
+                )
+        except OSError as error:
+            await trace("connect_tcp.failed", {"exception": error})
+            raise
+        await trace("connect_tcp.complete", {})
         return upstream
 
     def release(self, upstream: Upstream) -> None:
@@ -184,6 +201,7 @@ class Schedulers:
 
     async def aclose(self) -> None:
         await asyncio.gather(*self._probes.values())
+        self._names.close()
         await self._prober.aclose()
         for idle in self._idle.values():
             while idle:
@@ -193,7 +211,8 @@ class Schedulers:
         async def ask() -> bool:
             sent_s = monotonic()
             try:
-                response = await self._prober.handle_async_request(probe_request(endpoint))
+                request = self._names.spared(probe_request(endpoint), is_probe=True)
+                response = await self._prober.handle_async_request(request)
                 await response.aread()
             except (httpx2.HTTPError, OSError) as error:
                 return note_failed_probe(endpoint, error)
