@@ -9,6 +9,7 @@ with a long deadline, a short one or none. nginx is used if it is installed.
 
 import argparse
 import asyncio
+import gc
 import json
 import shutil
 import signal
@@ -79,7 +80,7 @@ async def ask(sdk: openai.AsyncOpenAI, exchange: Exchange) -> None:
     create: Callable[..., Awaitable[Any]] = partial(
         sdk.completions.create,
         model="lanternfall",
-        prompt=body["prompt"],
+        prompt="",  # `extra_body` replaces it. The SDK would check each token, while other calls wait.
         extra_body=body,
         extra_headers=headers,
     )
@@ -236,6 +237,7 @@ def main() -> int:
     options, out = parser.parse_args(), Path(tempfile.mkdtemp(prefix="sdks-"))
     (out / "fleet.toml").write_text(fleet_file(0))
     with running(out / "state", ["--fleet", str(out / "fleet.toml")]) as file:
+        gc.disable()  # A full collection would stop every client for a quarter of a second.
         record = asyncio.run(observe(file, options, out))
     (out / "record.json").write_bytes(msgspec.json.encode(record))
     passed = report(record)

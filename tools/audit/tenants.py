@@ -9,6 +9,7 @@ the honest tenant's weight. The attackers run in another process, at a low prior
 
 import argparse
 import asyncio
+import gc
 import multiprocessing
 import os
 import resource
@@ -92,6 +93,7 @@ class HonestTenant:
         self._schedulers = site.nodes("scheduler")[:2]
 
     async def offer(self, seconds: float) -> list[Exchange]:
+        gc.freeze()  # Otherwise a full collection would stall the clients' clocks.
         rng, exchanges, due_s = self._rng, [], monotonic()
         async with asyncio.TaskGroup() as clients:
             for _ in range(int(seconds * self._per_s)):
