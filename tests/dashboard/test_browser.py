@@ -136,7 +136,9 @@ def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_
 def test_a_tenants_limits_on_tokens_are_shown(cluster, page):
     answers = answers_of(load_fleet("laptop"))
     limited = Tenant(name="acme", max_tokens_per_min=900, model_tokens_per_min={"coder": 50, "lifted": None})
-    tenants = {each.name: _tenant(Account(each, None, None), 0) for each in (limited, Tenant(name="free"))}
+    tenants = {
+        each.name: _tenant(Account(each, None, None, None), 0) for each in (limited, Tenant(name="free"))
+    }
     answers.snapshots = {name: replace(each, tenants=tenants) for name, each in answers.snapshots.items()}
     show(page, SnapshotBuilder(load_fleet("laptop")).build(answers))
     page.goto(link_to(cluster))

@@ -115,6 +115,7 @@ class ApiServer:
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(_connection_limit())
         self._keyring = Keyring(scheduler.tenants, quotas)
+        self.port_usage = self._keyring.port_usage
         self._metrics = Metrics(list(fleet.model_named))
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
@@ -299,9 +300,11 @@ class ApiServer:
             for _ in range(round(1 / SWEEP_S)):
                 await asyncio.sleep(SWEEP_S)
                 self._send_heartbeats(time.monotonic())
+                self.port_usage.mark()
             self.listener.sweep(time.monotonic())
             self._keyring.close_idle(time.monotonic())
             self.streams.limits.tokens.charge_replies()
+            self.streams.limits.review()
 
     def _send_heartbeats(self, now_s: float) -> None:
         self._heartbeats.sweep(now_s)

@@ -33,6 +33,7 @@ _INTERIM = re.compile(r"^interim[0-9]+-")
 _POLL_S = 0.01
 _RETRY_S = 1.0
 _AWAIT_HOLDER_S = 60.0
+_AWAIT_MEMORY_S = 3.0
 
 
 def interim_name(name: str, number: int) -> str:
@@ -64,16 +65,16 @@ class PortHandover:
 
     def is_offered(self) -> bool:
         with socket.socket(socket.AF_UNIX) as channel:
-            return self._connect(channel)
+            return _connect(channel, self._address)
 
     @asynccontextmanager
     async def taking(self) -> AsyncIterator[socket.socket | None]:
         """Yields the listening socket, if it is offered. Its holder goes on accepting until this is left."""
         with socket.socket(socket.AF_UNIX) as channel:
-            if not (self._connect(channel) and (sockets := await _receive_sockets(channel))):
+            if not (_connect(channel, self._address) and (files := await _receive_files(channel))):
                 yield None
                 return
-            listening, self._offering = sockets
+            listening, self._offering = (socket.socket(fileno=each) for each in files)
             yield listening
             log.info("took over the port")
             with suppress(OSError):
@@ -82,20 +83,31 @@ class PortHandover:
     async def offer(self, listening: socket.socket) -> None:
         """Returns once another process is accepting on the socket."""
         with self._offering or socket.socket(socket.AF_UNIX) as offering:
-            offering.setblocking(False)
-            while True:
-                with suppress(OSError):  # Descriptors may have run out for a while.
-                    if not offering.getsockname():
-                        offering.bind(self._address)
-                        offering.listen()
-                    while not await _is_taken(listening, offering):
-                        pass
-                    return
-                await asyncio.sleep(_RETRY_S)
+            await _offer(listening.fileno(), offering, self._address)
 
-    def _connect(self, channel: socket.socket) -> bool:
-        channel.setblocking(False)
-        return sys.platform == "linux" and not channel.connect_ex(self._address) and _is_same_user(channel)
+    @asynccontextmanager
+    async def sharing_memory(self) -> AsyncIterator[int | None]:
+        """Yields a file in memory that all the port's processes have. Each gives it to newcomers until it exits."""
+        if sys.platform != "linux":
+            yield None
+            return
+        address, files = f"{self._address}-memory", []
+        with socket.socket(socket.AF_UNIX) as channel, suppress(TimeoutError):  # The others may be frozen.
+            if _connect(channel, address):
+                files = await asyncio.wait_for(_receive_files(channel), _AWAIT_MEMORY_S)
+        memory = files[0] if files else os.memfd_create("lanternfall-port")
+        offering = socket.socket(fileno=files[1]) if files else socket.socket(socket.AF_UNIX)
+
+        async def keep_giving() -> None:
+            with offering:
+                await _offer(memory, offering, address)  # No newcomer says that it has taken over.
+
+        giving = asyncio.create_task(keep_giving())
+        try:
+            yield memory
+        finally:
+            giving.cancel()
+            os.close(memory)
 
 
 def port_of(setup: Setup, scheduler: Spec) -> PortHandover:
@@ -104,28 +116,46 @@ def port_of(setup: Setup, scheduler: Spec) -> PortHandover:
     )
 
 
+def _connect(channel: socket.socket, address: str) -> bool:
+    channel.setblocking(False)
+    return sys.platform == "linux" and not channel.connect_ex(address) and _is_same_user(channel)
+
+
 def _is_same_user(channel: socket.socket) -> bool:
     credentials = channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
     return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
 
 
-async def _is_taken(listening: socket.socket, offering: socket.socket) -> bool:
+async def _offer(file: int, offering: socket.socket, address: str) -> None:
+    offering.setblocking(False)
+    while True:
+        with suppress(OSError):  # Descriptors may have run out for a while.
+            if not offering.getsockname():
+                offering.bind(address)
+                offering.listen()
+            while not await _is_taken(file, offering):
+                pass
+            return
+        await asyncio.sleep(_RETRY_S)
+
+
+async def _is_taken(file: int, offering: socket.socket) -> bool:
     """Serves one caller, which may only be asking whether there is an offer."""
     loop = asyncio.get_running_loop()
     channel, _ = await loop.sock_accept(offering)
     with channel, suppress(ConnectionError):
         if _is_same_user(channel):
-            socket.send_fds(channel, [b"?"], [listening.fileno(), offering.fileno()])
+            socket.send_fds(channel, [b"?"], [file, offering.fileno()])
             return bool(await loop.sock_recv(channel, 1))
     return False
 
 
-async def _receive_sockets(channel: socket.socket) -> list[socket.socket]:
+async def _receive_files(channel: socket.socket) -> list[int]:
     """Returns none if their holder closes them first."""
     give_up_s = monotonic() + _AWAIT_HOLDER_S
     while True:
         try:
-            return [socket.socket(fileno=each) for each in socket.recv_fds(channel, 1, 2)[1]]
+            return socket.recv_fds(channel, 1, 2)[1]
         except BlockingIOError:
             if monotonic() > give_up_s:
                 raise InputError("the process that holds its HTTP port does not answer") from None

@@ -41,6 +41,7 @@ from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
 from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.doors import DoorLease
+from lanternfall.cluster.tenants.debts import keeping_debts
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
@@ -342,19 +343,25 @@ async def _run_scheduler(
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
         ssl = site.tls.for_http if site.tls else None
-        async with port.taking() as listening:
-            await server.start(setup.api_bind_host, site.http_port, ssl, listening)
-            pipe.report("listening")
-        tune_garbage_collector()
-        async with _in_background(
-            settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
+        async with (
+            port.sharing_memory() as memory,
+            keeping_debts(scheduler.token_buckets, setup.directory("tenants"), name),
         ):
-            has_successor = await _serve_until_relieved(server, port, pipe, stopping)
-            stopping.order(stopping.within_s if stopping.done() else setup.drain_s)
-            stopping.on_order = server.shorten_drain
-            log.info("draining", extra={"within_s": stopping.within_s, "has_successor": has_successor})
-            await server.drain(stopping.within_s, has_successor=has_successor)
-            pipe.report("cut", str(server.lost_to_drain.result()))
+            async with port.taking() as listening:
+                if memory is not None:
+                    server.port_usage.share(memory)
+                await server.start(setup.api_bind_host, site.http_port, ssl, listening)
+                pipe.report("listening")
+            tune_garbage_collector()
+            async with _in_background(
+                settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
+            ):
+                has_successor = await _serve_until_relieved(server, port, pipe, stopping)
+                stopping.order(stopping.within_s if stopping.done() else setup.drain_s)
+                stopping.on_order = server.shorten_drain
+                log.info("draining", extra={"within_s": stopping.within_s, "has_successor": has_successor})
+                await server.drain(stopping.within_s, has_successor=has_successor)
+                pipe.report("cut", str(server.lost_to_drain.result()))
 
 
 async def _until_it_has_pods(scheduler: Scheduler) -> None:

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import defaultdict
 from dataclasses import replace
-from math import inf
 
 from lanternfall.api import errors
 from lanternfall.api.http.connection import HttpConnection
@@ -37,16 +36,26 @@ class StreamLimits:
 
     def open(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
+        self._count(parsed.account, 1)  # First, or two processes at one port could both take the last place.
+        try:
+            self._take_room(connection, parsed)
+        except errors.ApiError:
+            self._count(parsed.account, -1)
+            raise
+
+    def _count(self, account: Account, change: int = 0) -> None:
+        account.count_streams(change, len(self._waiting.get(account, ())))
+
+    def _take_room(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
-            account.check_streams()  # Again, since others may have opened while it was being tokenised.
+            account.check_streams(more=0)  # Again, since others may have opened while it was being tokenised.
             self.check_tokens(connection, parsed)
         if not account.quota.prompt_bytes.has_room(size_bytes):
             if parsed.resume_token:
                 raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
             raise replace(errors.OVER_QUOTA)
         account.quota.prompt_bytes.add(size_bytes)
-        account.open_streams += 1
 
     def check_tokens(self, connection: HttpConnection, parsed: ParsedRequest, *others: ParsedRequest) -> None:
         """Raises unless its tenant may send that prompt now, and the others of the same call."""
@@ -79,19 +88,20 @@ class StreamLimits:
 
     def submit(self, stream: ResponseStream) -> None:
         account, request = stream.parsed.account, stream.parsed.request
-        limit = account.tenant.max_streams
         if not request.resume:
             self._new[account][stream] = None
-        is_within_limit = not limit or account.open_streams - len(self._waiting[account]) <= limit
+        is_within_limit = account.open_streams - len(self._waiting.get(account, ())) <= account.stream_limit
         if is_within_limit or self._refuse_newest_unadmitted(account):
             self._scheduler.submit(request)
         else:
             self._waiting[account][stream] = None
+            self._count(account)
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
-        account.open_streams -= 1
+        self._waiting.get(account, {}).pop(stream, None)
+        self._count(account, -1)
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
@@ -99,8 +109,7 @@ class StreamLimits:
         if not account.open_streams:
             del self._new[account]
             self._waiting.pop(account, None)
-        elif waiting := self._waiting.get(account):
-            waiting.pop(stream, None)
+        elif self._waiting.get(account):
             # Not at once: the caller may be in the middle of a delivery.
             asyncio.get_running_loop().call_soon(self._start_next, account)
 
@@ -108,10 +117,11 @@ class StreamLimits:
         """Takes back a request that the core may be serving, or that waits here."""
         if waiting := self._waiting.get(stream.parsed.account):
             waiting.pop(stream, None)
+            self._count(stream.parsed.account)
         self._scheduler.cancel(stream.parsed.request)
 
     def review(self) -> None:
-        """Starts the waiting resumes that changed limits now allow."""
+        """Starts the waiting resumes that changed limits, or the other processes at this port, now allow."""
         for account in list(self._waiting):
             self._start_next(account)
 
@@ -128,8 +138,9 @@ class StreamLimits:
 
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting.get(account)
-        while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or inf):
+        while waiting and account.open_streams - len(waiting) < account.stream_limit:
             stream = next(iter(waiting))
             del waiting[stream]
+            self._count(account)
             if not stream.is_over:
                 self._scheduler.submit(stream.parsed.request)

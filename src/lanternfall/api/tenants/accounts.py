@@ -6,12 +6,13 @@ from collections.abc import Collection
 from dataclasses import replace
 from heapq import nlargest
 from itertools import islice
-from math import exp
+from math import exp, inf
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
 from lanternfall.api.errors import ApiError
+from lanternfall.api.tenants.port_usage import PortUsage
 from lanternfall.api.tenants.quotas import Quota, Quotas
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.tenants import Tenant, key_digest
@@ -39,12 +40,14 @@ class TenantTotals(Struct, gc=False):
 class Account:
     """One tenant at one scheduler. Its name is the tenant's id."""
 
-    def __init__(self, tenant: Tenant, quota: Quota, directory: TenantDirectory) -> None:
+    def __init__(self, tenant: Tenant, quota: Quota, directory: TenantDirectory, port: PortUsage) -> None:
         self.tenant, self.quota = tenant, quota
+        self._port = port
         self._directory = directory
         self.name, self.cache_domain = tenant.id, _cache_domain(tenant)
         self.totals = TenantTotals()
         self.open_streams = 0  # Resumes that wait under `max_streams` are included.
+        self._waiting_streams = 0
         self.opened_s = self._called_s = time.monotonic()
         self._recent_calls = 0.0
         self._paid_until_s = float("-inf")
@@ -68,6 +71,17 @@ class Account:
         if tenant.max_requests_per_s != self.tenant.max_requests_per_s:
             self._paid_until_s = float("-inf")
         self.tenant, self.cache_domain = tenant, _cache_domain(tenant)
+        self._publish()
+
+    def count_streams(self, change: int, waiting: int) -> None:
+        """Other processes hear only of those that do not wait, or two resumes could wait for each other."""
+        self.open_streams += change
+        self._waiting_streams = waiting
+        self._publish()
+
+    def _publish(self) -> None:
+        if self.tenant.max_streams or self.tenant.max_requests_per_s:
+            self._port.publish(self.name, self.open_streams - self._waiting_streams, self._paid_until_s)
 
     def token_limits(self, model: str) -> list[TokenLimit]:
         """A limit on a name that has become an alias covers the models that the alias stands for."""
@@ -79,11 +93,17 @@ class Account:
         return limits
 
     @property
-    def is_at_stream_limit(self) -> bool:
-        return self.tenant.max_streams is not None and self.open_streams >= self.tenant.max_streams
+    def stream_limit(self) -> float:
+        """What the other processes at this port leave of `max_streams`."""
+        limit = self.tenant.max_streams
+        return inf if limit is None else limit - self._port.streams_elsewhere(self.name)
 
-    def check_streams(self) -> None:
-        if self.is_at_stream_limit:
+    @property
+    def is_at_stream_limit(self) -> bool:
+        return self.open_streams >= self.stream_limit
+
+    def check_streams(self, more: int = 1) -> None:
+        if self.open_streams + more > self.stream_limit:
             self.totals.rate_limited += 1
             problem = f"This key may have {self.tenant.max_streams} open requests here."
             raise ApiError(429, "rate_limit_exceeded", problem)
@@ -93,19 +113,21 @@ class Account:
         self.totals.offered += 1
         self.check_streams()
         if rate := self.tenant.max_requests_per_s:
-            paid_until_s = max(self._paid_until_s, now_s)
+            paid_until_s = max(self._paid_until_s, self._port.paid_elsewhere_until_s(self.name), now_s)
             if paid_until_s - now_s > max(0.0, 1 - 1 / rate) + 1e-6:
                 self.totals.rate_limited += 1
                 raise ApiError(
                     429, "rate_limit_exceeded", f"This key may send {rate:g} requests a second here."
                 )
             self._paid_until_s = paid_until_s + 1 / rate
+            self._publish()
 
     def count_more_requests(self, count: int) -> None:
         """Counts the further prompts of a call that was admitted. They are a debt, which later calls wait out."""
         self.totals.offered += count
         if rate := self.tenant.max_requests_per_s:
             self._paid_until_s += count / rate
+            self._publish()
 
 
 class Keyring:
@@ -117,6 +139,7 @@ class Keyring:
     def __init__(self, directory: TenantDirectory, quotas: Quotas) -> None:
         self._directory = directory
         self._quotas = quotas
+        self.port_usage = PortUsage()
         self._recent = OrderedDict[str, Account]()  # The one that has been idle longest is first.
         # A request may outlast its account's place above, and its tenant must not get a second account meanwhile.
         self._alive = WeakValueDictionary[str, Account]()
@@ -135,7 +158,9 @@ class Keyring:
         if account := self._recent.get(tenant.id):
             self._recent.move_to_end(account.name)
             return account
-        account = self._alive.get(tenant.id) or Account(tenant, self._quotas.of(tenant), self._directory)
+        account = self._alive.get(tenant.id) or Account(
+            tenant, self._quotas.of(tenant), self._directory, self.port_usage
+        )
         self._recent[account.name] = self._alive[account.name] = account
         return account
 
