@@ -40,8 +40,8 @@ from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
 from lanternfall.cluster.store.start import become_store
-from lanternfall.cluster.tenants.doors import DoorLease
 from lanternfall.cluster.tenants.debts import keeping_debts
+from lanternfall.cluster.tenants.doors import DoorLease
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
