@@ -17,6 +17,8 @@ from tools.audit.watch import leftovers
 
 PATH = "/v1/completions"
 BLOCK_TOKENS = 128
+# Of a reply whose end is to be lost. It completes well before the last 4.5 s, in which the auditor leaves any silence.
+LOST_ENDING_DEADLINE_S = 12
 
 
 def long_reply(traffic: Traffic) -> Exchange:
@@ -104,9 +106,10 @@ async def look_up_verdict(traffic: Traffic, exchange: Exchange) -> None:
 async def lost_endings(traffic: Traffic) -> str | None:
     """A client that loses a reply's end can fetch it until just before the deadline, and the ledger agrees."""
 
-    async def resume_after(wait_s: float) -> list[str]:
+    async def resume_with(left_s: float) -> list[str]:
         body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 30}
-        exchange = Exchange("steady", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 3)
+        reply = traffic.oracle.reply([1, 2, 3], body)
+        exchange = Exchange("steady", PATH, body, 3, reply, LOST_ENDING_DEADLINE_S)
         traffic.record.probed.append(exchange)
         first = await client.attempt(traffic.site, exchange, traffic.pick(set()), None, None)
         if not first.completed:
@@ -114,16 +117,16 @@ async def lost_endings(traffic: Traffic) -> str | None:
         # No scheduler can tell bytes that were lost from bytes that were thrown away.
         del first.chunks[2:]
         first.done, first.finish_reason, first.closed = False, None, "broken"
-        await asyncio.sleep(first.sent_s + wait_s - monotonic())
+        await asyncio.sleep(exchange.deadline_s - left_s - monotonic())
         await client.attempt(traffic.site, exchange, traffic.pick(set()), client.bookmarks(first)[-1], None)
         await look_up_verdict(traffic, exchange)
         if not (exchange.ending and exchange.lookups[-1].final):
-            return [f"a resume after {wait_s} s got no ending, or no final outcome"]
+            return [f"a resume with {left_s} s left got no ending, or no final outcome"]
         await asyncio.sleep(PULSE_GAP_S)  # For the watcher to say whether the machine held anything up.
         lines = outcomes.is_true(traffic.record, exchange)
-        return [f"after {wait_s} s: {line}" for line in lines if not line.startswith(EXCUSED)]
+        return [f"with {left_s} s left: {line}" for line in lines if not line.startswith(EXCUSED)]
 
-    complaints = await asyncio.gather(*map(resume_after, (1.0, 1.8, 2.0, 2.5, 3.2)))
+    complaints = await asyncio.gather(*map(resume_with, (11.0, 2.0, 1.2, 1.0, 0.5, -0.2)))
     return next(chain(*complaints), None)
 
 

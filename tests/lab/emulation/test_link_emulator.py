@@ -86,6 +86,7 @@ async def transfer(gbps, weight):
     return path.reads[-1][0] - started_s - 0.04, sum(stalls_s)
 
 
+@pytest.mark.usefixtures("steady_clock")
 @pytest.mark.parametrize(("gbps", "weight"), [(0.4, 1), (0.4, SHRINK), (2, SHRINK), (20, SHRINK)])
 async def test_a_link_delivers_within_five_percent_of_its_setting(gbps, weight):
     """A busy machine only slows a transfer. One of three must be right, and the rest late only by their stalls."""

@@ -1,6 +1,7 @@
 """A fleet in which cache has reason to cross a link: `herding`'s, with one of everything."""
 
 import json
+from random import Random
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +26,10 @@ def split_fleet() -> Fleet:
         stores=1,
         controllers=0,
     )
+
+
+def prompt_of(tokens, seed):
+    return Random(seed).choices(range(1000, 5000), k=tokens)
 
 
 def three_cold_prompts(directory) -> dict[str, str]:
