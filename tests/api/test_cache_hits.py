@@ -164,3 +164,18 @@ async def test_so_does_the_plan_of_a_scheduler_that_was_killed(rig):
     heard = await (await first.open(body)).until(lambda heard: heard.marks)
     rig.kill(first)
     assert await final_hit(second, body, heard.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2
+
+
+@pytest.mark.parametrize("is_planned_again", [False, True])
+async def test_a_resume_tells_no_hit_that_a_connection_which_is_still_open_goes_on_to_change(
+    rig, is_planned_again
+):
+    first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body = completion(5, stream_options={"include_usage": True})
+    heard = await (await first.open(body)).until(lambda heard: heard.marks)
+    told, _ = await final_hit(second, body, heard.marks[0][0])
+    if is_planned_again:
+        first.core.api_server.placed(first.core.last, COLD)
+    first.core.emit(1)
+    await hang_up_on(first, heard)
+    assert told in (None, hit_of(await rig.final(second, heard.id)))

@@ -236,7 +236,9 @@ async def test_a_late_resume_of_a_whole_reply_needs_no_pod(rig, monkeypatch, wid
     whole = await first.run(body, **headers)
     set_clock(other, monkeypatch, first.core.last, 0.2)
     late = await other.run(body, last_event_id=whole.marks[0][0], **headers)
-    assert late.events[-2]["choices"] == whole.events[-2]["choices"]
+    reply = whole.events[-2]  # So late, the resume may have no time to read its cache hit from the records.
+    unknown_hit = reply["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+    assert late.events[-2] in (reply, reply | {"usage": unknown_hit})
 
 
 async def test_a_late_resume_of_a_completed_reply_needs_no_place_under_its_tenants_limit(

@@ -131,6 +131,16 @@ def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, m
     assert len(uploads) == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Half of the time is kept for another scheduler."
+)
+def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(serve, monkeypatch):
+    monkeypatch.setattr(Wire, "sending", lambda self: None)
+    url = serve(reading(uploads := [], 130_000), DIRECT)
+    assert last_status(False, [url], post(url, deadline_ms=2500)) == 400
+    assert len(uploads) == 1
+
+
 @both_clients
 @pytest.mark.parametrize("prompt_bytes", [200_000, 8_000_000])
 def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes, monkeypatch):

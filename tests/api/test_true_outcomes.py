@@ -145,17 +145,24 @@ async def test_a_scheduler_that_reaches_nobody_sends_a_resume_no_token(rig, hung
     assert (await resumed.until()).ending == "length"
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("has_store", [False, True])
-async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, has_store):
+async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, has_store, restarts):
     first, second, heard = hung_up
     rig.clock.ahead_s += PAST_THE_DEADLINE_S
     assert await final(rig, first, heard) == ("cancelled", 5)
     rig.clock.ahead_s -= PAST_THE_DEADLINE_S  # The real fleet clock would not. The marks must hold anyway.
+    if restarts:
+        rig.kill(second)
+        second = await rig.start("b")
     rig.is_store_away = not has_store
     second.core.stepping = False
     resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
     await resumed.until(lambda heard: heard.raw.count(b": keep-alive") == 4)
     assert not resumed.tokens
+    await resumed.response.aclose()
+    rig.is_store_away = False
+    assert await final(rig, second, heard) == ("cancelled", 5)
 
 
 async def test_an_open_connection_is_not_called_running_while_a_resume_may_have_completed_unseen(rig):
@@ -168,8 +175,9 @@ async def test_an_open_connection_is_not_called_running_while_a_resume_may_have_
     assert await outcome(first, sole) == ("running", False, 0)
 
 
+@pytest.mark.parametrize("ends_at_once", [True, False])
 @pytest.mark.usefixtures("steady_clock")
-async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(rig):
+async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(rig, ends_at_once):
     near, far = await rig.start("a"), await rig.start("c", stepping=True, region=FAR)
     heard, sole = await begun(far, 5), await far.open(completion(), x_resumable="0")
     await saved(far)
@@ -178,27 +186,40 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     assert await final(rig, near, heard) == ("completed", 20)
     assert (await far.look_up(heard.id)).status_code == 503
     assert await outcome(far, sole) == ("running", False, 0)
-    await asyncio.sleep(4)  # An end from the first moments of the cut might have reached the log.
+    await asyncio.sleep(0 if ends_at_once else 4)
     far.core.emit(11)
     far.core.emit(11)
     await sole.until()
-    assert await outcome(far, sole) == ("completed", False, 20)
+    assert (await far.look_up(heard.id)).status_code == 503
+    # An end from the first moments of the cut might have reached the log, and have a final answer already.
+    if ends_at_once and (early := await far.look_up(sole.id)).status_code == 503:
+        known = early.json()["last_known"]
+        assert (known["status"], known["usage"]["completion_tokens"]) == ("completed", 20)
+    else:
+        assert await outcome(far, sole) == ("completed", False, 20)
+    rig.cut_off = set()
+    assert await final(rig, near, sole) == ("completed", 20)
 
 
 @pytest.mark.parametrize("resumable", ["0", "1"])
-@pytest.mark.parametrize(
-    "is_old", [False, True], ids=["its facts are with recorders", "only the store has them"]
-)
-async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resumable, is_old):
+@pytest.mark.parametrize("store_leaves", ["before it", "during it", "as it ends", "once it is final"])
+async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resumable, store_leaves):
+    def reach(moment):
+        if moment == store_leaves:
+            rig.is_store_away = True
+            rig.clock.ahead_s += 10  # So that no mark is as late as its next facts.
+
     first, second = await rig.start("a", stepping=True), await rig.start("b")
-    if not is_old:
-        rig.is_store_away = True
-        rig.clock.ahead_s += 10  # So that no mark is as late as its facts.
+    is_old = store_leaves == "once it is final"
+    may_be_shipped = is_old or store_leaves == "as it ends"  # Only the store may then have its facts.
+    reach("before it")
     heard = await first.open(completion(5), x_resumable=resumable)
     first.api_server.streams.placed(first.core.last, replace(PLACEMENT, reason="another"))
+    reach("during it")
     first.core.emit(7)
     await heard.until()
     if not is_old:
+        rig.is_store_away = True
         early = await second.look_up(heard.id)
         rig.is_store_away = False
     answer = await rig.final(first, heard.id)
@@ -209,9 +230,9 @@ async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resu
         usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
         known = {"status": "completed", "error": None, "usage": usage}
         assert early.status_code == 503
-        assert early.json().get("last_known") in ([known, None] if is_old else [known])
+        assert early.json().get("last_known") in ([known, None] if may_be_shipped else [known])
     else:
-        assert (is_old and early.status_code == 503) or early.json() | {"final": True} == answer
+        assert (may_be_shipped and early.status_code == 503) or early.json() | {"final": True} == answer
 
 
 async def test_a_store_that_has_lost_a_resume_does_not_call_its_request_cancelled(rig, hung_up):

@@ -151,18 +151,20 @@ async def test_a_completion_is_final_once_no_resume_of_it_can_be_latest(rig, eas
     assert await settled(rig, west, heard, 10) == ("completed", 40, False)
 
 
-async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, west):
+@pytest.mark.parametrize("leap_s", [0, 60], ids=["its receipt comes apart", "after a minute"])
+@pytest.mark.usefixtures("steady_clock")
+async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, west, leap_s):
     first, event_id = await begin(east)
     resumed = await resume(west, event_id)
     await fail_over(west)
     west.core.emit(7)
     await finish(east, first, 40)
-    rig.clock.ahead_s += 60
+    rig.clock.ahead_s += leap_s
     await asyncio.sleep(0.5)
     answer = (await east.look_up(first.id)).json()
-    assert not answer["final"]
-    # The leap makes the completion look a minute old, so no settler would wait for a receipt that came apart.
-    rig.is_store_away = True
+    assert (answer["status"], answer["final"], answer["usage"]["completion_tokens"]) == ("running", False, 12)
+    # A leap makes the completion look a minute old, so no settler would wait for a receipt that came apart.
+    rig.is_store_away = bool(leap_s)
     await finish(west, resumed, 60)
     await recorded(west)
     assert await settled(rig, east, first, 60) == ("completed", 60, False)
@@ -440,8 +442,8 @@ async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_complete
     await recorded(west)
     async with asyncio.timeout(20):
         late = await east.run(STREAMED, last_event_id=event_id, x_is_latest=is_latest)
-    assert late.ending == "resume_mismatch"
-    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 5)
+    assert (late.ending, late.tokens) == ("resume_mismatch", [])
+    assert await settled(rig, east, first) == ("failed", 5, False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latest resume waits for no other region")

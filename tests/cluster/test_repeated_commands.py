@@ -65,6 +65,9 @@ def test_commands_that_overlap_or_are_killed_leave_a_store_on_which_a_scheduler_
         assert "none of the keys" in bare.publish(replace(FLEET, tenants=(*FLEET.tenants, other)), status=2)
         bare.run("publish", f"--fleet={file}")
         assert "listed.2" not in bare.publish(replace(FLEET, tenants=(*FLEET.tenants, other)))
+        bare.publish(FLEET)
+        third = replace(tenant("a third customer"), name="listed")
+        assert "listed.2" in bare.publish(replace(FLEET, tenants=(*FLEET.tenants, third)))
 
 
 @pytest.mark.parametrize("url", ["s3:/bucket", "GS:bucket", "s3:///bucket"])
