@@ -303,6 +303,7 @@ async def test_a_deadline_runs_from_when_the_request_left_and_not_a_moment_later
 
 
 @pytest.mark.live
+@pytest.mark.timeout(900)  # It takes 170 s, and the audit itself waits 180 s more for a store that is away.
 def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp_path):
     """It is overloaded first. Most deadlines are long enough that every failover must complete."""
     options = [

@@ -17,7 +17,7 @@ from tools.audit.watch import leftovers
 
 PATH = "/v1/completions"
 BLOCK_TOKENS = 128
-# Of a reply whose end is to be lost. It completes well before the last 4.5 s, in which the auditor leaves any silence.
+# Of a reply whose end is to be lost. It must complete before the last 4.5 s, when the auditor bears no stall.
 LOST_ENDING_DEADLINE_S = 12
 
 

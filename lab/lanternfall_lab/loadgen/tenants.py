@@ -3,9 +3,11 @@
 Their keys follow from the operator's, so the shards of one run, and later runs, find the same tenants and keys.
 """
 
+import asyncio
 import hmac
 from collections.abc import Sequence
 from pathlib import Path
+from time import monotonic
 
 from lanternfall.cluster.manifest import read_users_manifest
 from lanternfall.cluster.tenants.client import NotDone, open_tenants
@@ -16,6 +18,7 @@ from lanternfall_lab.options import CACHE_DOMAIN
 
 PREFIX = "bench-"  # So that a run never takes over one of the cluster's own tenants.
 _KEYS_FOR_EACH = 20  # A key that is revoked never works again, and the next run then needs another.
+_STUCK_S = 60.0  # With no tenant added. A workload has up to 10,000, which take minutes on a busy machine.
 
 
 def _key(secret: bytes, tenant: str, number: int) -> str:
@@ -32,9 +35,10 @@ async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
     """Returns a working key for each of those tenants, and adds the ones that the cluster lacks."""
     secret = read_users_manifest(path).operator_key.encode()
     keys: dict[str, str] = {}
-    obstacle = ""
+    obstacle, number, give_up_s = "", 0, monotonic() + _STUCK_S
     async with open_tenants(path) as client:
-        for number in range(_KEYS_FOR_EACH):
+        while number < _KEYS_FOR_EACH and monotonic() < give_up_s:
+            had = len(keys)
             wanted = {
                 PREFIX + tenant: _key(secret, tenant, number)
                 for tenant in tenants
@@ -58,8 +62,12 @@ async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
                     keys[name] = wanted[name]
                 return {tenant: keys[PREFIX + tenant] for tenant in tenants}
             except InputError as error:
+                obstacle, number = str(error), number + 1
+            except (
+                NotDone
+            ) as error:  # A busy scheduler goes on with the edits that it was too slow to confirm.
                 obstacle = str(error)
-            except NotDone as error:
-                obstacle = str(error)
-                break
+                await asyncio.sleep(1)
+            if len(keys) > had:
+                give_up_s = monotonic() + _STUCK_S
     raise InputError(f"cluster {path} would not take the workload's tenants: {obstacle}")
