@@ -8,12 +8,16 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from random import Random
 
 import httpx2
 import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
+from lanternfall.client.call import Journey
+from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.state import ClientState
 from lanternfall.protocol.reply import EngineFailure, Refusal
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from tests.api.rig import TOKENIZER, completion, eventually, expected
@@ -236,6 +240,19 @@ async def test_a_request_goes_past_a_proxy_whose_schedulers_are_down(rig, proxy,
 
 
 @both_clients
+@pytest.mark.parametrize(("prompt", "retries"), [([1, 2, 3], 0), ([[1, 2, 3]] * 2, 2)])
+async def test_a_proxys_own_503_does_not_fail_a_call_with_a_short_deadline(proxy, call, prompt, retries):
+    async def refuse_once(head, far, near):
+        proxy.answer = proxy.pass_on
+        near.write(b"HTTP/1.1 503 Reset\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+
+    proxy.answer = refuse_once
+    ask = ASK | {"prompt": prompt, "extra_headers": {"X-Deadline-Ms": "8000"}}
+    (reply,) = await call([proxy.url], ask, max_retries=retries)
+    assert reply.choices[0].text == REPLY
+
+
+@both_clients
 @pytest.mark.parametrize("wait", ["for a whole reply", "at admission", "for a scheduler"])
 async def test_the_timeout_of_the_sdk_ends_a_wait(rig, call, wait):
     site = await rig.start(stepping=True)
@@ -410,7 +427,33 @@ async def test_a_whole_reply_outwaits_a_proxy_that_passes_on_only_the_headers_un
     assert proxy.posts <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=openai.APIStatusError, reason="A wait at admission is as silent")
+@pytest.mark.parametrize(
+    ("status_s", "end_s", "waits_s"), [(0.1, 3, [9.6, 590]), (3, 3.1, [600, 590]), (3, 5, [600, 590])]
+)
+def test_a_whole_reply_is_sent_again_if_its_proxy_is_known_to_pass_on_a_status_at_once(
+    monkeypatch, status_s, end_s, waits_s
+):
+    def start():
+        return Journey(httpx2.Request("POST", "http://a/v1/completions", json={"prompt": "Hi"}), *shared)
+
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    for module in ("call", "state"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
+    shared, (endpoint,) = (endpoints, ClientTimeouts(), ClientState()), endpoints.all
+    endpoint.sends_early_heartbeats = False
+    earlier = start()
+    now_s = status_s
+    earlier.takes(httpx2.Response(200, headers={"Content-Type": "text/event-stream"}))
+    now_s = end_s
+    earlier.sift(b": keep-alive\n")
+    journey = start()
+    for wait_s in waits_s:
+        assert journey.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(wait_s, abs=0.1)
+        now_s += 10
+        journey.move_on(httpx2.ReadTimeout("silent"))
+
+
+@pytest.mark.xfail(strict=True, raises=openai.APIStatusError, reason="This proxy may hold answers back")
 async def test_a_whole_reply_leaves_a_scheduler_that_freezes_behind_a_proxy_before_it_accepts(proxy):
     async def freeze(head, far, near):
         proxy.answer = proxy.pass_on

@@ -82,6 +82,7 @@ _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would hav
 _MAX_HELD_BACK_S = 3600.0
 _SHORT_TRIES = 4
 _DEFERRED_WAIT_S = 60.0
+_DOUBLINGS_PAST_ADMISSION = 4  # Behind a proxy, a wait at admission is silent.
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -131,6 +132,9 @@ class Journey:
         self._began_s, self._has_proxy_failed = client.quiet_s, False
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
         self._sent_s, self._pulse = monotonic(), Pulse()  # Of the current try.
+        self._read_if_held_back_s = (
+            math.inf
+        )  # By then, an answer that a proxy had held back would all have come.
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
         self._sieve = EventSieve(is_batch=self._is_batch)
@@ -194,6 +198,10 @@ class Journey:
             and self._client.quiet_s - self._began_s < self._timeouts.outage_s / 4
         )
 
+    @property
+    def _sdk_backoff_s(self) -> float:
+        return min(_FIRST_SDK_BACKOFF_S * 2.0 ** min(self._call.retries, 10), _MAX_SDK_BACKOFF_S)
+
     def may_try(self) -> bool:
         """If not, `no_answer` is the answer. Raises where the stock SDK's transport would."""
         if self.is_closed:
@@ -211,8 +219,7 @@ class Journey:
         try:
             yield
         except httpx2.TransportError as error:
-            backoff_s = min(_FIRST_SDK_BACKOFF_S * 2 ** min(self._call.retries, 10), _MAX_SDK_BACKOFF_S)
-            if self.left_s > backoff_s or "x-stainless-retry-count" not in self._request.headers:
+            if self.left_s > self._sdk_backoff_s or "x-stainless-retry-count" not in self._request.headers:
                 raise
             import openai  # It is slow to import, but has made this request.
 
@@ -299,6 +306,12 @@ class Journey:
             headers["Connection"] = ASK_FOR_HEARTBEATS
             if limit_s < math.inf:  # Each renews the read timeout.
                 headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
+        elif (
+            self._waits_for_reply
+            and endpoint.passes_status_on
+            and not (self._timeouts_seen or self._may_be_deferred)
+        ):
+            limits["read"] = self._timeouts.first_byte_s(_DOUBLINGS_PAST_ADMISSION, self.left_s)
         if limit_s < math.inf:
             limits |= {
                 step: min(limits.get(step) or limit_s, limit_s) for step in ("connect", "read", "write")
@@ -429,14 +442,16 @@ class Journey:
             return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
-        is_proxys = status in (502, 504) and not is_from_scheduler(response)
+        is_proxys = is_unavailable(response) and not is_from_scheduler(response)
         self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
         if is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
             return False
         if is_proxys and self._may_ask_proxy_again:
             return False
         if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
-            retry_after_s = seconds_in(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
+            retry_after_s = seconds_in(response.headers.get("retry-after-ms")) or (
+                _MAX_SDK_BACKOFF_S if "retry-after" in response.headers else self._sdk_backoff_s
+            )
             if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
                 response.headers["X-Should-Retry"] = "false"
         has_events = self._waits_for_reply and "event-stream" in response.headers.get("content-type", "")
@@ -451,6 +466,10 @@ class Journey:
             self._call.event_id = headers.get("x-resume-from", "").encode()
             self._take_stated_deadline()
         self._short_tries = 0
+        is_moot = self.streamed or "content-length" in headers
+        self._read_if_held_back_s = (
+            math.inf if is_moot else monotonic() + max(monotonic() - self._sent_s, 1.0)
+        )
         if self.streamed:
             self._patient_until_s = math.inf
         # If only headers come, a proxy may be holding the events back.
@@ -559,6 +578,7 @@ class Journey:
         self._mute_connections, self._pulse.heard_s = 0, monotonic()
         if self.endpoint:
             self.endpoint.heard_s = self._pulse.heard_s
+            self.endpoint.passes_status_on |= self._pulse.heard_s > self._read_if_held_back_s
         if self._is_overdue:  # Its scheduler was running, so the link held this back.
             self._client.note_slow_progress()
         hint = self._can_move and self._call.event_id and _HINT.search(data)

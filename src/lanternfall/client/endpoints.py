@@ -143,6 +143,7 @@ class Endpoint:
     is_only_slow: bool = False  # It was ejected on its own advice, and has failed nothing since.
     can_serve: bool = True  # False if its last answer to a probe was that it has no pod.
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
+    passes_status_on: bool = False  # Whether an unstreamed call's `200` has come long before its end.
     probed_s: float = float("-inf")  # When it last answered a probe, whatever it said.
     mute_s: float = float("-inf")  # When its last probe timed out, if that is how that ended.
     probe_timeout_s: float = PROBE_TIMEOUT_S

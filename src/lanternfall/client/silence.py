@@ -64,7 +64,10 @@ class Unanswered:
     def waits(self, limit_s: float, left_s: float) -> Iterator[float]:
         """The waits that make up one read."""
         endpoint, began_s = self.endpoint, monotonic()
-        most_s = began_s + crowded_out_s(limit_s, left_s, limit_s if self.is_resume else MAX_CROWDED_OUT_S)
+        if self.is_resume:
+            most_s = began_s + crowded_out_s(limit_s, left_s, limit_s)
+        else:  # No time is kept for another try, which would be as slow on the same link.
+            most_s = began_s + max(limit_s, min(limit_s + MAX_CROWDED_OUT_S, left_s))
         yield min(limit_s, _MIN_UNASKED_S)
         while True:
             now_s, heard_s = monotonic(), max(began_s, endpoint.alive_s)
