@@ -23,4 +23,12 @@ The leader sees the same store, members and reports whether or not that `start` 
 
 **Known issue.** If the store is restored from a backup while a rented pod has been started but has not yet joined, and another controller process then leads, `start` can run again for that name, so make `start` do nothing for a name that has a machine, as the shipped one does.
 
-**Given up.** The leader sees the same things whether or not that `start` ran, so no fix is possible in the controller.
+**Given up.** The leader sees the same things whether or not that `start` ran, and each thing that it could do is wrong in one of the two cases. These were argued, and not built.
+
+| The leader could | What then breaks |
+|---|---|
+| Run nothing | If `start` had not run, the pod never comes |
+| Use a name that no earlier term can have used | If it had, the first machine is rented beyond `max_pods`, and no `stop` is run for it unless it joins |
+| Run `stop` and then `start` | `start` still runs twice, and a pod that serves but has yet to reach the restored store ends undrained |
+
+Running `start` again is the only choice that a command can make right in both cases.

@@ -16,7 +16,7 @@ An upload that stalls is left as soon as before if its peer's window is shut, as
 While slow uploads make progress, the time does not count towards giving up, and lost probes do not end a call. The deadline still does.
 All 100 streams now complete, and so do the 40 calls, in the stock SDK's time and with 1.1 times their bytes.
 
-Where the kernel shows nothing, a try with a body of over 8 KiB is now kept while [its scheduler answers probes](../whose-silence.md). Behind a proxy that was rejected: another scheduler may answer them, so a call at a frozen one would stay. For small bodies it was tried and undone, since a TCP balancer does the same unseen. There each try still gets twice as long as the last.
+Where the kernel shows nothing, a try with a body of over 8 KiB is now kept while [its scheduler answers probes](../whose-silence.md), for up to 10 s. At first half of its deadline was kept for another try, which could only be as slow. Behind a proxy that was rejected: another scheduler may answer them, so a call at a frozen one would stay. For small bodies it was tried and undone, since a TCP balancer does the same unseen. There each try still gets twice as long as the last.
 
 **Test.** `tests/api/test_slow_links.py`, and for the pieces `tests/api/test_heartbeats.py::test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress` and the one after it.
 

@@ -10,8 +10,8 @@
 
 **Fix.** The same check refuses another `folder` while the model has a ready pod.
 
-**What failed.** A first version read the pod's first init container. A model that tested it showed that an injected sidecar then blocked every upgrade. A new `modelVolume` is not checked.
+**What failed.** A first version read the pod's first init container. A model that tested it showed that an injected sidecar then blocked every upgrade. A new `modelVolume` [is compared by its files](bug-new-volume-in-the-chart-stops-serving.md).
 
-**Test.** `tests/kubernetes/test_chart.py`, which needs `make test-kubernetes`.
+**Test.** `tests/kubernetes/test_chart.py`, and `test_model_checks.py` beside it for the sidecar. They need `make test-kubernetes`.
 
 **Cost.** A move of the same weights to another folder needs a new name too, since the chart cannot read them.

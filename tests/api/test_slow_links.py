@@ -131,14 +131,18 @@ def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, m
     assert len(uploads) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Half of the time is kept for another scheduler."
-)
-def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(serve, monkeypatch):
-    monkeypatch.setattr(Wire, "sending", lambda self: None)
-    url = serve(reading(uploads := [], 130_000), DIRECT)
-    assert last_status(False, [url], post(url, deadline_ms=2500)) == 400
-    assert len(uploads) == 1
+def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(monkeypatch):
+    def answer_probe(endpoint):
+        endpoint.probed_s, endpoint.sends_early_heartbeats = now_s, True
+
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    for module in ("call", "state", "silence"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
+    journey = Journey(post("http://a", deadline_ms=2500), endpoints, ClientTimeouts(), ClientState())
+    limit_s = journey.next_request(*endpoints.all).extensions["timeout"]["read"]
+    for wait_s in journey.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
+        now_s += max(wait_s, 1e-6)
+    assert 2.4 < now_s < 2.5
 
 
 @both_clients
