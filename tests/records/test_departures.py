@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
-from tests.records.recorders import FIRST, LAPTOP, STORE, Fleet, one_region, running
+from tests.records.recorders import FIRST, LAPTOP, OLD_TWIN, STORE, Fleet, one_region, running
 
 SMALL = replace(
     LAPTOP,
@@ -36,9 +36,6 @@ def test_a_crash_after_a_recorders_pod_was_drained_leaves_no_gap():
         assert is_covered_since(rig, since_ms)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the last pod of a trio closes as it stops."
-)
 def test_nor_does_one_after_the_first_of_two_such_pods_was():
     with running(one_region(1, 0)) as rig:
         since_ms, (_, first, second) = rig.now_ms(), planned_trios(rig.fleet)[0].recorders
@@ -79,17 +76,10 @@ def test_pods_that_restart_without_the_store_save_resumes(how):
             rig.start(name)
         rig.wait(3.0)
         assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
-        assert rig.records[pods[-1]].recorder.is_caught_up == (how != "stopped with the store")
+        assert rig.records[pods[0]].recorder.is_caught_up == (how != "stopped with the store")
 
 
-LEFT_ALONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="They look as if they were restarting."
-)
-
-
-@pytest.mark.parametrize(
-    "gone", [(SCHEDULER, POD), (POD, GATE), pytest.param((SCHEDULER, GATE), marks=LEFT_ALONE)], ids="+".join
-)
+@pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE), (SCHEDULER, GATE)], ids="+".join)
 def test_marks_go_on_while_two_nodes_are_rolled_back_to_a_release_without_their_trio(gone):
     with running(SMALL) as rig:
         since_ms = rig.now_ms()
@@ -104,7 +94,7 @@ def test_so_they_do_if_one_of_the_two_was_never_upgraded():
             rig.start(name)
         rig.wait(5.0)
         since_ms = rig.now_ms()
-        stop(rig, SCHEDULER)
+        rig.kill(SCHEDULER)
         assert is_covered_since(rig, since_ms)
         rig.start(POD)
         assert is_covered_since(rig, since_ms)
@@ -171,3 +161,58 @@ def test_a_scheduler_sees_to_the_records_of_its_interim(is_killed):
         rig.wait(10.0)
         assert rig.coverage().starts_ms["interim"] > end.at_ms
         assert rig.stored() == ([] if is_killed else [end])
+
+
+def test_of_recorders_that_stop_together_at_most_one_closes():
+    with running(SMALL) as rig:
+        for name in SCHEDULER, GATE:
+            rig.spawn(name, rig.records[name].drain(2.0))
+        rig.wait(2.0)
+        assert sum(mark.is_closing for mark in rig.coverage().marks) == 1
+
+
+def test_a_vote_to_close_outlasts_a_crash_of_both_peers():
+    with running(SMALL) as rig:
+        earlier = rig.platter(POD).files.copy()
+        stop(rig, POD)
+        rig.cut_off = {STORE}
+        rig.kill(SCHEDULER, GATE)
+        rig.platter(POD).files = earlier
+        for name in SCHEDULER, GATE, POD:
+            rig.start(name)
+        rig.wait(5.0)
+        assert [rig.records[name].recorder.is_caught_up for name in (SCHEDULER, GATE, POD)] == [
+            True,
+            True,
+            False,
+        ]
+
+
+@pytest.mark.parametrize("fault", ["a lost disk", "a crash with nobody left to hear"])
+def test_a_trio_that_is_dissolved_during_two_faults_leaves_no_gap(fault):
+    with running(one_region(3, 0)) as rig:
+        since_ms, (first, second, last) = rig.now_ms(), rig.schedulers
+        rig.kill(first, second)
+        if fault == "a lost disk":
+            del rig.platters[second]
+        else:
+            rig.kill(last)
+            rig.start(last)
+        rig.fleet = one_region(2, 0)
+        rig.start_all()
+        rig.wait(15.0)
+        stop(rig, last)
+        assert is_covered_since(rig, since_ms)
+
+
+def test_a_node_on_a_new_disk_does_not_close_a_trio_in_which_its_old_machine_still_saves():
+    with running(one_region(3, 0)) as rig:
+        first, second, last = rig.schedulers
+        rig.old_twins[second], rig.cut_off = rig.hosts[second], {OLD_TWIN, last}
+        del rig.platters[second]
+        stop(rig, first)
+        rig.fleet = one_region(2, 0)
+        rig.start_all()
+        rig.wait(15.0)
+        assert rig.save(last, resume := rig.fact(rig.request(), leg=5, rank=1))
+        assert not is_covered_since(rig, resume.request.arrived_ms)

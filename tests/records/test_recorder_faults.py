@@ -19,6 +19,7 @@ from tests.records.recorders import LAPTOP, STORE, Fleet, one_region
 SEEDS = range(int(os.environ.get("LANTERNFALL_RECORDER_SEEDS", "24")))
 ONCE_FAILED = 15, 39, 53, 59, 98, 176, 299, 442
 FLEETS = LAPTOP, one_region(2, 2), one_region(2, 2), one_region(1, 0)
+POD = planned_trios(one_region(2, 0))[0].recorders[-1]
 TICK_S, TROUBLE_S, CALM_S = 0.1, 60.0, 30.0
 
 
@@ -170,6 +171,55 @@ class TrialWithStops(Trial):
         super().disturb()
         if self.rng.random() < 0.5:
             self.start_the_dead()
+
+
+class TrialWithRegrouping(Trial):
+    """Each node starts with either of two fleet files, and a bad disk loses all its folders."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.rig.fleet = one_region(3, 0)
+        self.bad_disks = [self.rng.choice(self.rig.schedulers)]
+        self.has_slow_disks = False
+        self.start_as_planned, self.rig.start = self.rig.start, self.start
+
+    def start(self, name):
+        rig, usual = self.rig, self.rig.fleet
+        if (name in rig.hosts and name != rig.schedulers[-1] and self.rng.random() < 0.3) or name == POD:
+            rig.fleet = one_region(2, 0)
+        self.start_as_planned(name)
+        rig.fleet = usual
+
+    def run(self):
+        self.start(POD)
+        super().run()
+
+    def disturb(self):
+        rig, name = self.rig, self.rng.choice(list(self.rig.hosts))
+        if rig.hosts[name].running and self.rng.random() < 0.4:
+            rig.spawn(name, rig.records[name].recorder.stop())
+            rig.wait(self.rng.choice([0.1, 0.5]))
+            rig.kill(name)
+        super().disturb()
+        if self.rng.random() < 0.5:
+            self.start_the_dead()
+
+    def spoil(self, name):
+        self.rig.kill(name)
+        platters = self.rig.platters[name]
+        older = self.rng.choice([{}, self.old_files])
+        self.old_files = {trio: dict(platter.files) for trio, platter in platters.items()}
+        for trio, platter in platters.items():
+            platter.files = older.get(trio, {})
+        self.rig.start(name)
+
+
+@pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) // 2])
+def test_no_saved_fact_is_lost_or_overlooked_while_trios_change(seed):
+    trial = TrialWithRegrouping(seed)
+    with closing(trial.rig):
+        trial.run()
+        assert trial.resumes and not trial.check_safety()
 
 
 @pytest.mark.parametrize("kind", [Trial, TrialWithStops])

@@ -81,9 +81,9 @@ def test_a_trio_that_stopped_in_order_saves_resumes_without_the_store():
 
 def test_a_disk_that_goes_back_to_an_orderly_stop_hides_no_resume():
     with running() as rig:
+        rig.cut_off = {STORE}
         stop(rig, SECOND)
         snapshot = dict(rig.platter(SECOND).files)
-        rig.cut_off = {STORE}
         rig.start(SECOND)
         rig.wait(3.0)
         rig.cut_off = {FIRST, SECOND}

@@ -82,18 +82,7 @@ def test_a_scheduler_waits_for_a_trio_that_its_own_fleet_file_lacks():
         assert resume in rig.view(FIRST, resume.request).facts
 
 
-@pytest.mark.parametrize(
-    "loses_a_disk",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="An empty disk closes no trio."
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("loses_a_disk", [False, True])
 def test_a_trio_closes_when_its_region_loses_a_scheduler(loses_a_disk):
     with running(one_region(3, 0)) as rig:
         first, second, leaver = planned_trios(rig.fleet)[0].recorders

@@ -59,6 +59,7 @@ class RecorderBeat(Message, tag="RecorderBeat"):
     remembers_from: Amount = 0
     closed: tuple[str, ...] = ()  # The recorders that it knows to have closed, whatever their disks say.
     shipped_ms: Amount | None = None  # The log has all that it had taken by then.
+    asks_to_close: bool = False
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -10,8 +10,7 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-A pod may never come back, so its orderly stop closes its recorder, which only the log can then open again. Of two
-pods only the last does so, since the trio could otherwise save nothing after a restart without the store.
+One recorder of a trio also closes as it stops (see `closures`).
 """
 
 import asyncio
@@ -23,8 +22,9 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.node import POD_ROLES, NodeIO
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.records import RecorderBeat
+from lanternfall.records.closures import Closures
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marks import FOREVER_MS, OPERATOR, Mark, recorders_of
 from lanternfall.records.shipping import Shipper
@@ -40,6 +40,7 @@ _HAND_OVER_MS = 2 * CLOCK_ERROR_MS
 MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
+_AWAIT_VOTE_S = 0.25
 _FRESH_BEAT_S = 3 * BEAT_EVERY_S
 
 Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
@@ -97,8 +98,9 @@ class Marker:
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
         self._never_listed: list[str] = []  # The peers that the log has no mark of.
-        self._may_leave = io.me.role in POD_ROLES and io.me.name == recorders_of(trio)[-1]
-        self._closed: set[str] = set()  # Those whose last marks are known to be closing ones.
+        self._closures = Closures(disk)
+        self._vote: asyncio.Event | None = None  # Once it has asked to close.
+        self._is_dissolving = False  # A peer has left the trio.
         self._highest_mark_ms = 0
         self._newest_in_log_ms = 0  # Of any trio.
         self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
@@ -117,6 +119,10 @@ class Marker:
     @property
     def is_caught_up(self) -> bool:
         return self._refuses_through_ms < FOREVER_MS
+
+    @property
+    def has_stopped(self) -> bool:
+        return self._has_stopped
 
     @property
     def highest_mark_ms(self) -> int:
@@ -145,6 +151,7 @@ class Marker:
             self._start_run()
 
     async def load(self) -> None:
+        await self._closures.load()
         try:
             kept = self._inherited = msgspec.msgpack.decode(await self._disk.read(MARK_FILE), type=_OnDisk)
         except FileNotFoundError:
@@ -154,7 +161,7 @@ class Marker:
             return
         self._learn_of_mark(kept.highest_mark_ms)
         if kept.mark.is_closing:
-            self._closed.add(self._io.me.name)
+            self._closures.note_closed(self._io.me.name, kept.mark.started_ms)
         elif kept.confirmed != _NONE:
             self._listed.add(self._io.me.name)
         if kept.stop:
@@ -164,8 +171,6 @@ class Marker:
                 self._remembers_from = kept.stop.remembers_from
 
     def beat(self) -> None:
-        if self._has_stopped:  # Its disk would not remember a run that it acknowledged now.
-            return
         listed = tuple(sorted(self._listed))
         beat = RecorderBeat(
             self._trio,
@@ -175,8 +180,9 @@ class Marker:
             self.runs,
             not self._shipped_through_ms(),
             self._remembers_from,
-            tuple(sorted(self._closed)),
+            tuple(sorted(self._closures.names)),
             min(self._clock.now_ms(), self._shipped_through_ms()),
+            bool(self._vote),
         )
         self._io.broadcast(self._peers, beat)
 
@@ -185,6 +191,9 @@ class Marker:
             return
         is_news = self._beats.get(sender, (beat, -_FRESH_BEAT_S))[1] + _FRESH_BEAT_S <= self._io.now_s()
         self._beats[sender] = beat, self._io.now_s()
+        self._note_closures(sender, beat)
+        if self._has_stopped:  # Its disk would not remember a run that it acknowledged now.
+            return
         self._learn_of_mark(beat.highest_mark_ms)
         self._is_pause_witnessed |= self._witnesses_pause(sender, beat)
         for name, number in zip(self._numbers, beat.runs, strict=True):
@@ -198,6 +207,18 @@ class Marker:
         if is_news:
             self.beat()
         self._catch_up_from_peers()
+
+    def _note_closures(self, sender: str, beat: RecorderBeat) -> None:
+        run = beat.runs[list(self._numbers).index(sender)]
+        if beat.asks_to_close and not self._vote:
+            self._closures.ask(sender, run)
+        elif sender in beat.listed and not beat.asks_to_close:
+            self._closures.note_listed(sender, run)
+        if self._vote and self._io.me.name in beat.closed:
+            self._vote.set()
+
+    async def keep_voting(self) -> None:
+        await self._closures.keep_saving(self.beat)
 
     async def keep_marking(self) -> None:
         while not self._has_stopped:
@@ -233,21 +254,34 @@ class Marker:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            if self._may_leave:
-                await self._source.coverage(0)  # It stays open if the store is away.
-                await self._write(kept := replace(self._kept, mark=replace(self._kept.mark, is_closing=True)))
+            if self._run.from_ms < FOREVER_MS and await self._may_close():
+                await self._write(kept := replace(self._kept, mark=replace(self._run, is_closing=True)))
                 await self._shipper.mark(kept.mark)
 
-    async def close(self) -> None:
+    async def _may_close(self) -> bool:
+        self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
+        if self._is_dissolving or self._closures.names or not self._peer_times_ms():
+            return self._is_dissolving
+        self._vote = asyncio.Event()
+        self.beat()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._vote.wait(), _AWAIT_VOTE_S)
+        return self._vote.is_set()
+
+    async def leave(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
         marks = (await self._source.coverage(0)).marks_of(self._trio)
-        last = self._compare_with_log(marks)
+        last, kept = self._compare_with_log(marks), self._inherited
         if last and not last.is_closing:
             run = self._start_run(self._intact_from_ms(last), after_ms=last.started_ms)
-            from_ms = run.started_ms + _HAND_OVER_MS
-            closing = replace(run, from_ms=from_ms, through_ms=from_ms, is_closing=True)
+            left_ms = run.started_ms + _HAND_OVER_MS
+            # On a new disk it says only that it has nothing to ship.
+            from_ms = left_ms if kept and kept.mark.from_ms < FOREVER_MS else FOREVER_MS
+            closing = replace(run, from_ms=from_ms, through_ms=left_ms, is_closing=True, has_left=True)
             self._is_pause_witnessed = True  # Its trio no longer beats, so its disk's word must do.
             await self._send(self._spanning_pause(closing, last))
+        elif last and not last.has_left:
+            await self._shipper.mark(replace(last, through_ms=last.through_ms + 1, has_left=True))
 
     def _witnesses_pause(self, peer: str, beat: RecorderBeat) -> bool:
         """Whether that peer shows that this recorder has not run since the orderly stop on its disk."""
@@ -290,7 +324,9 @@ class Marker:
         return run.started_ms > self._clock.now_ms() + TRAIL_MS
 
     def _catch_up_from_peers(self) -> None:
-        if self._io.me.name in self._closed.union(*(beat.closed for beat, _ in self._beats.values())):
+        if self._io.me.name in set(self._closures.names).union(
+            *(beat.closed for beat, _ in self._beats.values())
+        ):
             return
         if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
             return
@@ -329,7 +365,10 @@ class Marker:
         for name in self._peers:
             self._numbers[name] = max(self._numbers[name], _progress(last.get(name))[0])
         self._never_listed = [name for name in self._peers if name not in last]
-        self._closed = {name for name, mark in last.items() if mark.is_closing}
+        self._is_dissolving = any(last[name].has_left for name in self._peers if name in last)
+        for name in self._numbers.keys() & last:
+            note = self._closures.note_closed if last[name].is_closing else self._closures.note_listed
+            note(name, last[name].started_ms)
         retired_ms = last[OPERATOR].started_ms if OPERATOR in last else 0
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
@@ -361,22 +400,20 @@ class Marker:
                 self._confirmed = _progress(last)
                 self._has_read_log = True
                 return
-        if not (self._clock.is_settled and self._is_time_confirmed()):
+        if not (self._clock.is_settled and (self._is_time_confirmed() or self._is_dissolving)):
             return
         if not run or self.is_caught_up:  # Otherwise the store did not answer the last try at listing it.
             runs_ms = [mark.started_ms for mark in marks if mark.recorder in (me, OPERATOR)]
             run = self._start_run(self._intact_from_ms(last), after_ms=max(runs_ms, default=0))
             run = self._run = self._spanning_pause(run, last)
             ends = [each for each in marks if each.is_closing and each.recorder in (me, OPERATOR)]
+            end = max(ends, key=lambda each: each.through_ms, default=None)
             if not (last or was_listed):  # So no earlier run has taken a stamp.
                 run = self._run = replace(run, from_ms=0, intact_from_ms=0)
-            elif ends and not (was_listed or me in self._listed):
-                from_ms = max(
-                    each.through_ms for each in ends
-                )  # Nor has one since it closed, or was retired.
-                run = self._run = replace(
-                    run, from_ms=from_ms, intact_from_ms=min(run.intact_from_ms, from_ms)
-                )
+            elif end and end.from_ms < FOREVER_MS and not (was_listed or me in self._listed):
+                # Nor has one since it closed, or was retired.
+                intact_from_ms = min(run.intact_from_ms, end.through_ms)
+                run = self._run = replace(run, from_ms=end.through_ms, intact_from_ms=intact_from_ms)
             self._confirmed = _progress(last)
         self._refuses_through_ms = FOREVER_MS
         self._has_read_log = False
@@ -386,6 +423,7 @@ class Marker:
         self._refuses_through_ms = max(run.started_ms, newest_ms, self._clock.now_ms() - CLOCK_ERROR_MS)
         self._has_read_log = True
         self._listed.add(me)
+        self._closures.note_listed(me, run.started_ms)
 
     async def _mark(self) -> None:
         if not (self._run and self._has_read_log and self._clock.is_settled) or self._has_stopped:

@@ -52,6 +52,7 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     through_ms: int
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
     shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
+    has_left: bool = False  # It closed since its fleet file no longer has the trio.
 
     @property
     def key(self) -> tuple[str, str, int]:

@@ -22,6 +22,7 @@ from lanternfall.protocol.records import (
     SaveFacts,
     TellFacts,
 )
+from lanternfall.records.closures import CLOSURES_FILE
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marking import BEAT_EVERY_S, MARK_FILE, Marker
 from lanternfall.records.marks import FOREVER_MS, encode_mark
@@ -103,6 +104,7 @@ class Recorder:
                 group.create_task(spool.keep_writing())
                 group.create_task(self._keep_shipping(spool))
                 group.create_task(self._marker.keep_marking())
+                group.create_task(self._marker.keep_voting())
                 while True:
                     self._marker.beat()
                     await asyncio.sleep(BEAT_EVERY_S if self.is_caught_up else BEAT_EVERY_S / 5)
@@ -137,13 +139,14 @@ class Recorder:
                 try:
                     while spool.backlog:
                         await self._ship_from_backlog(spool)
-                    await self._marker.close()
+                    await self._marker.leave()
                     break
                 except (StoreAway, OSError):
                     await asyncio.sleep(_RETRY_DISK_S)
             await spool.remove_shipped()
             with suppress(OSError):
                 await self._disk.remove(MARK_FILE)
+                await self._disk.remove(CLOSURES_FILE)
         finally:
             self._disk.unlock()
 
@@ -170,7 +173,7 @@ class Recorder:
         now_ms = self._clock.now_ms()
         holds_marks_at_ms = min(save.stamp_ms or now_ms, now_ms)
         batch = Batch(save.batch, sender, save.holders, save.facts, self._io.now_s(), holds_marks_at_ms)
-        is_timely = not save.stamp_ms or self._marker.takes(save.stamp_ms)
+        is_timely = self._marker.takes(save.stamp_ms) if save.stamp_ms else not self._marker.has_stopped
         if not (spool and is_timely and spool.add(batch, is_urgent=bool(save.stamp_ms))):
             self._io.send(sender, FactsRefused(save.batch))
 

@@ -19,7 +19,7 @@ from lanternfall.records.recorder import Recorder
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
-from lanternfall.records.trios import nearest_first, planned_trios
+from lanternfall.records.trios import may_have_hosted, nearest_first, planned_trios
 from lanternfall.records.views import Views
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
@@ -75,8 +75,9 @@ class Records:
 
     @property
     def has_recorder(self) -> bool:
-        """Whether this node keeps facts, for its trio or for one that it was in before."""
-        return bool(self.recorder) or not all(each.startswith(_OF_INTERIM) for each in self._closing)
+        """Whether this node is in a trio, or may have one to leave."""
+        has_folder = not all(each.startswith(_OF_INTERIM) for each in self._closing)
+        return bool(self.recorder) or has_folder or may_have_hosted(self._node.config.fleet, self._node.io.me)
 
     @property
     def takes_requests(self) -> bool:
@@ -95,6 +96,8 @@ class Records:
             jobs.append(self._hold(self._relieved_disk))
         if self.recorder:
             jobs.append(self.recorder.run())
+        if self.has_recorder:
+            jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
             jobs += self._watch_marks(), self._mark_start(me.name)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
@@ -157,6 +160,18 @@ class Records:
             finally:
                 disk.unlock()
         await self._recorder_of(folder).close()
+
+    async def _leave_forgotten_trios(self) -> None:
+        """A new disk does not show which trios this node was in, but the log does."""
+        known = {*self._closing, self.recorder.trio if self.recorder else ""}
+        while True:
+            with suppress(StoreAway):
+                coverage = await self.marks.coverage(0)
+                break
+            await asyncio.sleep(MARK_EVERY_S)
+        own = {mark.trio for mark in coverage.marks if mark.recorder == self._node.io.me.name}
+        for trio in sorted(own.intersection(coverage.open_trios()) - known):
+            await self._recorder_of(trio).close()
 
     async def _mark_start(self, scheduler: str) -> None:
         """Tells settlers not to wait for the ends of the connections that a scheduler's last run died with."""

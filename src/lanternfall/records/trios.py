@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from itertools import islice
 
+from msgspec.structs import replace
+
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import POD_ROLES, Member, Role, starting_nodes
 from lanternfall.records.marks import quorum_of, trio_name
@@ -38,6 +40,14 @@ def planned_trios(fleet: Fleet) -> list[Trio]:
         trios += own
     alone = [Trio(place, (name,), (name,)) for name, role, place in lasting if role == "scheduler"]
     return trios or alone[:1]
+
+
+def may_have_hosted(fleet: Fleet, member: Member) -> bool:
+    """Whether that node could have had a recorder while its region had another number of schedulers."""
+    smallest = replace(fleet, regions=tuple(replace(each, schedulers=1) for each in fleet.regions))
+    return member.role not in POD_ROLES or any(
+        member.name in each.recorders for each in planned_trios(smallest)
+    )
 
 
 def _trios_of(region: str, nodes: list[tuple[str, Role, str]]) -> list[Trio]:
