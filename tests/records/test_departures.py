@@ -46,12 +46,7 @@ def test_nor_does_one_after_the_first_of_two_such_pods_was():
         assert is_covered_since(rig, since_ms)
 
 
-UNREAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its peers have yet to read its closing mark."
-)
-
-
-@pytest.mark.parametrize("away_s", [pytest.param(0.0, marks=UNREAD), 3.0])
+@pytest.mark.parametrize("away_s", [0.0, 3.0])
 def test_a_pod_that_returns_on_an_old_disk_saves_no_resume_until_the_log_lists_it(away_s):
     with running(SMALL) as rig:
         earlier = rig.platter(POD).files.copy()
