@@ -280,3 +280,9 @@ async def test_a_read_outlives_a_caller_that_gives_up_but_never_answers_a_later_
     assert len(pages.known(Kind.FACTS, 0)) == 1
     await rig.ship(ended(REF))
     assert len((await pages.read(Kind.FACTS, 0)).entries) == 2
+
+
+async def test_a_look_up_tries_again_if_the_store_answered_some_of_its_reads():
+    rig, end = Rig(), ended(request(), ending="cancelled")
+    answer = await rig.look_up(end.request, View([end], False, has_store=False), View([end]))
+    assert answer["status"] == "cancelled"

@@ -25,6 +25,7 @@ from lanternfall.runtime.store import StoreAway
 
 _STORE_S = 6.0
 _RECONNECTS_S = 5.0
+_MAX_TRIES = 3  # While the store answers some reads, and others time out.
 _MARKS_TRAIL_MS = TRAIL_MS + 1000 * MARK_EVERY_S  # At most, while a recorder reaches the store.
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
@@ -76,11 +77,14 @@ class Lookups:
 
     async def describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
         """Raises `Expired`, `NotAccepted`, or `StoreAway` if nothing can be said without the store."""
+        tries = 0
         while True:
+            tries, reads = tries + 1, self._pages.reads
             try:
                 return await self._describe(request, ask_running)
             except StoreAway:
-                if asyncio.get_running_loop().time() >= self._patient_until_s:
+                is_only_slow = self._pages.reads > reads and tries < _MAX_TRIES
+                if not is_only_slow and asyncio.get_running_loop().time() >= self._patient_until_s:
                     raise
             await asyncio.sleep(self._retry_s)
 

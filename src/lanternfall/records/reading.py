@@ -75,6 +75,7 @@ class PageCache:
         self._horizons: list[list[Horizon]] = [[] for _ in range(PARTITIONS)]
         self._pages: OrderedDict[_Key, _Page] = OrderedDict()  # The least recently used is first.
         self._size_bytes = 0
+        self.reads = 0  # That the store has answered.
 
     def known(self, kind: Kind, number: int) -> list[Entry]:
         """Returns the start of the page, as far as it has been read."""
@@ -109,6 +110,7 @@ class PageCache:
             if not after:
                 page.whole_since_ms = await self._whole_since_ms(partition_of(number), history)
                 page.may_be_kept = history.may_be_kept
+            self.reads += 1
             page.lost = tuple({*page.lost, *history.lost})
             self._extend(key, page, history.entries)
 
