@@ -196,6 +196,27 @@ async def test_that_release_does_not_bill_a_dropped_request_of_the_same_page_aga
     assert await requests_billed(rig) == 2
 
 
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+async def test_nor_does_it_for_a_recorder_that_has_been_away_since(rig, monkeypatch, is_rolled_back):
+    await rig.mark(NOON_MS + 120_000, ("a", "b"))
+    await test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch)
+    if not is_rolled_back:
+        monkeypatch.undo()
+    await rig.ship(OLD)
+    assert await requests_billed(rig) == 2
+
+
+async def test_a_settler_that_wakes_after_the_drop_does_not_count_a_carried_verdict(rig):
+    await rig.mark(NOON_MS + 120_000, ("a", "b"))
+    await rig.ship(opened(request(1)), OLD)
+    await rig.settle(paused := rig.runner(max_held=0))
+    rig.store.wanted_through[0] = rig.store.end(0)
+    await rig.settle()
+    rig.drop_released()
+    await rig.settle(paused)
+    assert await requests_billed(rig) == 1
+
+
 async def test_a_new_request_is_billed_just_after_a_recount_began(rig):
     await test_a_recount_from_the_start_bills_no_dropped_request_again(rig, ["checkpoint.0"])
     await rig.ship(FRESH["a new request"])

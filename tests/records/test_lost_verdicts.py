@@ -3,6 +3,7 @@
 import zlib
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Shelf, Span
@@ -14,6 +15,7 @@ from lanternfall.records.jetstream import stream_configs
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.reading import PageCache
+from lanternfall.records.settling import read_checkpoint
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.store import table_config
 from tests.records.rig import NOON_MS, Rig, View, ended, opened, request
@@ -76,6 +78,22 @@ async def test_a_request_whose_lost_verdict_was_never_counted_is_billed():
     await rig.ship(ended(request(1)))
     await rig.settle()
     assert [(row.requests, row.requests_in_doubt) for row in await rig.usage()] == [(2, 0)]
+
+
+async def test_a_gap_from_long_before_an_upgrade_waives_only_the_requests_of_its_own_time():
+    rig = Rig()
+    await rig.ship(ended(request(0)))
+    await rig.settle()
+    lose_verdicts(rig)
+    for second in range(0, 100, 2):
+        await rig.mark(NOON_MS + 1000 * second)
+    await rig.settle()
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    as_before = replace(checkpoint, horizons=[], last_arrival_ms=NOON_MS + 100_000)
+    await rig.table.put("checkpoint.0", zlib.compress(pack(as_before)))
+    await rig.ship(ended(request(0)), ended(request(1, arrived_ms=NOON_MS + 100_000)))
+    await rig.settle()
+    assert [rig.verdicts()[request(n).id].is_waived for n in (0, 1)] == [True, False]
 
 
 async def test_a_look_up_gets_a_request_another_verdict_though_its_page_had_closed():

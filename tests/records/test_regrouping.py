@@ -118,3 +118,14 @@ def test_a_retirement_that_reached_one_partition_can_be_finished():
         assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 3
         retire_gate(rig)
         assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 2
+
+
+@pytest.mark.parametrize("last_stops_in_order", [True, False])
+def test_retiring_a_trio_that_stopped_in_order_leaves_no_gap(last_stops_in_order):
+    with running() as rig:
+        began_ms = rig.now_ms()
+        stop(rig, FIRST, SECOND)
+        stop(rig, GATE) if last_stops_in_order else rig.kill(GATE)
+        rig.wait(70.0)
+        retire_gate(rig)
+        assert is_covered_since(rig, began_ms) == last_stops_in_order

@@ -254,12 +254,14 @@ class Marker:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            if self._run.from_ms < FOREVER_MS and await self._may_close():
-                await self._write(kept := replace(self._kept, mark=replace(self._run, is_closing=True)))
-                await self._shipper.mark(kept.mark)
+            self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
+            if self._io.me.name in self._listed:
+                last = replace(self._run, through_ms=self._run.through_ms + 1, has_stopped=True)
+                last = replace(last, is_closing=last.from_ms < FOREVER_MS and await self._may_close())
+                await self._write(replace(self._kept, mark=last))
+                await self._shipper.mark(last)
 
     async def _may_close(self) -> bool:
-        self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
         if self._is_dissolving or self._closures.names or not self._peer_times_ms():
             return self._is_dissolving
         self._vote = asyncio.Event()

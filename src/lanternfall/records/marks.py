@@ -53,6 +53,7 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
     shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
+    has_stopped: bool = False  # The run ended in order, with all shipped. The next may begin without the log.
 
     @property
     def key(self) -> tuple[str, str, int]:
@@ -131,6 +132,11 @@ class Coverage:
     def whole_through_ms(self, trio: str) -> int:
         """Returns the moment after which verdicts wait for that trio."""
         return min([self.reached_ms(trio), *self.awaited_since_ms(trio).values()])
+
+    def absences_ms(self, before_ms: int) -> list[int]:
+        """Returns when each recorder last marked, of those that have not since that time."""
+        last = {(mark.trio, mark.recorder): mark for mark in sorted(self.marks, key=lambda mark: mark.key)}
+        return [mark.through_ms for mark in last.values() if mark.trio and mark.through_ms < before_ms]
 
     def void(self) -> None:
         """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.

@@ -38,6 +38,7 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 2000
+_DATING_MARKS = 6  # Any one may be of a recorder that is behind.
 _CLOCK_ERROR_MS = 1000  # A resume may seem to have opened this long before its request was accepted.
 _CARRY_EVERY_MS = (
     60_000  # At most, for one page. Otherwise a store with no room would be sent copies without end.
@@ -91,6 +92,7 @@ class Settler:
         self._unheld_until_ms = (
             start.last_arrival_ms if start.through else 0
         )  # The last arrival outside memory.
+        self._gap_ends_ms: dict[int, int] = {}
         self._covered_from: dict[int, int] = {}  # It lasts for one round.
 
     @property
@@ -185,7 +187,8 @@ class Settler:
         doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
         if doubted_through:
             known_ms = (each.begun_ms for each in self._horizons if each.through >= doubted_through)
-            page.doubted_until_ms = next((each for each in known_ms if each < FOREVER_MS), self.begun_ms)
+            until_ms = next((each for each in known_ms if each < FOREVER_MS), self.begun_ms)
+            page.doubted_until_ms = min(until_ms, self._gap_ends_ms.get(doubted_through, FOREVER_MS))
         for entry in entries:
             page.first_sequence = min(page.first_sequence, entry.sequence)
             if entry.kind is Kind.FACTS:
@@ -229,8 +232,9 @@ class Settler:
                     self._waivers.claim(claim)
             else:
                 for verdict in self._file_verdicts(page, entry.body):
-                    self.uncounted.append((entry.sequence, verdict))
-                    self._waivers.count(verdict)
+                    if not verdict.is_carried:
+                        self.uncounted.append((entry.sequence, verdict))
+                        self._waivers.count(verdict)
             self._schedulers.note(entry.page, page.accepted_ms, self.through, self.now_ms)
             self._note_change(entry.page, page)
         self.through = entry.sequence
@@ -252,6 +256,17 @@ class Settler:
         self.through = last
         self._note_horizon()
         self._unheld_until_ms = self._schedulers.floor_ms = FOREVER_MS
+
+    def undated_gaps(self, history: History) -> list[int]:
+        """Returns the last entries of the lost stretches that precede every horizon."""
+        ends = (last for _, last in history.lost if last < self._horizons[0].through)
+        return [last for last in ends if last not in self._gap_ends_ms]
+
+    def date_gap(self, last: int, following: list[Entry]) -> None:
+        """No request with a record in a lost stretch began long after the marks that follow it."""
+        marks = (decode_mark(each.body) for each in following if each.kind is Kind.MARKS)
+        times_ms = [mark.through_ms for mark in marks if mark.through_ms][:_DATING_MARKS]
+        self._gap_ends_ms[last] = max(times_ms, default=FOREVER_MS) + _MARKS_LAG_MS
 
     def _was_counted(self, lost: tuple[int, int]) -> bool:
         return lost[0] <= self.through and not any(first <= lost[0] <= last for first, last in self._skipped)
@@ -317,6 +332,23 @@ class Settler:
         if legs:
             self.open_pages[number].oldest_carried_ms = min(leg.request.arrived_ms for leg in legs)
         return [replace(leg, carried_through=self.through) for leg in legs]
+
+    def verdicts_to_carry(self, entries: list[Entry]) -> list[Verdict]:
+        """Returns those of a page whose facts may lie on an absent recorder's disk.
+
+        The last release admits such facts to a carried page, and only a verdict keeps it from billing them again.
+        """
+        firsts = {each.id: each for entry in reversed(entries) for each in decode_verdicts(entry.body)}
+        absences_ms = self.coverage.absences_ms(self.now_ms - _MARKS_LAG_MS)
+        return [
+            replace(verdict, is_carried=True)
+            for verdict in firsts.values()
+            if any(
+                leg.opened_ms - _MARKS_LAG_MS < at_ms < leg.at_ms + _MARKS_LAG_MS
+                for leg in decode_facts(verdict.legs)
+                for at_ms in absences_ms
+            )
+        ]
 
     def note_carried(self, number: int, sequence: int) -> None:
         """Takes the last entry of the copies. None may have been applied since `facts_to_carry`."""

@@ -294,6 +294,8 @@ class PartitionRunner:
             if settler.lacks(page):
                 await self._load(settler, page)
             if facts := settler.facts_to_carry(page):
+                verdicts = await self._log.read_page(Kind.VERDICTS, page, through=settler.through)
+                await append_verdicts(self._log, page, settler.verdicts_to_carry(verdicts.entries))
                 packed = (PackedFact(each.request.id, page, pack(each)) for each in facts)
                 settler.note_carried(page, await Shipper(self._log).ship(packed))
 
@@ -444,6 +446,8 @@ class PartitionRunner:
             verdicts.lost,
             max(facts.dropped_through, verdicts.dropped_through),
         )
+        for last in settler.undated_gaps(history):
+            settler.date_gap(last, (await self._log.read(self._partition, last)).entries)
         settler.load(page, history)
 
     async def _decide(self, settler: Settler) -> None:
