@@ -111,9 +111,8 @@ def _ending(client: Client) -> Iterator[str]:
         if not excuses.may_be_silent(world, scheduler, left_s - SILENCE_S, left_s):
             yield f"lost: {scheduler} fell silent, though nothing hindered it"
     if ending == "lost":
-        if not excuses.may_be_silent(
-            world, client.connections[-1].scheduler, client.deadline_s - SILENCE_S, client.ended_s
-        ):
+        from_s = max(client.tried_s, client.deadline_s - SILENCE_S)
+        if not excuses.may_be_silent(world, client.connections[-1].scheduler, from_s, client.ended_s):
             yield "lost: it heard no ending by its deadline"
     elif ending in _TIMED_OUT:
         if not excuses.may_time_out(client, max(map(len, replies_to(client)), default=0)):

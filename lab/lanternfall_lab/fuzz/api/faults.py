@@ -32,7 +32,8 @@ class Faults:
         self._world = world
         self._clients = clients
         self._rng = rng
-        self._recorders = [name for trio in planned_trios(world.fleet) for name in trio.recorders]
+        self._first_trios = planned_trios(world.fleet)
+        self._recorders = [name for trio in self._first_trios for name in trio.recorders]
         self._has_wrong_clock = False
         self._bad_disk = ""
         self._killed: set[str] = set()  # Each may have a restart still to come.
@@ -157,7 +158,8 @@ class Faults:
     def _note_restart(self, name: str, after_s: float = 0.0) -> None:
         if name in self._doubtful_disks:
             self._restarted_on_doubtful_disks.add(name)
-            if len(self._restarted_on_doubtful_disks) > 1:
+            trios = (each.recorders for each in (*self._first_trios, *planned_trios(self._world.fleet)))
+            if any(name in trio and len(self._restarted_on_doubtful_disks & {*trio}) > 1 for trio in trios):
                 self._world.witness.gaps_s.append(time.monotonic() + after_s + _RESTART_S)
 
     async def _lose_disk(self, for_s: float) -> None:

@@ -25,6 +25,7 @@ from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.floods import flood
+from lanternfall_lab.fuzz.api.upheavals import Backup, Upheaval, back_up, befall
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
 from lanternfall_lab.fuzz.models import has_several_models
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
@@ -40,6 +41,10 @@ _TOOL = {"name": "weather", "type": "custom", "input_schema": {}}
 SEEDS_OF_HANDOVERS = range(14_000_000, 15_000_000)  # An interim relieves a scheduler, among the other faults.
 # These also draw several prompts, hidden reasoning, deferred work, short deadlines and changes of trios.
 FIRST_MIXED_SEED = 200_000_000
+FIRST_UPHEAVAL_SEED = (
+    240_000_000  # Some of these end with a trimmed log, a restore, or the loss of every disk.
+)
+_UPHEAVAL_SHARE = 0.4
 _CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
@@ -192,6 +197,9 @@ async def _story(report: SeedReport, world: World) -> None:
     faults.log = report.faults
     loop = asyncio.get_running_loop()
     looking = [loop.create_task(client.keep_looking_up()) for client in clients if rng.random() < 0.6]
+    later = Random(f"upheaval {report.seed}")
+    has_upheaval = report.seed >= FIRST_UPHEAVAL_SEED and later.random() < _UPHEAVAL_SHARE
+    backup = loop.create_task(back_up(world, later.uniform(0, pace.allowed_s))) if has_upheaval else None
     async with asyncio.TaskGroup() as group:
         if not is_calm:
             group.create_task(faults.run(pace.faults_s))
@@ -214,7 +222,7 @@ async def _story(report: SeedReport, world: World) -> None:
     for task in looking:
         task.cancel()
     late = [client for client in clients if client.id and not client.is_final]
-    finals = await _read_all_finals(world, rng)
+    finals = await read_all_finals(world, rng)
     await asyncio.gather(*(client.look_up() for client in clients))
     for client in clients:
         _note(report, client, checks.judge(client, is_late=client in late))
@@ -234,6 +242,9 @@ async def _story(report: SeedReport, world: World) -> None:
     if report.seed in SEEDS_OF_HANDOVERS:
         report.seen["handovers"] += len(world.retired)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
+    if backup and not report.breaches:
+        upheaval = later.choice(list(Upheaval))
+        report.breaches += await check_upheaval(report, world, later, upheaval, await backup, finals)
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")
 
@@ -249,10 +260,10 @@ async def _settle(world: World, clients: list[Client]) -> None:
         await asyncio.sleep(min(4, until_s - time.monotonic()))
 
 
-async def _check_service(world: World, rng: Random) -> list[str]:
+async def _check_service(world: World, rng: Random, number: int = _CLIENTS) -> list[str]:
     """To refuse everything would keep every other promise, so a healed fleet must serve a new request."""
     for _ in range(_SERVES_WITHIN_S):
-        client = draw_client(world, rng, _CLIENTS, _BRISK, is_calm=False)
+        client = draw_client(world, rng, number, _BRISK, is_calm=False)
         client.body["max_tokens"] = 2
         await client.try_once(may_break=False)
         if client.ending == "completed":
@@ -261,7 +272,7 @@ async def _check_service(world: World, rng: Random) -> list[str]:
     return [f"stuck: the healed fleet answers a new request with {client.ending or 'nothing'}"]
 
 
-async def _read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
+async def read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
     """Lets hours pass if it must. It returns every request's answer, since a client never hears of some tries."""
     answers: dict[str, bills.Answer] = {}
     for skip_s in (0, *_SKIPS_S):
@@ -288,6 +299,36 @@ async def _check_usage(world: World, finals: list[bills.Answer]) -> list[str]:
             break
         await asyncio.sleep(1)
     return breaches
+
+
+async def check_upheaval(
+    report: SeedReport,
+    world: World,
+    rng: Random,
+    upheaval: Upheaval,
+    backup: Backup,
+    earlier: list[bills.Answer],
+) -> list[str]:
+    """No final answer may change unless the store has lost it, and a new request must be billed once."""
+    report.seen[upheaval.value] += 1
+    await befall(world, upheaval, backup, rng, report.faults)
+    breaches = await _check_service(world, rng, _CLIENTS + 1)
+    await asyncio.sleep(_SHIPPED_WITHIN_S)
+    kept = {} if upheaval is Upheaval.RESTORE_BACKUP else {final["id"]: final for final in earlier}
+    found = await asyncio.gather(*(look_up(world, rng, each["id"], each["tenant"]) for each in kept.values()))
+    for final, now in zip(kept.values(), found, strict=True):
+        has_expired = now and now.status == 404 and now.answer["error"]["code"] == "request_expired"
+        if has_expired and upheaval is Upheaval.TRIM:
+            report.seen["expired"] += 1
+        elif not now or now.answer != final:
+            breaches.append(f"changed: after the upheaval, {final} became {now and now.answer}")
+    finals = {final["id"]: final for final in await read_all_finals(world, rng)}
+    new = [finals[each] for each in finals.keys() - {final["id"] for final in earlier}]
+    if not any(
+        each["status"] == "completed" and not each.keys() & {"waived", "usage_in_doubt"} for each in new
+    ):
+        breaches.append(f"billed: after the upheaval, a new request has no sure bill: {new}")
+    return breaches + await _check_usage(world, list((finals | kept).values()))
 
 
 def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:

@@ -113,6 +113,7 @@ class World:
         self.kept: dict[str, CompletedReplies] = {}
         self.disks = defaultdict[str, Platter](Platter)
         self._seed = seed
+        self._skipped_s = 0.0
         self._calls: list[Exchange] = []
         self._calls_at = defaultdict[str, list[Exchange]](list)  # Since that scheduler last stopped.
         self._hosts = [self.outside]  # Dead ones too.
@@ -194,6 +195,7 @@ class World:
         host = cast(LoopHost, io)
         if self.servers:  # With no scheduler running, nobody could tell a node that its clock is wrong.
             host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
+        host.wall_error_s += self._skipped_s
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
         if url:
@@ -356,6 +358,7 @@ class World:
 
     def skip_time(self, seconds: float) -> None:
         """Puts every node's clocks forward, as if all the machines had been suspended for that long."""
+        self._skipped_s += seconds
         for name in self.cluster.hosts:
             self.host(name).skew_s += seconds
             self.host(name).wall_error_s += seconds
