@@ -1,13 +1,17 @@
-# A44: A burst at several schedulers takes several buckets
+# A44: A tenant could get more than its limits
 
-**Status:** open
+**Status:** fixed for restarts and handovers, and given up for a burst and a partition
 
 **Found by:** a model that read the manual
 
-**How it shows.** A tenant that asks N schedulers in one second can get N times its tokens a minute, and then waits out the debt. Each side of a partition allows the whole limit, and a restart of every scheduler forgives the debt. While two processes share a port, each allows `max_streams`.
+**How it showed.** A restart of every scheduler forgave a tenant's debt of tokens. While two processes shared a port, each allowed the whole of `max_streams` and `max_requests_per_s`. A tenant that asks N schedulers in one second can get N times its tokens a minute, and each side of a partition allows the whole limit.
 
-**Cause.** Each scheduler admits from its own count, which others learn within 3 s, and which is on no disk.
+**Cause.** Each process admitted from a count in its own memory.
 
-**Why it is not fixed.** An exact count needs each request to wait for one owner, and serving must go on through a partition. Dividing a bucket among N schedulers would refuse a prompt of more than an Nth of it, and most of the limit of a tenant that uses one scheduler. Neither was built. Saving the levels, and passing counts of streams to an interim, are possible, and were not tried. A scheduler [no longer forgets its own count](bug-paused-scheduler-refills-token-limits.md).
+**Fix.** Each scheduler saves the buckets' levels every second and as it stops, and starts from the latest that were saved at its port. The processes at one port [share their counts](../limits-at-a-shared-port.md) of streams and requests.
 
-**Test.** `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.
+**What is given up.** A scheduler that hears nothing from another sees the same whether or not that one has just spent the bucket. It must serve if it is cut off (P15), and must not refuse a tenant that has tokens (P114), so no design holds the limit in every case. Outside a partition, P114 allows the 3 s in which a burst gains, and the excess is a debt that now outlasts a restart. [Asking one owner before each request](../tokens-a-minute.md) would close those 3 s while that owner is in reach. It was not built.
+
+**Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.
+
+**Cost.** One small write a second while any limit on tokens is in use. A prompt that is given back while a scheduler restarts can be charged again from that one's file, which delays its tenant by under a minute. A handover from an earlier release shares nothing.
