@@ -242,24 +242,46 @@ async def test_a_later_try_may_be_deferred_if_its_first_could(
     assert well.core.last.is_deferrable == is_deferrable
 
 
+def relay_to(schedulers, scheduler=None):
+    """One that has sent its request. If the scheduler is named, it has had its `200`."""
+    http = Mock(headers={}, arrived_s=time.monotonic())
+    relay = Relay(schedulers, Mock(congested=False), http, Mode.STREAM, Mock())
+    relay.task.cancel()
+    upstream = relay._upstream = Upstream(schedulers.endpoints.all[0])
+    upstream.transport = Mock(is_closing=lambda: False)
+    relay._silence_s = 0.6
+    if scheduler:
+        relay.on_head(200, {b"content-type": b"text/event-stream", b"x-lanternfall-instance": scheduler})
+    return relay, upstream
+
+
+@pytest.mark.parametrize(("others_advance", "borne_s"), [(True, 11), (False, 1)])
+async def test_a_stalled_upload_is_borne_while_slow_ones_show_that_the_link_is_full(
+    monkeypatch, others_advance, borne_s
+):
+    def sending_of(sock):
+        acked_bytes = after_s * others_advance * (sock is slow.transport.get_extra_info())
+        return Mock(acked_bytes=acked_bytes, is_all_acked=False, is_peer_full=False)
+
+    schedulers = Schedulers([["http://far"]], httpx2.create_ssl_context(), ClientTimeouts())
+    monkeypatch.setattr(schedulers, "is_outdone", lambda *_: True)
+    monkeypatch.setattr("lanternfall.front.upstream.sending_of", sending_of)
+    (relay, stalled), (_, slow), after_s = relay_to(schedulers), relay_to(schedulers), 0
+    for upstream in (slow, stalled):
+        upstream.exchange(bytes(48_000), Mock())
+    while not stalled.transport.abort.called:
+        after_s += 1
+        slow.silent_s(stalled.heard_s + after_s)
+        relay.check_silence(stalled.heard_s + after_s)
+    assert after_s == borne_s
+
+
 @pytest.mark.parametrize(("its_scheduler", "is_left"), [(b"running", False), (b"frozen", True), (None, True)])
 async def test_behind_a_balancer_only_its_own_scheduler_excuses_a_silent_connection(
     monkeypatch, its_scheduler, is_left
 ):
-    def relay_to(scheduler):
-        http = Mock(headers={}, arrived_s=time.monotonic())
-        relay = Relay(schedulers, Mock(congested=False), http, Mode.STREAM, Mock())
-        relay.task.cancel()
-        upstream = relay._upstream = Upstream(schedulers.endpoints.all[0])
-        upstream.transport = Mock()
-        relay._silence_s = 0.6
-        if scheduler:
-            headers = {b"content-type": b"text/event-stream", b"x-lanternfall-instance": scheduler}
-            relay.on_head(200, headers)
-        return relay, upstream
-
     schedulers = Schedulers([["http://balancer"]], httpx2.create_ssl_context(), ClientTimeouts(silence_s=0.6))
-    (relay, silent), (_, flowing) = relay_to(its_scheduler), relay_to(b"running")
+    (relay, silent), (_, flowing) = relay_to(schedulers, its_scheduler), relay_to(schedulers, b"running")
     monkeypatch.setattr("lanternfall.front.upstream.monotonic", lambda: silent.heard_s + 0.7)
     flowing.data_received(b"")
     relay.check_silence(flowing.heard_s)

@@ -427,6 +427,14 @@ async def test_a_whole_reply_outwaits_a_proxy_that_passes_on_only_the_headers_un
     assert proxy.posts <= 2
 
 
+@pytest.mark.parametrize("headers", [{"X-May-Defer": "1"}, {"X-Deadline-Ms": "900000"}])
+def test_behind_a_proxy_a_stream_that_may_be_deferred_is_given_a_minute(headers):
+    body, endpoints = {"stream": True, "service_tier": "flex"}, Endpoints.of(["http://a"], Random(0))
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, headers=headers)
+    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
+    assert journey.next_request(*endpoints.all).extensions["timeout"]["read"] == 60
+
+
 @pytest.mark.parametrize(
     ("status_s", "end_s", "waits_s"), [(0.1, 3, [9.6, 590]), (3, 3.1, [600, 590]), (3, 5, [600, 590])]
 )

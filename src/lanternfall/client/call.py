@@ -62,6 +62,7 @@ from lanternfall.client.requests import (
 )
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
+    SLOW_UPLOAD_S,
     Pulse,
     Unanswered,
     after_silences_s,
@@ -71,7 +72,6 @@ from lanternfall.client.state import ClientState, call_of
 from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
-_SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
@@ -105,7 +105,7 @@ class Journey:
         self._call, self._allowed_s = call_of(request), allowed_s_of(request)
         options = options_of(request)
         self.streamed = is_streamed(options)
-        self._may_be_deferred = may_be_deferred(options, self._allowed_s)
+        self._may_be_deferred = may_be_deferred(request, options)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._is_batch = is_several_prompts(options.get("prompt"))
         if self._is_batch and not (self.streamed or "x-deadline-ms" in request.headers):
@@ -403,7 +403,7 @@ class Journey:
             if sending and sending.acked_bytes > before.acked_bytes:
                 self._patient_until_s += now_s - moved_s
                 moved_s = now_s
-                if now_s - began_s > _SLOW_UPLOAD_S:
+                if now_s - began_s > SLOW_UPLOAD_S:
                     endpoint.acked_s = now_s
                     self._client.note_slow_progress()
         return sending

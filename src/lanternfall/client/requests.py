@@ -26,8 +26,9 @@ def is_streamed(options: dict[str, object]) -> bool:
     return False
 
 
-def may_be_deferred(options: dict[str, object], allowed_s: float) -> bool:
-    return options.get("service_tier") == "flex" and allowed_s >= DEFERRABLE_DEADLINE_S
+def may_be_deferred(request: httpx2.Request, options: dict[str, object]) -> bool:
+    may_wait = request.headers.get("x-may-defer") == "1" or allowed_s_of(request) >= DEFERRABLE_DEADLINE_S
+    return may_wait and options.get("service_tier") == "flex"
 
 
 def options_of(request: httpx2.Request) -> dict[str, object]:

@@ -12,6 +12,7 @@ from time import monotonic
 
 from lanternfall.client.endpoints import Endpoint, Endpoints, HealthProbe
 
+SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
 MAX_CROWDED_OUT_S = 10.0
 # Its scheduler may have been told that the connection is dead, and then keeps the reply going for only 10 s.
 _MAX_STREAM_CROWDED_OUT_S = 5.0

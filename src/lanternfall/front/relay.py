@@ -21,7 +21,13 @@ from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
-from lanternfall.client.silence import Pulse, after_silences_s, crowded_out_s, is_worth_repeating
+from lanternfall.client.silence import (
+    MAX_CROWDED_OUT_S,
+    Pulse,
+    after_silences_s,
+    crowded_out_s,
+    is_worth_repeating,
+)
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
 
@@ -177,7 +183,8 @@ class Relay:
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
             self._note_failure(endpoint, is_timeout=(is_timeout := isinstance(error, TimeoutError)))
-            self._fell_silent = is_timeout and monotonic() < self._http.arrived_s + _STOCK_CONNECT_S
+            is_early = monotonic() < self._http.arrived_s + _STOCK_CONNECT_S
+            self._fell_silent = is_timeout and (is_early or schedulers.is_link_full(monotonic()))
             return
         finally:
             schedulers.in_use[endpoint] -= 1
@@ -291,6 +298,9 @@ class Relay:
                 self._client.transport.abort()
             return
         endpoint, left_s = upstream.endpoint, self._deadline_s - now_s
+        is_crowded_out = not self._status and self._schedulers.is_link_full(now_s)
+        if is_crowded_out and silent_s < crowded_out_s(self._silence_s, left_s + silent_s, MAX_CROWDED_OUT_S):
+            return
         # Behind a balancer, it may be another scheduler that was heard at the same URL.
         heard_s = max(upstream.heard_s, upstream.pulse.heard_s)
         is_quiet = now_s - heard_s > self._silence_s

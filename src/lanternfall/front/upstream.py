@@ -27,10 +27,11 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.names import SlowNames
 from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
-from lanternfall.client.silence import Pulse
+from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
 from lanternfall.client.wire import sending_of
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
+_FULL_FOR_S = 2.0  # After a slow upload has advanced. Uploads are looked at every second, or more often.
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
 
 
@@ -47,7 +48,7 @@ class Upstream(asyncio.Protocol):
 
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
-        self.heard_s = monotonic()
+        self.heard_s = self._sent_s = monotonic()
         self.pulse = Pulse()  # Its scheduler's, once that has named itself.
         self.is_reusable = False
         # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
@@ -61,7 +62,7 @@ class Upstream(asyncio.Protocol):
 
     def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
-        self.heard_s = monotonic()
+        self.heard_s = self._sent_s = monotonic()
         self._acked_bytes = 0 if len(request) > _FIRST_FLIGHT_BYTES else math.inf
         self.is_reusable = False
         self._receiver = receiver
@@ -78,6 +79,10 @@ class Upstream(asyncio.Protocol):
             sending = sending_of(self.transport.get_extra_info("socket"))
             if sending and sending.acked_bytes > self._acked_bytes:
                 self._acked_bytes, self.heard_s = sending.acked_bytes, now_s
+                if now_s - self._sent_s > SLOW_UPLOAD_S and not (
+                    sending.is_all_acked or sending.is_peer_full
+                ):
+                    self.endpoint.acked_s = now_s
         return now_s - self.heard_s
 
     def abandon(self) -> None:
@@ -188,6 +193,9 @@ class Schedulers:
 
     def is_any_quiet(self, now_s: float) -> bool:
         return any(count and not endpoint.is_flowing(now_s) for endpoint, count in self.in_use.items())
+
+    def is_link_full(self, now_s: float) -> bool:
+        return any(now_s - each.acked_s < _FULL_FOR_S for each in self.endpoints.all)
 
     def is_outdone(self, endpoint: Endpoint, since_s: float) -> bool:
         return self.endpoints.is_outdone(endpoint, since_s, self._probe)
