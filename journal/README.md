@@ -108,6 +108,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [recording-before-telling](recording-before-telling.md): no `200` and no ending before its record is saved, and what that costs.
 - [limits-of-resuming](limits-of-resuming.md): the cases in which no scheduler can serve a resume.
 - [what-a-copy-holds](what-a-copy-holds.md): archives and backups that say what they have, and what they lack.
+- [what-the-fixes-cost](what-the-fixes-cost.md): the benchmark before and after the fixes since 4dbbd817.
 - [confirming-a-command](confirming-a-command.md): who must confirm an edit, and keeping a late copy of one from undoing another.
 - [a-record-for-each-tenant](a-record-for-each-tenant.md): adding tenants by command, and records that merge so that no old copy revives a key.
 - [tokens-a-minute](tokens-a-minute.md): a limit for the whole fleet with no central counter.
