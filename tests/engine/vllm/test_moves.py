@@ -259,3 +259,16 @@ def test_under_a_notice_a_pod_takes_only_streams_that_can_leave_or_end_in_time()
         assert [bool(reader.tokens) for reader in readers] == [True, True, False]
 
     run(story)
+
+
+def test_asking_for_a_hit_first_computes_no_part_of_the_last_block_twice():
+    async def story(world: World) -> None:
+        prompt = [int(world.alphabet[0])] * (3 * BLOCK_TOKENS + 50)
+        for _ in range(2):
+            await (reader := Reader(world, {"prompt": prompt, "max_tokens": 5})).task
+            await asyncio.sleep(1)
+        assert reader.usage["prompt_tokens_details"]["cached_tokens"] == 3 * BLOCK_TOKENS
+        calls = [call for engine in world.engines for call in engine.calls if call["max_tokens"] == 1]
+        assert [len(c["prompt"]) for c in calls if c["prompt"][:9] == prompt[:9]] == [3 * BLOCK_TOKENS + 1]
+
+    run(story, hands_off=False)

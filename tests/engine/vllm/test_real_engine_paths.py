@@ -420,7 +420,7 @@ async def test_only_a_cpu_engine_is_guarded(rig, query, cache_config, is_guarded
     rig.set_all(cache_config=cache_config, adapter_slots=1)
     site = await rig.start(adapters=("adapter",))
     assert (await site.run(completion(3, prompt=list(range(2000)), **SAMPLED))).ending == "length"
-    greedy_prefills = [call for call in rig.calls if len(call["prompt"]) == 2000 and "seed" not in call]
+    greedy_prefills = [call for call in rig.calls if len(call["prompt"]) == 1921 and "seed" not in call]
     with_adapter = (await site.open(completion(model="adapter", stream=False))).response
     assert (len(greedy_prefills), with_adapter.status_code) == ((1, 502) if is_guarded else (0, 200))
 

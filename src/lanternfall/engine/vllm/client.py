@@ -445,7 +445,8 @@ class VllmClient(EngineClient):
             if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
                 generation.wants_hit_first and may_hit and self._tells_hits
             ):
-                warmed = await self._one_token(prompt, salt, model)
+                sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
+                warmed = await self._one_token(prompt[: sent_tokens * TOKEN_BYTES], salt, model)
             elif generation.wants_hit_first and not (generation.handoff or may_hit):
                 warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()
