@@ -83,3 +83,10 @@ async def test_an_echoed_prompt_comes_once_however_the_stream_is_resumed(site):
     plain, echoed = await site.run(body), await site.run(body | {"echo": True})
     assert echoed.text == 'Say "a"' + plain.text
     assert (await site.run(body | {"echo": True}, last_event_id=echoed.marks[0][0])).text == plain.text
+
+
+async def test_a_truncated_prompt_of_ids_is_echoed_whole(site):
+    body = {"prompt": [1001, 1002, 1003, 1004], "max_tokens": 1, "stream": True}
+    cut = body | {"truncate_prompt_tokens": 2}
+    whole = (await site.run(body | {"echo": True})).text.removesuffix((await site.run(body)).text)
+    assert (await site.run(cut | {"echo": True})).text == whole + (await site.run(cut)).text

@@ -234,11 +234,11 @@ class Preprocessor:
         root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
         tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
         refuse_other_routes_fields(options, chat)
+        if options.echo:
+            echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         is_cut_to_fit = options.truncate_prompt_tokens == -1
         cut_to_tokens = cut_to_tokens_in(http.headers.get(b"last-event-id", b"")) if is_cut_to_fit else 0
         tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
-        if options.echo:
-            echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
         terms = terms_of(
             relays := self._has_real_engines and self._models.engines_spell_otherwise(model, chat)
