@@ -121,19 +121,16 @@ def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
 
 
 SERVER = {"engine": "server", "lanes": 1}
+FLEETS = {
+    "racks' memory": {"decode": 2, "memory_bytes": memory_of(2000)},
+    "servers' memory": {"decode": 4, "memory_bytes": memory_of(1300), **SERVER},
+    "lanes": {"decode": 1, "decode_e_ms": 1.2},
+}
 
 
-@pytest.mark.parametrize(
-    ("fleet", "gap_s"),
-    [
-        ({"decode": 2, "memory_bytes": memory_of(2000)}, 0),
-        ({"decode": 4, "memory_bytes": memory_of(1300), **SERVER}, 0.5),
-        ({"decode": 1, "decode_e_ms": 1.2}, 0.5),
-    ],
-    ids=["racks' memory", "servers' memory", "lanes"],
-)
+@pytest.mark.parametrize(("fleet", "gap_s"), [("racks' memory", 0), ("servers' memory", 0.5), ("lanes", 0.5)])
 def test_a_flood_of_long_replies_leaves_room_for_a_tenant_that_comes_later(fleet, gap_s):
-    rig, flood = Rig(**fleet), []
+    rig, flood = Rig(**FLEETS[fleet]), []
     for _ in range(400):
         flood.append(rig.ask(500, 2000))
         rig.run_for(0.025)
@@ -158,9 +155,6 @@ def test_so_does_one_whose_replies_turn_out_much_longer_than_its_earlier_ones():
     assert all(client.accepted for client in others)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Room is kept from each tenant, and not from several"
-)
 def test_so_do_the_floods_of_two_tenants():
     rig = Rig(decode=2, memory_bytes=memory_of(2000))
     for number in range(400):
@@ -169,3 +163,18 @@ def test_so_do_the_floods_of_two_tenants():
     others = [rig.ask(3000, 100, tenant="small") for _ in range(10)]
     rig.run_for(8)
     assert all(client.accepted for client in others)
+
+
+@pytest.mark.parametrize("fleet", FLEETS)
+@pytest.mark.parametrize(("tenants", "in_turn"), [(2, False), (3, True), (10, False), (20, False)])
+def test_so_do_those_of_many_whether_they_come_together_or_in_turn(fleet, tenants, in_turn):
+    rig, rng, flood, light = Rig(**FLEETS[fleet]), Random(0), [], []
+    for number in range(700):
+        team = number * tenants // 700 if in_turn else rng.randrange(tenants)
+        flood.append(rig.ask(500, 2000, tenant=f"team-{team}"))
+        if number > 350 and number % 30 == 0:
+            light.append(rig.ask(500, 10, tenant="small"))
+        rig.run_for(0.03)
+    rig.run_for(5)
+    assert {client.outcome for client in light} == {"length"}
+    assert not all(client.accepted for client in flood)

@@ -175,8 +175,9 @@ class Admission:
         if job.leader and not job.task and offer.urgency >= Urgency.NEW and job.ready_s > job.due_s:
             return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)
-        if share := self._bounded_share(job):
-            limit = min(limit, MEMORY_LIMIT[Urgency.BEST_EFFORT] + (1 - share) * self.engine.occupancy().held)
+        if _leaves_room(offer):
+            kept = self._tenants.kept_from(job.tenant, self.engine.occupancy().held)
+            limit = min(limit, MEMORY_LIMIT[Urgency.NEW] - kept)
         if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)
         fits = self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives)
@@ -195,11 +196,6 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
-
-    def _bounded_share(self, job: Job) -> float:
-        """Its tenant's part of what is granted here, if that is held to the limits of best effort. Otherwise 0."""
-        is_bounded = job.offer.reply and job.offer.reply.leaves_room and job.offer.urgency is Urgency.NEW
-        return self._tenants.share_of(job.tenant) if is_bounded else 0.0
 
     def make_up_for_lost_time(self, job: Job) -> None:
         """Promises a recovery the steps that it needs, now that it decodes. Sooner, they would slow its prefill."""
@@ -310,8 +306,11 @@ class Admission:
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency
         limit = self._decode_claim.limit(DECODE_LIMIT, job)
-        if own_share := self._bounded_share(job):
-            limit = min(limit, DECODE_LIMIT[Urgency.BEST_EFFORT] + (1 - own_share) * prefills.decode_fill())
+        if _leaves_room(job.offer):
+            lanes = prefills.profile.lanes
+            prefill_lane = 1 / lanes if lanes > 1 else 0.0  # Without one, a rack can start no stream on time.
+            kept = self._tenants.kept_from(job.tenant, prefills.decode_fill(), prefill_lane)
+            limit = min(limit, DECODE_LIMIT[Urgency.NEW] - kept)
         if urgency in (Urgency.RECOVERY, Urgency.BEST_EFFORT):  # Late tokens are better than none.
             has_room = prefills.nominal_fill(load_s) <= limit
         else:
@@ -353,6 +352,12 @@ class Admission:
         if prefills.profile.lanes > 1 and queue_s > max_queue_s:
             return False
         return others_on_time and finish_s <= task.due_s
+
+
+def _leaves_room(offer: Offer) -> bool:
+    """Whether it is a new stream that must leave room for other tenants."""
+    reply = offer.reply
+    return bool(reply and reply.tenant and reply.leaves_room) and offer.urgency >= Urgency.NEW
 
 
 def _is_beaten(job: Job, ready_s: float) -> bool:

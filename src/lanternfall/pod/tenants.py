@@ -1,8 +1,14 @@
-"""Keeps the last part of a pod from any one tenant, since a stream that was accepted cannot be taken back."""
+"""Keeps the last part of a pod for tenants that hold little, since an accepted stream cannot be taken back.
+
+A tenant's new stream must leave as much free as that tenant holds already, up to `_MOST_KEPT`. So however many
+tenants flood a pod, and in whatever order, one that holds less than they do finds room.
+"""
 
 from collections import Counter
 
 from lanternfall.engine.interface import Sequence
+
+_MOST_KEPT = 0.12  # Of the pod's memory, and of its decode time.
 
 
 class TenantShares:
@@ -25,6 +31,10 @@ class TenantShares:
         if not self._tokens[tenant]:
             del self._tokens[tenant]
 
-    def share_of(self, tenant: str) -> float:
-        """Its part of all that has been granted."""
-        return self._tokens[tenant] / max(self._all_tokens, 1)
+    def kept_from(self, tenant: str, fill: float, unusable: float = 0.0) -> float:
+        """The share of a resource that the tenant must leave free, when `fill` of it is in use.
+
+        The last `unusable` of it would be no room for another tenant's stream.
+        """
+        own = fill * self._tokens[tenant] / max(self._all_tokens, 1)
+        return min(own + unusable, _MOST_KEPT) if own else 0.0

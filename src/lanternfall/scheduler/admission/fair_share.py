@@ -28,7 +28,7 @@ _CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
 # more than it must.
 _TOLERANCE = 1.4
 _SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
-_MOST_HELD = 0.8  # Of a region's servers, by one tenant of several. Other pods keep room by themselves.
+_MOST_KEPT = 0.2  # Of a region's servers, from one tenant of several. Other pods keep room by themselves.
 
 
 class QuotaStatus(Enum):
@@ -70,6 +70,7 @@ class FairShareLimiter:
         self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
         self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
         self._unreported: defaultdict[str, Work] = defaultdict(Work)
+        self._unnamed_lanes: dict[str, float] = {}  # The streams of those that the last report left out.
         self.held_resumes = HeldResumes(now_s, cluster_state)
         self._claimed_pods: dict[str, tuple[str, float]] = {}  # By tenant, with when it was last asked.
         # Fleet-wide as of the last review, with what has been granted here since. Prefill is in lane seconds.
@@ -117,12 +118,15 @@ class FairShareLimiter:
         return granted.prefill > allowed_s and self._prefill_s(request) > _SHORT_PREFILL_S
 
     def regions_kept_from(self, tenant: str) -> list[RegionState]:
-        """Those whose last room its streams would take. Others may come later, and no stream can be taken back."""
-        if not (self._tenants.has_several and (own := self._granted.get(tenant)) and own.decode):
+        """Those whose servers have less free than it holds. This is the rule of `pod/tenants.py`, for a region."""
+        own_lanes = self._granted[tenant].decode if tenant in self._granted else 0.0
+        if not (self._tenants.has_several and own_lanes):
             return []
-        share = own.decode / max(self._granted[EVERYONE].decode, own.decode)
+        share = own_lanes / max(self._granted[EVERYONE].decode, own_lanes)
         return [
-            each for each in self._cluster_state.regions.values() if share * each.servers_fill > _MOST_HELD
+            region
+            for region in self._cluster_state.regions.values()
+            if 1 - region.servers_fill < min(share * region.servers_fill, _MOST_KEPT)
         ]
 
     def _prefill_s(self, request: Request) -> float:
@@ -177,6 +181,10 @@ class FairShareLimiter:
         life_s = self._life_s(request)
         return life_s * self._lanes_for(len(request.tokens) // TOKEN_BYTES + life_s / step_s / 2)
 
+    def reply_tokens(self, request: Request) -> int:
+        """How long its reply is known to be, or else how long its tenant's streams have been running."""
+        return round(self._life_s(request) / self._cluster_state.fleet.objectives.step_target_s)
+
     def _life_s(self, request: Request) -> float:
         step_s = self._cluster_state.fleet.objectives.step_target_s
         return step_s * request.known_tokens or min(
@@ -220,6 +228,7 @@ class FairShareLimiter:
         self._asked = {tenant: asked for tenant, asked in self._asked.items() if asked[1] > since_s}
         rivals = {tenant: weight for tenant, (weight, _) in self._asked.items()}
         usage = trimmed(Usage(self._unreported, rivals, *self.held_resumes.take_report()))
+        self._unnamed_lanes = {t: work.decode for t, work in self._unreported.items() if t not in usage.work}
         self._unreported.clear()
         return usage
 
@@ -238,6 +247,8 @@ class FairShareLimiter:
         self._granted = defaultdict(Work, {t: work for t, work in backlogs.items() if work != Work()})
         for tenant, work in (*own.work.items(), *others.work.items()):
             self._granted[tenant].decode += work.decode
+        for tenant, lanes in self._unnamed_lanes.items():
+            self._granted[tenant].decode += lanes
         self._lives.review()
         self._floods.review(sum_of([own, others]).work, self._lanes)
         self.flooders = frozenset(filter(self.floods, self._floods.spare))

@@ -91,7 +91,7 @@ class Admission:
         """Counts a new request against its tenant's share, and judges it. Call it once for each."""
         tenant = request.tenant
         tokens = len(request.tokens) // TOKEN_BYTES
-        is_over_share = pool.fairness.note_asked(tenant, tokens)
+        is_over_share = pool.fairness.note_asked(tenant, tokens + pool.fair_share.reply_tokens(request))
         pool.fair_share.note_asked(tenant)
         is_spared = pool.fair_share.is_blameless(tenant)
         if not is_spared and pool.availability.has_pods() and pool.shedder.sheds(request):
