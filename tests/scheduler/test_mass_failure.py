@@ -280,9 +280,6 @@ def test_it_does_if_its_scheduler_only_fell_silent(clients_send_no_text_back, la
     assert {client.outcome for client in clients} == {"length"} and rig.clients.seen["resumes"] >= 100
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Each asks one full pod after another, with no backoff"
-)
 def test_recoveries_that_must_wait_for_room_make_few_offers():
     rig = Rig(decode=12, **SLOW_SERVER)
     for _ in range(60):
@@ -294,12 +291,35 @@ def test_recoveries_that_must_wait_for_room_make_few_offers():
     assert (counters.offers - before) / 2 / 60 < 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Recoveries go in the order in which they are needed"
-)
-def test_a_short_recovery_is_not_overtaken_by_a_long_one_that_misses_its_deadline_anyway():
+def test_they_still_take_room_soon_after_it_comes():
+    rig = Rig(decode=12, **SLOW_SERVER)
+    closed = [pod for _, pod in rig.world.pods()][4:]
+    for pod in closed:
+        pod.open = False
+    rig.run_for(0.5)
+    for _ in range(100):
+        resume(rig, 10_000)
+    rig.run_for(3)
+    for pod in closed:
+        pod.open = True
+    rig.run_for(1)
+    assert all(pod.jobs_now for pod in closed)
+
+
+@pytest.mark.parametrize("long_tokens", [4500, 5500, 6600])
+@pytest.mark.parametrize("is_short_first", [True, False])
+def test_a_short_recovery_is_not_overtaken_by_a_long_one_that_misses_its_deadline_anyway(
+    long_tokens, is_short_first
+):
+    rig, sizes = Rig(decode=1, **SLOW_SERVER), [(1200, 120), (long_tokens, 250)]
+    clients = {size: resume(rig, *size, deadline_s=10) for size in sorted(sizes, reverse=not is_short_first)}
+    rig.finish()
+    assert clients[sizes[0]].outcome == "length"
+
+
+def test_nor_by_one_whose_reply_is_of_unknown_length():
     rig = Rig(decode=1, **SLOW_SERVER)
     short = resume(rig, 1200, 120, deadline_s=10)
-    long = resume(rig, 6600, 250, deadline_s=10)
+    resume(rig, 6600, 250, deadline_s=10, ignore_eos=False, sim_output_tokens=10_000)
     rig.finish()
-    assert "length" in (short.outcome, long.outcome)
+    assert short.outcome == "length"

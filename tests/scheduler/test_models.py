@@ -13,7 +13,7 @@ from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.admission import unserved
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
-from tests.scheduler.rig import Rig, memory_of, pod_of, text
+from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 MODELS = tuple(Model(name=name, max_context_tokens=256_000) for name in "abc")
 
@@ -140,6 +140,22 @@ def test_a_very_long_context_fails_over_across_a_narrow_link(streams, tokens):
     rig.cluster.kill("r0-pod-0")
     rig.finish()
     assert [client.outcome for client in clients] == ["length"] * streams
+
+
+def test_a_long_recovery_crosses_a_link_before_the_new_requests_that_wait_for_it():
+    model = Model(name="a", max_context_tokens=2**20)
+    quick = {"kv_bytes_per_token": 70_000, "prefill_b_ms": 0.002, "prefill_c_ms": 1e-9}
+    rig = Rig(models=(model,), regions=2, decode=1, schedulers=4, gbps=1, **quick)
+    client = ask(rig, "a", 140_000, 400, scheduler="r0-scheduler-0")
+    rig.run_for(2)
+    rig.pod("r0-pod-0").open = False
+    rig.run_for(0.5)
+    for _ in range(30):
+        ask(rig, "a", 140_000, 1, flex=True, scheduler="r0-scheduler-0")
+    rig.run_for(0.1)
+    rig.cluster.kill(pod_of(client))
+    rig.finish()
+    assert client.outcome == "length" and stall_s(client) < 4
 
 
 def test_one_tenant_cannot_fill_the_queue_of_a_model_with_no_server(monkeypatch):

@@ -13,6 +13,7 @@ from lanternfall.protocol.identity import Identity, ServedModel
 from lanternfall.protocol.links import LinkReport
 from lanternfall.scheduler.state.pods import Knowledge
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, Slow
+from lanternfall_lab.fuzz.run import run_seed
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "memory_bytes": 516 * 10**9, "fabric_bytes_per_s": 100e9}
@@ -260,12 +261,23 @@ def test_a_stream_leaves_a_crawling_server_for_the_only_other_which_decodes_in_a
     assert (client.outcome, pod_of(client)) == ("length", far)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It hears of a cell only from that cell's schedulers"
-)
-def test_a_scheduler_that_is_cut_off_from_another_cells_schedulers_still_uses_its_pods():
-    rig = cells(2)
-    for other in ("r0-scheduler-1", "r0-scheduler-3"):
-        rig.faults.cut(other, "r0-scheduler-0", inf)
-    rig.run_for(30)
-    assert len(seen_by(scheduler(rig, 0))) == 2 * CELL_PODS
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_scheduler_that_is_cut_off_from_another_cells_schedulers_still_uses_its_pods(count):
+    rig = cells(count)
+    for other in (1, 1 + count):
+        rig.faults.cut(f"r0-scheduler-{other}", "r0-scheduler-0", 30)
+    rig.run_for(14)
+    for _ in range(15):
+        rig.run_for(1)
+        assert {len(seen_by(node)) for node in rig.schedulers()} == {count * CELL_PODS}
+    clients = [rig.ask(2000, 600, scheduler="r0-scheduler-0") for _ in range(12)]
+    rig.finish()
+    assert {client.outcome for client in clients} == {"length"}
+    assert sum(node.counters.failovers for node in rig.schedulers()) == 0
+    reports = [(sender, to) for sender, to, message in messages(rig, 1) if type(message) is Status]
+    assert {cell_of(rig, sender) == cell_of(rig, to) for sender, to in reports} == {True}
+    assert {len(seen_by(node)) for node in rig.schedulers()} == {count * CELL_PODS}
+
+
+def test_it_also_serves_a_model_whose_only_pod_starts_in_that_cell_later():
+    assert run_seed(200_002_899).breaches == []

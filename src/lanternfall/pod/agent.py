@@ -23,10 +23,12 @@ from lanternfall.protocol.control import (
     MAX_STATUS_GAP_S,
     STATUS_INTERVAL_S,
     AllKeys,
+    Follow,
     Load,
     Resync,
     Status,
 )
+from lanternfall.protocol.followers import Followers
 from lanternfall.protocol.links import URGENT_S, LinkDone, LinkGrant, LinkRefusal, LinkReport, SendCredit
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 from lanternfall.protocol.pieces import OfferAssembler, OfferPiece
@@ -77,6 +79,7 @@ class StatusReporter:
         self._sent_s = float("-inf")
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self.listeners = Listeners(pod)
+        self._followers = Followers(pod.io)  # Schedulers of other cells, which cannot hear this cell's.
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
 
     def on_frames_sent(self) -> None:
@@ -111,9 +114,12 @@ class StatusReporter:
         self._fabric_fill += _FABRIC_SMOOTHING * (
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
-        self._io.broadcast(
-            self.listeners.names(), Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
-        )
+        names = self.listeners.names()
+        names = names + [name for name in self._followers.current() if name not in names]
+        self._io.broadcast(names, Status(self._number, self.load(), self._pod.kv_publisher.take_changes()))
+
+    def on_follow(self, scheduler: str, _: Follow) -> None:
+        self._followers.add(scheduler)
 
     def load(self) -> Load:
         pod, prefills, me = self._pod, self._pod.prefills, self._io.me
@@ -241,6 +247,7 @@ class Pod(PodNode):
             ChangeReplicaHolder: streams.on_change_replica_holder,
             CacheTargets: self._cache_handover.on_targets,
             Resync: self.reporter.on_resync,
+            Follow: self.reporter.on_follow,
             # From another pod, about KV cache that outlives its request.
             Keep: streams.on_keep,
             KeepWanted: self._cache_handover.on_keep_wanted,

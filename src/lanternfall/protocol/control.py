@@ -93,7 +93,7 @@ class AllKeys(Message, tag="AllKeys"):
 
 
 class Follow(Message, tag="Follow"):
-    """Asks another cell for digests, or another region for summaries, for the next few seconds."""
+    """Asks another cell for digests, another region for summaries, or a pod for statuses, for a few seconds."""
 
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
     missed_s: Quantity = 0.0  # Since it last heard from that cell.

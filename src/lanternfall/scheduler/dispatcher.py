@@ -38,6 +38,9 @@ from lanternfall.scheduler.streams.stream import PendingOffer, Rival, Running, S
 
 _RESUME_WAITS_S = 1.0  # Once a resume has given way for this long, its tenant's new requests give way to it.
 _RIVAL_LASTS_S = 2.0
+# Recoveries that wait for room ask about this often between them. But each pause is shorter than a pod's claim for
+# it lasts, and is a small share of the time to its deadline.
+_RETRIES_PER_S, _MAX_PAUSE_S, _MAX_PAUSE_SHARE = 100, 0.8, 0.02
 _MAX_EXCUSED_S = 2.5  # Two lost offers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
@@ -86,8 +89,9 @@ class Dispatcher:
             may_start &= quota_status is not QuotaStatus.FULL
         if not (may_start and self._offers.make(stream, urgency, due_s, now_s)):
             stream.avoid.clear()
-            pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8) * (0.5 + self._io.rng.random())
-            stream.pool.waiting_room.wait(stream, now_s + pause_s)
+            pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8)
+            stream.waits += 1
+            self._recover_later(stream, pause_s)
 
     def _note_giving_way(self, stream: Stream, quota_status: QuotaStatus, now_s: float) -> None:
         """Counts from the resume's first try. No other request is to blame for the time before that."""
@@ -123,8 +127,25 @@ class Dispatcher:
             stream.pool.waiting_room.retry(stream)
             return
         stream.waits += 1
-        # On the next turn, so that a thousand failovers do not hold up the tokens of other streams.
-        self._io.call_at(self._io.now_s() + (0 if stream.waits < MAX_OFFERS else WAIT_S), self.place, stream)
+        if stream.waits < MAX_OFFERS:
+            # On the next turn, so that a thousand failovers do not hold up the tokens of other streams.
+            self._io.call_at(self._io.now_s(), self.place, stream)
+        else:
+            self._recover_later(stream, WAIT_S)
+
+    def _recover_later(self, stream: Stream, least_s: float) -> None:
+        """The more recoveries wait for a model's pods, the less often each asks. Any of them can use new room."""
+        pool, now_s = stream.pool, self._io.now_s()
+
+        def ask_again() -> None:
+            pool.waiting_recoveries -= 1
+            self.place(stream)
+
+        pool.waiting_recoveries += 1
+        backoff_s = WAIT_S * 1.5 ** min(stream.waits - MAX_OFFERS, 10)  # So a crowd slows no newcomer.
+        longest_s = min(backoff_s, _MAX_PAUSE_S, _MAX_PAUSE_SHARE * (stream.request.deadline_s - now_s))
+        pause_s = max(least_s, min(pool.waiting_recoveries / _RETRIES_PER_S, longest_s))
+        self._io.call_at(now_s + pause_s * (0.5 + self._io.rng.random()), ask_again)
 
     def on_unanswered(self, stream: Stream) -> None:
         """Notes a lost offer. Inside the region that is no sign of a shortage, so it asks again as if on time."""

@@ -69,6 +69,7 @@ class Pool:
             0  # The count of requests that the controller was last given, which must not fall.
         )
         self.late = 0
+        self.waiting_recoveries = 0  # Accepted streams that have found no room, and will ask again.
         self.rules = RECOVERY_RULES[model.recovery]
         self.planner = planner
         self.cluster_state = state = planner.cluster_state

@@ -10,9 +10,10 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from lanternfall.protocol.control import Holder, KeyChanges, Summary, Unshown
+from lanternfall.protocol.followers import Followers
 from lanternfall.protocol.node import Node
 from lanternfall.scheduler.cells.siblings import PodEvents, by_model
-from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers, Subscription
+from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Subscription
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 

@@ -14,13 +14,16 @@ import msgspec
 
 from lanternfall.protocol.cells import CellDigest, MissedKeys, Room, pack_load, unpack_keys, unpack_load
 from lanternfall.protocol.control import Follow, KeyChanges, Load
-from lanternfall.protocol.node import NodeIO
-from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers, Subscription
+from lanternfall.protocol.followers import Followers
+from lanternfall.protocol.node import POD_ROLES, Member, NodeIO
+from lanternfall.scheduler.cells.subscription import FOLLOW_INTERVAL_S, SILENT_S, Extent, Subscription
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState
 
 _MANY_CELLS = 16
 _ROOMY_FILL = 0.95
+_MAX_UNANSWERED = 12.0 / FOLLOW_INTERVAL_S  # By then, pods whose schedulers are gone have found others.
+_MAX_FOLLOWED_PODS = 288  # As many as the largest usual cell has, since each costs as much as one of its own.
 _HISTORY_S = 60.0  # Most conversations go on within this long.
 _HISTORY_CELLS = 10  # More cells keep a shorter history, so that a new scheduler has no more to read.
 
@@ -45,6 +48,7 @@ class Sibling:
     open_pods: dict[str, list[PodState]] = field(default_factory=dict)  # By model.
     rooms: dict[str, Room] = field(default_factory=dict)
     lacks_pods: bool = False
+    unanswered: int = 0  # How often it has been asked for digests since the last one.
 
     def pod_at(self, place: int) -> PodState:
         return self.pods[self.names[place % len(self.names)]]
@@ -58,6 +62,7 @@ class Siblings:
         self._io = io
         self._fleet_state = fleet_state
         self._events = events
+        self._followed_pods: list[str] = []
 
     def lists(self, pod: str) -> bool:
         return any(pod in cell.pods for cell in self.cells.values())
@@ -76,8 +81,26 @@ class Siblings:
                 self.cells[number] = Sibling(Subscription(self._io, 0.0))
             cell = self.cells[number]
             cell.subscription.renew(group, [group[place % len(group)]])
+            cell.unanswered += 1
             if cell.lacks_pods:
                 cell.subscription.seek_more(group, turn)
+
+    def follow_unheard_pods(self, members: Iterable[Member]) -> None:
+        """Asks the pods of a silent cell to report here, unless another cell has adopted them.
+
+        Their own schedulers may be well, and only cut off from this one.
+        """
+        silent = {number for number, cell in self.cells.items() if cell.unanswered > _MAX_UNANSWERED}
+        followed, region = set(self._followed_pods), self._io.me.region
+        unheard = [
+            each.name
+            for each in (members if silent else ())
+            if each.role in POD_ROLES and each.region == region and each.cell in silent
+            if each.name in followed or not self.lists(each.name)
+        ]
+        self._followed_pods = sorted(unheard, key=lambda name: name not in followed)[:_MAX_FOLLOWED_PODS]
+        for name in self._followed_pods:
+            self._io.send(name, Follow())
 
     def on_peer_down(self, name: str, schedulers: dict[int, list[str]]) -> None:
         """Turns to another scheduler at once. If that fails too, the next try waits for the timer."""
@@ -97,6 +120,7 @@ class Siblings:
             return
         if not cell.subscription.accepts(sender, digest.number, (digest.decoders, len(digest.pods))):
             return
+        cell.unanswered = 0
         cell.rooms = digest.rooms
         cell.lacks_pods = digest.lacks_pods
         is_same = digest.stamps == cell.stamps and digest.pods == cell.names

@@ -1,4 +1,4 @@
-"""Follows one scheduler of another cell or region, and keeps the list of those that follow this one."""
+"""Follows one scheduler of another cell or region."""
 
 from collections.abc import Sequence
 from math import inf
@@ -8,7 +8,6 @@ from lanternfall.protocol.node import NodeIO
 
 FOLLOW_INTERVAL_S = 0.5
 SILENT_S = 2.0  # Beyond the round trip. No new work is then planned on the pods that it spoke for.
-_FOLLOW_LASTS_S = 3.0
 _TRY_ANOTHER_S = 0.9
 _MAX_REORDERED = 5
 
@@ -69,17 +68,3 @@ class Subscription:
         self.extent = extent
         self.heard_s = now_s
         return True
-
-
-class Followers:
-    def __init__(self, io: NodeIO) -> None:
-        self._io = io
-        self._until_s: dict[str, float] = {}
-
-    def add(self, name: str) -> None:
-        self._until_s[name] = self._io.now_s() + _FOLLOW_LASTS_S
-
-    def current(self) -> list[str]:
-        now_s = self._io.now_s()
-        self._until_s = {name: until_s for name, until_s in self._until_s.items() if until_s > now_s}
-        return list(self._until_s)

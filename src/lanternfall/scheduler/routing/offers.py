@@ -1,8 +1,10 @@
 """Makes one offer in three steps: the stream's constraints, a plan that meets them, and the message to its pods."""
 
+from bisect import insort
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from lanternfall.protocol.message import Message
@@ -27,6 +29,7 @@ from lanternfall.scheduler.streams.lifecycle import ANSWER_S
 from lanternfall.scheduler.streams.stream import PendingOffer, Stream
 
 Plans = Callable[[RoutingRequest], Plan | None]
+_urgency = attrgetter("pending.urgency")
 
 
 class _LongOffer(NamedTuple):
@@ -112,12 +115,13 @@ class Offers:
             self._sequencer.expect_by(stream, inf if stream.accepted else pending.due_s)
         wanted = self._while_pending(stream, pending, offer, route, pieces)
         queue = self._long_offers[region.spec.name]
-        queue.append(_LongOffer(stream, pending, wanted))
+        offered = _LongOffer(stream, pending, wanted)
+        insort(queue, offered, lo=min(len(queue), 1), key=_urgency)  # The first is already on its way.
         if len(queue) == 1:
             self._send_next(region.spec.name)
 
     def _send_next(self, region: str) -> None:
-        """Long offers go one at a time. If they shared a link, none would arrive until nearly all had."""
+        """Long offers go singly, by urgency. If they shared a link, none would arrive until nearly all had."""
         queue = self._long_offers[region]
 
         def then_the_next(pieces: Iterator[Message]) -> Iterator[Message]:
@@ -185,7 +189,7 @@ class Offers:
             stream.rules.adapt(stream, reply, self._io.rng),
             alternates=plan.alternates,
             adapter=request.adapter,
-            needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),
+            needed_in_s=_needed_in_s(stream, plan, context, now_s),
             identity=request.identity,
             model=stream.pool.model.name,
         )
@@ -236,13 +240,23 @@ class Offers:
 _RECOVERED_TPOT_SHARE = 0.7
 
 
-def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
-    """If its deadline is near, how soon it must be decoding.
+def _needed_in_s(stream: Stream, plan: Plan, context: Context, now_s: float) -> float | None:
+    """If its deadline is near, how soon it must be decoding. Pods run recoveries in that order.
 
     Even a reply that is nearly done leaves time for all of it, since another failure may mean making it again.
     Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
+
+    None is needed sooner than it could be ready, and one that must miss its deadline goes last. Otherwise a long
+    recovery would take the time of those that can still be saved.
     """
+    request, cluster_state = stream.request, stream.pool.cluster_state
     left_s = request.deadline_s - now_s
     if left_s > NEAR_DEADLINE_S:
         return None
-    return max(left_s - request.max_tokens * tpot_s * _RECOVERED_TPOT_SHARE, left_s / 4)
+    decode = cluster_state.pods[plan.route[0].pod]
+    known_tokens = max(len(request.tokens) // TOKEN_BYTES + request.known_tokens - context.tokens, 0)
+    alone_s = plan.prefill_s + known_tokens * decode.profile.step_s(1, context.tokens)
+    if now_s + min(decode.load.slowdown, 1.0) * alone_s > request.give_up_s:
+        return NEAR_DEADLINE_S
+    reply_s = request.max_tokens * cluster_state.fleet.objectives.tpot_s * _RECOVERED_TPOT_SHARE
+    return max(left_s - reply_s, left_s / 4, plan.prefill_s)

@@ -228,6 +228,7 @@ class StateSync:
         for name, schedulers in self._schedulers.items():
             if name == self._io.me.region:
                 self.siblings.follow(schedulers, self._follows)
+                self.siblings.follow_unheard_pods(self._node.members.values())
             else:
                 self._remotes.follow(name, schedulers, self._listed_pods[name], self._follows)
         if self._io.rng.random() < 0.05:
