@@ -71,6 +71,22 @@ def test_a_reply_that_runs_on_while_it_is_replayed_is_not_made_again(tokens):
     assert (client.outcome, len(client.placements), stage.clients.breaches) == ("length", 1, [])
 
 
+@pytest.mark.parametrize(("streams", "tokens"), [(30, 20_000), (100, 6000)])
+def test_many_replies_that_are_replayed_together_do_not_jam_the_link(streams, tokens):
+    stage = far_pod(FAST, max_pods=288, decode_d_ms=2.0)
+    clients = [ask(stage, tokens + 500) for _ in range(streams)]
+    while min(len(client.tokens) for client in clients) < tokens:
+        stage.run_for(0.1)
+        assert not any(client.outcome for client in clients)
+    for client in clients:
+        stage.clients._hang_up(client)
+        del client.tokens[tokens:]
+        stage.clients._connect(client)
+    stage.run_for(20)
+    assert stage.cluster.hosts["a-pod-0"].pacers["b"].dropped == 0
+    assert ({client.outcome for client in clients}, stage.clients.breaches) == ({"length"}, [])
+
+
 @pytest.mark.parametrize(
     ("is_frozen", "has_store"),
     [(False, True), (False, False), (True, True), (True, False)],

@@ -71,6 +71,19 @@ def test_a_resume_that_is_being_made_again_takes_its_reply_from_its_old_pod_once
     assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
 
 
+@pytest.mark.parametrize("stalled_s", [0.0, 1.3], ids=["as it is claimed", "and is suspected"])
+def test_so_does_one_whose_client_has_no_token_if_that_pod_stalls(stalled_s):
+    rig = Rig(decode=2, schedulers=2)
+    client = rig.ask(100, 1000, deadline_s=36, scheduler="r0-scheduler-0")
+    run_until(rig, lambda: len(client.tokens) > 800)
+    rig.faults.pause([pod_of(client)], stalled_s + 1.5)
+    rig.run_for(stalled_s + 0.01)
+    del client.tokens[:]  # As if its call were not streamed.
+    rig.cluster.kill("r0-scheduler-0")
+    rig.finish()
+    assert client.outcome == "length"
+
+
 def decoding(rig, *args, **more):
     client = rig.ask(*args, **more)
     run_until(rig, lambda: client.tokens)
@@ -143,8 +156,8 @@ def test_a_running_stream_is_not_slowed_past_its_deadline_for_recoveries_that_ca
 )
 def test_a_long_reply_does_not_keep_its_server_from_a_recovery_that_cannot_wait(tokens, deadline_s):
     rig = Rig(decode=1, decode_e_ms=0.4, **SLOW_SERVER)
-    for tenant in ("large", "small") * 30:
-        decoding(rig, 10, 1000, deadline_s=400, tenant=tenant)
+    for number in range(60):  # A few tenants could not fill it.
+        decoding(rig, 10, 1000, deadline_s=400, tenant=f"team-{number}")
     decoding(rig, 10, tokens, deadline_s=deadline_s)
     client = resume(rig, 6000, deadline_s=25)
     rig.run_for(25)

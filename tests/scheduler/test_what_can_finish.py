@@ -186,7 +186,7 @@ def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_s
     for _ in range(10):
         rig.ask(50, 400, tenant="small")
     for _ in range(7):
-        rig.ask(50, 30_000)
+        rig.ask(50, 29_000)
     rig.run_for(3)
     fair_share = rig.schedulers()[0].pool.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT

@@ -5,6 +5,8 @@ is sent in pieces, which the quota spreads over time. If any piece is lost, so i
 """
 
 from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
 from typing import Annotated
 
 from msgspec import Meta, msgpack
@@ -19,7 +21,7 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 _PIECE_BYTES = 2**18
 _MAX_PIECES = 64
 _MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
-_QUEUED_S = 0.5  # The most of the link's queue that pieces fill.
+_QUEUED_S, _FULL_S = 0.5, 1.0  # The most of the link's queue that later pieces fill, and that first ones do.
 _QUOTA_SHARE = 0.8
 
 
@@ -63,6 +65,13 @@ class OfferAssembler:
             return None
 
 
+@dataclass(slots=True)
+class _Unsent:
+    to: str
+    pieces: Iterator[Message]
+    next_piece: Message | None = None
+
+
 class PieceSender:
     """Sends an attempt's offer or replay in pieces, no faster than a link on the way will take them.
 
@@ -71,43 +80,57 @@ class PieceSender:
     """
 
     def __init__(self, node: Node) -> None:
-        self.unfinished: dict[int, Iterator[Message]] = {}  # By attempt.
         self._node, self._io = node, node.io
-        # By region: when the link will have carried what it was given.
+        # By region: when the link will have carried what it was given, and what waits for it, by attempt.
         self._sent_by_s: dict[str, float] = {}
+        self._waiting: dict[str, dict[int, _Unsent]] = {}
 
     def send(self, to: str, region: str, attempt: int, pieces: Iterator[Message]) -> None:
-        """The first piece goes at once, so a short reply never waits for a long one."""
-        if attempt not in self.unfinished:
-            self.unfinished[attempt] = pieces
-            self._go_on(to, region, attempt, pieces, next(pieces))
+        """The first piece goes at once unless the link would drop it, so a short reply waits for no long one."""
+        if attempt in self._waiting.get(region, ()):
+            return
+        unsent = _Unsent(to, pieces)
+        is_full = self._sent_by_s.get(region, -inf) > self._io.now_s() + _FULL_S
+        if not is_full and self._send_some(region, unsent):
+            return
+        if region not in self._waiting:
+            self._io.call_at(self.has_room_at_s(region), self._serve, region)
+        self._waiting.setdefault(region, {})[attempt] = unsent
 
     def has_room_at_s(self, region: str) -> float:
         now_s = self._io.now_s()
         return max(self._sent_by_s.get(region, now_s) - _QUEUED_S, now_s)
 
     def cancel(self, attempt: int) -> None:
-        self.unfinished.pop(attempt, None)
+        for waiting in self._waiting.values():
+            waiting.pop(attempt, None)
 
-    def _go_on(
-        self, to: str, region: str, attempt: int, pieces: Iterator[Message], piece: Message | None
-    ) -> None:
-        if self.unfinished.get(attempt) is not pieces:
+    def _serve(self, region: str) -> None:
+        """Gives the next attempt its turn. One such timer runs for each region in `_waiting`."""
+        if not (waiting := self._waiting[region]):
+            del self._waiting[region]
             return
-        del self.unfinished[attempt]  # First, so that an exception does not leave it there for good.
-        now_s = self._io.now_s()
-        bytes_per_s = self._bytes_per_s(region)
+        unsent = waiting.pop(attempt := next(iter(waiting)))
+        try:
+            if not self._send_some(region, unsent):
+                waiting[attempt] = unsent
+        finally:
+            self._io.call_at(self.has_room_at_s(region), self._serve, region)
+
+    def _send_some(self, region: str, unsent: _Unsent) -> bool:
+        """Sends one piece, and more while the link has room. Returns whether that was all of them."""
+        now_s, bytes_per_s = self._io.now_s(), self._bytes_per_s(region)
+        piece = unsent.next_piece or next(unsent.pieces, None)
         while piece is not None:
-            self._io.send(to, piece)
+            self._io.send(unsent.to, piece)
             sent_by_s = now_s
             if bytes_per_s:
                 sent_by_s = max(self._sent_by_s.get(region, now_s), now_s)
                 sent_by_s = self._sent_by_s[region] = sent_by_s + len(msgpack.encode(piece)) / bytes_per_s
-            piece = next(pieces, None)
-            if piece is not None and sent_by_s > now_s + _QUEUED_S:
-                self.unfinished[attempt] = pieces
-                self._io.call_at(sent_by_s - _QUEUED_S, self._go_on, to, region, attempt, pieces, piece)
-                return
+            piece = unsent.next_piece = next(unsent.pieces, None)
+            if sent_by_s > now_s + _QUEUED_S:
+                break
+        return piece is None
 
     def _bytes_per_s(self, region: str) -> float:
         """Zero if there is no link on the way. A core does not know whether it sends as a guest."""

@@ -27,7 +27,7 @@ from lanternfall.protocol.tokens import (
     HASH_BYTES,
 )
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
-from lanternfall.scheduler.admission.waiting import MAX_OFFERS, WAIT_S
+from lanternfall.scheduler.admission.waiting import MAX_COUNTED_WAITS, MAX_OFFERS, WAIT_S
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import size_failure
 from lanternfall.scheduler.routing.grants import placement_of, with_prefill_on
@@ -90,7 +90,7 @@ class Dispatcher:
         if not (may_start and self._offers.make(stream, urgency, due_s, now_s)):
             stream.avoid.clear()
             pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8)
-            stream.waits += 1
+            stream.waits = min(stream.waits + 1, MAX_COUNTED_WAITS)
             self._recover_later(stream, pause_s)
 
     def _note_giving_way(self, stream: Stream, quota_status: QuotaStatus, now_s: float) -> None:

@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 
 MAX_OFFERS = 6
 WAIT_S = 0.06
+MAX_COUNTED_WAITS = 100
 _FEW_OFFERS = 3  # Servers decline many offers even when they have room, so fewer would leave them idle.
 _MAX_WAITS = 4
 _PATIENT_OFFERS = 3  # A request that waits for the server with its KV cache makes this many between waits.
@@ -126,7 +127,7 @@ class WaitingRoom:
             self._settle_for_less(stream)
 
     def wait(self, stream: Stream, until_s: float) -> None:
-        stream.waits = min(stream.waits + 1, 100)
+        stream.waits = min(stream.waits + 1, MAX_COUNTED_WAITS)
         self._io.call_at(until_s, self._place, stream)
 
     def refuse(self, stream: Stream, verdict: Verdict) -> None:

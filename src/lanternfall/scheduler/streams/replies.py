@@ -156,7 +156,7 @@ class Replies:
         # A hedge that has stopped is dropped with its tokens, and an earlier piece may have been lost.
         length = replay.position + len(replay.tokens) // TOKEN_BYTES
         if stream and is_awaited and self._sequencer.position(stream) >= length:
-            _note_replayed(stream, replay)
+            _note_replayed(stream, sender, replay)
         if not stream or stream.live != replay.attempt or sender != stream.pods[0]:
             return
         if replay.running:
@@ -227,9 +227,12 @@ class Replies:
         self._sequencer.api_server.ended(stream.request, ending)
 
 
-def _note_replayed(stream: Stream, replay: Replay) -> None:
+def _note_replayed(stream: Stream, sender: str, replay: Replay) -> None:
     """Notes what a resume has learned from its claimed pod about the tokens that its client may have."""
-    if not (resume := stream.request.resume) or stream.running.was_replayed:
+    if not (resume := stream.request.resume):
+        return
+    stream.running.has_old_pods_tokens |= sender == resume.decode_pod
+    if stream.running.was_replayed:
         return
     # An attempt that stopped short, or that the pod has forgotten, may have had a successor elsewhere.
     is_last_attempt = resume.is_checked and bool(replay.tokens) and not resume.has_ended

@@ -56,15 +56,20 @@ class Resumes:
         else:
             self._dispatcher.place(stream)
 
+    def _is_behind(self, stream: Stream) -> bool:
+        """Whether its old pod may have much more of the reply. An unstreamed call has no position to show that."""
+        if not (self._sequencer.holds(stream) and (resume := stream.request.resume)):
+            return False
+        return bool(stream.silent_until) or not (resume.furthest[0] or stream.running.has_old_pods_tokens)
+
     def _catch_up_later(self, stream: Stream, pod: str) -> None:
-        if self._sequencer.holds(stream) and stream.silent_until:
+        if self._is_behind(stream):
             self._io.call_at(self._io.now_s() + _CATCH_UP_INTERVAL_S, self._catch_up, stream, pod)
 
     def _catch_up(self, stream: Stream, name: str) -> None:
         """Asks the old pod for its tokens, since it may be back in reach before the new one has made them again."""
         pod = stream.pool.cluster_state.pods.get(name)
-        is_behind = self._sequencer.holds(stream) and stream.silent_until
-        if is_behind and stream.live and stream.pods[0] != name and pod and pod.up:
+        if self._is_behind(stream) and stream.live and stream.pods[0] != name and pod and pod.up:
             self._io.send(
                 name, Attach(stream.live, stream.request.id, self._sequencer.position(stream), claim=False)
             )

@@ -137,6 +137,7 @@ class Running:
 
     # For a resume.
     was_replayed: bool = False  # The claimed pod has sent all of the request's last attempt, or never began.
+    has_old_pods_tokens: bool = False  # The claimed pod has sent all that it has, even if that is nothing.
     took_over: bool = False  # No client can have had more tokens than the claimed attempt has made.
     has_claimed_again: bool = False  # It has once taken its attempt back from another resume.
     gave_way_s: float = inf  # When a resume first had to ask with less urgency than a recovery.
