@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from lanternfall_lab.emulation.events import Partition
-from tests.scheduler.rig import Rig
+from tests.scheduler.rig import Rig, pod_of
 
 
 @pytest.mark.parametrize(("is_cut_off", "outcome"), [(False, "length"), (True, "no_pods")])
@@ -23,6 +23,19 @@ def test_a_region_that_is_cut_off_serves_its_own_pods_models_and_says_that_it_ha
     ]
     rig.finish()
     assert [client.outcome for client in clients] == ["length", outcome]
+
+
+@pytest.mark.parametrize("regions", [2, 3])
+def test_it_tells_a_stream_of_another_model_which_region_to_try(regions):
+    rig = Rig(regions=regions, decode=1, schedulers=2, models=regions)
+    model = list(rig.cluster.config.fleet.model_named.values())[1]
+    client = rig.ask(50, 400, model=model, deadline_s=100)
+    rig.run_for(2)
+    assert pod_of(client) == "r1-pod-0"
+    rig.faults.apply(Partition(regions=("r0",), for_s=600))
+    rig.finish()
+    assert client.outcome == "length"
+    assert all(scheduler.has_pods() for scheduler in rig.schedulers())
 
 
 @pytest.mark.parametrize(("servers", "per_s"), [(2, 2), (2, 30), (4, 60)])

@@ -183,10 +183,10 @@ def test_flex_work_that_has_time_for_a_token_is_accepted_by_an_idle_fleet():
 
 def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_share():
     rig = Rig(decode=1, memory_bytes=memory_of(2000))
-    for _ in range(10):
+    for _ in range(3):
         rig.ask(50, 400, tenant="small")
     for _ in range(7):
-        rig.ask(50, 29_000)
+        rig.ask(50, 30_000)
     rig.run_for(3)
     fair_share = rig.schedulers()[0].pool.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT

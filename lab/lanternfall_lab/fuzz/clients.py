@@ -51,6 +51,7 @@ class StrictClient:
     ended_s: float = 0.0
     connection: "tuple[StrictApiServer, Request] | None" = None
     connected_s: float = 0.0
+    move_to: str = ""  # The last hint of its connection. It follows that only once it has to move.
 
     @property
     def deadline_s(self) -> float:
@@ -133,9 +134,9 @@ class StrictClients:
             api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
         elif client.ask.scheduler:
             api_servers = [each for each in api_servers if each.host.me.name == client.ask.scheduler]
-        api_servers = [
-            api_server for api_server in api_servers if api_server.host.me.region == client.ask.region
-        ] or api_servers
+        for region in (client.move_to, client.ask.region):
+            api_servers = [each for each in api_servers if each.host.me.region == region] or api_servers
+        client.move_to = ""
         if not api_servers or self.clock.now_s > last_try_s(
             client.deadline_s, client.ask.deadline_s, accepted=client.accepted
         ):
@@ -273,6 +274,10 @@ class StrictApiServer(ApiServerInterface):
         if (client := self._listener(request)) and (client.is_first_prefill or client.cached_tokens is None):
             self._clients.seen["hits corrected"] += cached_tokens != client.cached_tokens
             client.cached_tokens, client.is_hit_planned = cached_tokens, False
+
+    def hint(self, request: Request, move_to: str) -> None:
+        if (client := self._listener(request)) and request.resume:
+            client.move_to = move_to
 
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):

@@ -195,6 +195,7 @@ _LOOKING_SHARE = 0.2  # Of a resume's time. In the last living region, that much
 class _Hold(NamedTuple):
     until_s: float
     sound_position: float  # A stream that is beyond this by then has a sound pod, whatever is known of that.
+    is_hinted: bool = False
 
 
 class Isolation:
@@ -253,7 +254,22 @@ class Isolation:
             is_guess = self._pool.availability.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
             if is_guess and self._sees_every_pod():
                 return
+            self._name_a_region_to_try()
             self._let_go_of_the_held(is_guess=is_guess)
+
+    def _name_a_region_to_try(self) -> None:
+        """A resume may have come back because other models keep `/health` passing. Its hint precedes its release."""
+        io = self._node.io
+        unseen = [
+            name
+            for name, region in self._fleet_state.regions.items()
+            if region.spec.quota_pods and not region.pods and name != io.me.region
+        ]
+        for stream, hold in self._holds.items() if unseen else ():
+            is_due = stream.request.resume and not hold.is_hinted and hold.until_s - io.now_s() <= _MIN_HOLD_S
+            if is_due and self._sequencer.holds(stream):
+                self._holds[stream] = hold._replace(is_hinted=True)
+                self._sequencer.api_server.hint(stream.request, io.rng.choice(unseen))
 
     def _streams(self) -> list[Stream]:
         return [stream for stream in self._sequencer.by_request.values() if stream.pool is self._pool]
