@@ -226,7 +226,7 @@ class DecodeStreams:
         frames, starved, ended, news = progress
         for sequence, message in news:
             # Deltas that overtook the reply's replay would make the scheduler ask for all of it again.
-            if not (isinstance(message, PassthroughDeltas) and sequence.attempt in self._replays.unfinished):
+            if not (isinstance(message, PassthroughDeltas) and self._replays.is_sending(sequence.attempt)):
                 self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
         self.owners.send_frames(frames)
         if starved:

@@ -87,7 +87,7 @@ class PieceSender:
 
     def send(self, to: str, region: str, attempt: int, pieces: Iterator[Message]) -> None:
         """The first piece goes at once unless the link would drop it, so a short reply waits for no long one."""
-        if attempt in self._waiting.get(region, ()):
+        if self.is_sending(attempt):
             return
         unsent = _Unsent(to, pieces)
         is_full = self._sent_by_s.get(region, -inf) > self._io.now_s() + _FULL_S
@@ -96,6 +96,9 @@ class PieceSender:
         if region not in self._waiting:
             self._io.call_at(self.has_room_at_s(region), self._serve, region)
         self._waiting.setdefault(region, {})[attempt] = unsent
+
+    def is_sending(self, attempt: int) -> bool:
+        return any(attempt in waiting for waiting in self._waiting.values())
 
     def has_room_at_s(self, region: str) -> float:
         now_s = self._io.now_s()

@@ -258,7 +258,7 @@ class Isolation:
             self._let_go_of_the_held(is_guess=is_guess)
 
     def _name_a_region_to_try(self) -> None:
-        """A resume may have come back because other models keep `/health` passing. Its hint precedes its release."""
+        """A resume may have come back because other models keep `/health` passing. So it gets a hint first."""
         io = self._node.io
         unseen = [
             name
