@@ -215,10 +215,8 @@ async def test_a_byte_that_flips_under_a_running_leader_is_copied_again(store):
     assert not await store.denied(range(3))
 
 
-@pytest.mark.parametrize("teacher_is_erased", [True, False], ids=["teacher erased", "teacher rolled back"])
-async def test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored(
-    store, tmp_path, teacher_is_erased
-):
+async def leave_a_half_made_copy(store, tmp_path, teacher_is_erased):
+    """Returns the records that the copy has. Its teacher is erased or rolled back, and the third disk is empty."""
     await store.append(range(1))
     store.until_all_hold(range(1))
     await store.freeze(2)
@@ -248,7 +246,11 @@ async def test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_res
         copied = [n for n, mark in enumerate(MARKS) if mark in stored_at(store.disks[0], "log")]
     assert len(copied) > 1
     copied.append(7)  # Only its Raft log has that one.
+    return copied
 
+
+async def test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored(store, tmp_path):
+    copied = await leave_a_half_made_copy(store, tmp_path, teacher_is_erased=True)
     for node in (0, 1):
         store.until_it_asks_for_a_restore(node, "store-0 may have the last copy")
     with pytest.raises(TimeoutError):

@@ -191,14 +191,6 @@ def test_who_may_have_the_last_copy(node, others, expected):
     assert has_last_copy(node, others, []) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only `store restore` can merge a half-made copy."
-)
-def test_two_half_made_copies_and_a_rolled_back_teacher_need_no_operator():
-    learner = with_a_stream(half_learned(3))
-    assert not has_last_copy(learner, [learner, with_a_stream(teaching(2))], [])
-
-
 @pytest.mark.parametrize(("teachers_write", "expected"), [(7, False), (6, True)])
 def test_a_longer_log_is_no_last_copy_if_an_open_teacher_has_its_last_write(teachers_write, expected):
     node = replace(with_a_stream(half_learned(3)), last_writes={"stream": 7})

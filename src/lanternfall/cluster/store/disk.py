@@ -530,6 +530,11 @@ def leftovers(disk: Path) -> list[str]:
     return sorted(path.name for label in SET_ASIDE_LABELS for path in disk.glob(f"{label}-*"))
 
 
+def data_folders(disk: Path) -> list[Path]:
+    """The data that is in use, and all that has been set aside."""
+    return [*disk.glob(_DATA), *(disk / name for name in leftovers(disk))]
+
+
 def lift_nested_leftovers(disk: Path) -> None:
     """`mv` puts the data inside a folder that exists already. There it would be deleted unread."""
     while nested := [disk / data / _DATA for data in leftovers(disk) if has_data(disk / data)]:

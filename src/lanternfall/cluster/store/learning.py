@@ -1,13 +1,14 @@
 """How a store node with a blank disk copies the store from its peers, or founds one with them if all are blank.
 
 A disk counts as blank until it is sealed, so it may have data: a copy that was interrupted, or a part of a backup.
-If that may be the last copy of a write, no blank node makes a majority without it, and they wait for an operator.
+If that may be the last copy of a write, no blank node makes a majority without it. They wait for `merging`,
+or else for an operator.
 """
 
 import logging
 from collections.abc import Sequence
 
-from lanternfall.cluster.store import disk, eras, leftovers, seed
+from lanternfall.cluster.store import disk, eras, leftovers, merging, seed
 from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
@@ -88,9 +89,13 @@ class Learner:
                 )
 
     async def _until_needed(self) -> None:
-        while not (
-            may_learn_first(peers := await self._survey.hear_all()) and await self._none_is_owed(peers)
-        ):
+        while True:
+            peers = await self._survey.hear_all()
+            if any(peer.is_merging for peer in peers):
+                if await merging.lend(self._site, self._me, self._survey):
+                    self.set_aside("half-learned")
+            elif may_learn_first(peers) and await self._none_is_owed(peers):
+                return
             await rest(POLL_S)
 
     async def _none_is_owed(self, peers: Sequence[PeerStatus]) -> bool:

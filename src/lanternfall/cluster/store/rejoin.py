@@ -25,7 +25,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
-from lanternfall.cluster.store import disk, seed
+from lanternfall.cluster.store import disk, merging, seed
 from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.learning import Learner, drop_superseded
@@ -68,6 +68,7 @@ class Admission:
     """One node's way from its start to its place in the store."""
 
     def __init__(self, site: StoreSite) -> None:
+        merging.discard_unfinished(site.disk)
         self.site = site
         self.reader = Reader(site.disk)
         self.me = PeerStatus(
@@ -78,8 +79,10 @@ class Admission:
             roster=read_roster(site.disk, site.client_addresses),
             name=site.name,
             era=disk.current_era(),
+            can_lend=True,
         )
         self.may_be_behind = False  # When it is let in.
+        self._may_merge = True  # Once in each start.
         self._survey = Survey(site, self.me)
         self._learner = Learner(site, self.me, self.reader, self._survey)
         self.comparison = Comparison(site, self.me, self.reader, self._survey)
@@ -168,6 +171,12 @@ class Admission:
             if await self._rejoin():
                 await self._catch_up()
                 return
+            if me.is_merging:
+                self._may_merge = False
+                await merging.merge(self.site, me, self._survey)
+                if me.has_seed:
+                    self._become_blank()
+                continue
             log.error(_IS_DAMAGED)
             me.disk_status, me.positions, me.joined = DiskStatus.DAMAGED, {}, set()
             if self.comparison.is_outvoted:
@@ -205,6 +214,9 @@ class Admission:
                     me.wait_for_operator(f"{holder.name} may have the last copy of a write")
                     await rest(POLL_S)
                     continue
+                if self._may_merge and merging.must_merge(site.disk, me, peers):
+                    makes_way = me.is_merging = True
+                    return
                 more, running = groups_to_join(me, peers, heard_of), sum(peer.runs for peer in peers)
                 if time.monotonic() > ask_at_s and running and not self.comparison.has_lost:
                     if 2 * running <= len(peers):  # They may have a stream that this disk has never seen.
@@ -268,7 +280,7 @@ class Admission:
             if is_done:
                 break
         disk.pass_terms(site.disk, used_terms)
-        return not (self.comparison.has_lost or self.comparison.is_outvoted)
+        return not (self.comparison.has_lost or self.comparison.is_outvoted or me.is_merging)
 
     async def _until_its_turn(self) -> None:
         """Waits briefly for the peers of lower rank to open, since two that restart at once cannot hand over."""

@@ -56,7 +56,7 @@ class Restored:
         self.newest_at_ns = max(self.newest_at_ns, message.at_ns)
 
 
-class _Disagreement(Exception):
+class Disagreement(Exception):
     def __init__(self, earlier: Source, later: Source, what: str) -> None:
         super().__init__(f"{earlier.label} and {later.label} {what}")
         self.earlier, self.later = earlier, later
@@ -73,11 +73,11 @@ def restore(
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
         try:
-            return _Merge(sources, folder, warn).write_to(target)
+            return Merge(sources, folder, warn).write_to(target)
         except InputError:
             shutil.rmtree(folder, ignore_errors=True)
             raise
-        except _Disagreement as disagreement:
+        except Disagreement as disagreement:
             shutil.rmtree(folder, ignore_errors=True)
             earlier, later = disagreement.earlier, disagreement.later
             if earlier is later:
@@ -117,7 +117,7 @@ def _require_empty(target: Path) -> None:
             )
 
 
-class _Merge:
+class Merge:
     def __init__(self, sources: Sequence[Source], folder: Path, warn: Callable[[str], None]) -> None:
         self._sources = sources
         self._folder = folder
@@ -128,7 +128,7 @@ class _Merge:
     def write_to(self, target: Path) -> list[Restored]:
         named = [source for source in self._sources if source.store_id]
         if other := next((each for each in named if each.store_id != named[0].store_id), None):
-            raise _Disagreement(named[0], other, "are of different stores")
+            raise Disagreement(named[0], other, "are of different stores")
         streams = sorted(set().union(*(source.streams() for source in self._sources)))
         configs = {stream: self._config(stream) for stream in streams}
         if CONTROL_TABLE not in configs:
@@ -164,7 +164,7 @@ class _Merge:
         first, config = found[0]
         for source, other in found:
             if origin_of(other) != origin_of(config):
-                raise _Disagreement(first, source, f"have different streams named `{stream}`")
+                raise Disagreement(first, source, f"have different streams named `{stream}`")
         return max((each for _, each in found), key=itemgetter("max_bytes"))
 
     def _messages(self, stream: str, by_source: Sequence[Sequence[Iterable[Message]]]) -> Iterator[Message]:
@@ -187,7 +187,7 @@ class _Merge:
                     continue
                 if first:
                     what = f"have different messages as number {seq} of `{stream}`"
-                    raise _Disagreement(self._sources[first_rank], self._sources[rank], what)
+                    raise Disagreement(self._sources[first_rank], self._sources[rank], what)
                 first_rank, first = rank, copy
             if first:
                 yield first

@@ -241,12 +241,12 @@ def find_sources(url: str, warn: Callable[[str], None]) -> list[Source]:
         for root in (folder, *folder.glob("disks/*")):
             for name in disk.leftovers(root):
                 warn(f"{root / name} was set aside, and is read only if it is named as a source")
-    if not (sources := [*sources, *_find_archives(url, str(folder or url).rstrip("/"), warn)]):
+    if not (sources := [*sources, *find_archives(url, str(folder or url).rstrip("/"), warn)]):
         raise InputError(f"--from {url} holds no archive, backup or store disk")
     return sources
 
 
-def _find_archives(url: str, root: str, warn: Callable[[str], None]) -> list[ArchiveSource]:
+def find_archives(url: str, root: str, warn: Callable[[str], None]) -> list[ArchiveSource]:
     place, archives = open_place(url), dict[str, ArchiveSource]()
 
     def archive_in(folders: list[str]) -> ArchiveSource:

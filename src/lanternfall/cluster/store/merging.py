@@ -1,0 +1,183 @@
+"""How a store restores itself, when half-made copies have writes that its only whole disk lacks.
+
+NATS cannot lead from a half-made copy, and to go on from the whole disk would deny those writes. So that disk's
+node fetches all that its peers have, and merges it with its own data and its bucket, as `store restore` does. The
+peers set their data aside only once the result is on its disk, and a new store is founded on that. If the sources
+disagree, or one cannot be read, nothing is changed, and the nodes wait for an operator.
+
+No server runs meanwhile, so the files take the routes' way, where they are paced and have TLS.
+"""
+
+import asyncio
+import hmac
+import logging
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tarfile
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from lanternfall.cluster.local.layout import LOOPBACK
+from lanternfall.cluster.local.supervisor import die_with
+from lanternfall.cluster.store import disk, seed
+from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, has_last_copy
+from lanternfall.cluster.store.restore import Disagreement, Merge
+from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.sources import DiskSource, Source, find_archives
+from lanternfall.cluster.store.survey import POLL_S, Survey
+from lanternfall.config.errors import InputError
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.tls import key_for
+
+log = logging.getLogger(__name__)
+
+_BORROWED = "borrowed"  # On the merging node's disk: a folder for each peer.
+_SILENCE_S, _GREETING_S = 30.0, 5.0
+_LAST = "."  # The last member of what a peer sends, since a tar stream that is cut short can pass for whole.
+
+
+class _Order(msgspec.Struct):
+    disk: str
+    addresses: list[str]  # Where its pacer listens for each peer.
+    request: bytes
+    bucket_url: str
+
+
+def must_merge(root: Path, me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
+    if me.joined or not all(_waits_blank(peer) and peer.can_lend for peer in peers):
+        return False
+    return any(peer.logs and has_last_copy(peer, [me], [disk.term_ends(root)]) for peer in peers)
+
+
+def _waits_blank(peer: PeerStatus) -> bool:
+    return peer.disk_status == DiskStatus.BLANK and not peer.is_learning
+
+
+async def merge(site: StoreSite, me: PeerStatus, survey: Survey) -> None:
+    """If it succeeds, this disk has a seed, and every node has set its data aside."""
+    log.error("half-made copies may have writes that this disk lacks, so the store is restored from them all")
+    me.wait_for("all of the disks to be merged")
+    while must_merge(site.disk, me, peers := await survey.hear_all()):
+        if all(peer.is_lending for peer in peers):
+            await _merge_in_a_child(site)
+            break
+        await rest(POLL_S)
+    discard_unfinished(site.disk)
+    me.has_seed = not disk.has_data(site.disk)
+    while me.has_seed and not all(_waits_blank(each) and not each.logs for each in await survey.hear_all()):
+        await rest(POLL_S)
+    me.is_merging = False
+
+
+async def lend(site: StoreSite, me: PeerStatus, survey: Survey) -> bool:
+    """Serves this disk's files while a peer merges. Returns whether that peer's seed now has them."""
+    me.wait_for("another node to merge all of the disks")
+    with socket.create_server((LOOPBACK, site.route_port)) as listener:
+        listener.settimeout(POLL_S)
+        me.is_lending = True
+        try:
+            while mergers := [peer for peer in await survey.hear_all() if peer.is_merging]:
+                if mergers[0].has_seed:
+                    return True
+                await asyncio.to_thread(_send_if_asked, site, me, listener)
+        finally:
+            me.is_lending = False
+    return False
+
+
+def discard_unfinished(root: Path) -> None:
+    """A node may have been stopped as it merged. Until its data is set aside, that is as if it had not begun."""
+    if (root / _BORROWED).exists():
+        if disk.has_data(root):
+            seed.discard(root)
+            for name in (shelf.MERGING, shelf.RESTORING):
+                shutil.rmtree(root / shelf.FOLDER / name, ignore_errors=True)
+        shutil.rmtree(root / _BORROWED)
+
+
+async def _merge_in_a_child(site: StoreSite) -> None:
+    """This process will fork its archiver, and a bucket's client that has been used does not survive a fork."""
+    addresses = [address for n, address in enumerate(site.route_addresses) if n != site.rank]
+    child = subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        preexec_fn=partial(die_with, os.getpid()),
+    )
+    order = msgspec.json.encode(_Order(str(site.disk), addresses, _request(site), site.archive.url))
+    try:
+        for line in (await asyncio.to_thread(child.communicate, order))[0].decode().splitlines():
+            log.error(line)
+    finally:
+        child.kill()
+
+
+def _fetch_and_merge(order: _Order) -> None:
+    root = Path(order.disk)
+    copies = {address: root / _BORROWED / str(n) for n, address in enumerate(order.addresses)}
+    for address, copy in copies.items():
+        copy.mkdir(mode=0o700, parents=True)
+        _fetch(address, order.request, copy)
+    sources = _sources([root, *copies.values()], order.bucket_url)
+    ours = [each for each in sources if each.store_id in ("", disk.store_id(root))]
+    (folder := root / shelf.FOLDER / shelf.MERGING).mkdir(parents=True)
+    for each in Merge(ours, folder, print).write_to(root):
+        for first, last in each.gaps:
+            print(f"no disk has numbers {first} to {last} of {each.stream}")
+    disk.set_aside(root, "damaged")
+
+
+def _sources(roots: Sequence[Path], bucket_url: str) -> list[Source]:
+    disks = [DiskSource(str(data), data) for root in roots for data in disk.data_folders(root)]
+    urls = filter(None, [*(str(each) for root in roots for each in root.glob(shelf.FOLDER)), bucket_url])
+    return [*disks, *(each for url in urls for each in find_archives(url, url, print))]
+
+
+def _request(site: StoreSite) -> bytes:
+    return key_for("store-merge", site.secret).encode()
+
+
+def _fetch(address: str, request: bytes, target: Path) -> None:
+    host, _, port = address.rpartition(":")
+    with socket.create_connection((host, int(port)), _SILENCE_S) as peer, peer.makefile("rb") as stream:
+        peer.sendall(request)
+        with tarfile.open(fileobj=stream, mode="r|") as files:
+            for member in files:
+                if member.name == _LAST:
+                    return
+                files.extract(member, target, filter="data")
+    raise ConnectionError("a peer sent only a part of its files")
+
+
+def _send_if_asked(site: StoreSite, me: PeerStatus, listener: socket.socket) -> None:
+    def unless_stopped(member: tarfile.TarInfo) -> tarfile.TarInfo:
+        if not me.is_lending:
+            raise ConnectionAbortedError
+        return member
+
+    root, request = site.disk, _request(site)
+    with suppress(OSError), listener.accept()[0] as peer, peer.makefile("rwb") as stream:
+        peer.settimeout(_GREETING_S)
+        if hmac.compare_digest(stream.read(len(request)), request):
+            peer.settimeout(_SILENCE_S)
+            with tarfile.open(fileobj=stream, mode="w|", dereference=True) as files:
+                for folder in (*disk.data_folders(root), *root.glob(shelf.FOLDER)):
+                    files.add(folder, folder.name, filter=unless_stopped)
+                files.add(root, _LAST, recursive=False)
+            stream.flush()
+            stream.read()  # A pacer drops what it still holds once either end hangs up.
+
+
+if __name__ == "__main__":
+    try:
+        _fetch_and_merge(msgspec.json.decode(sys.stdin.buffer.read(), type=_Order))
+    except (OSError, InputError, Disagreement, tarfile.TarError) as error:
+        print(f"the disks could not be merged: {error}")

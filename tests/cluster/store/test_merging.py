@@ -1,0 +1,61 @@
+"""A store whose only whole disk was rolled back restores itself, with all that the half-made copies have."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.store import merging, seed
+from lanternfall.cluster.store.disk import LogPosition, read_positions
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
+from lanternfall.runtime.store import Table
+from tests.cluster.live import small_fleet
+from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy
+from tests.cluster.store.test_store import patiently
+from tests.cluster.store.test_unconfirmed_tails import write_entries
+
+EMPTY = PeerStatus(DiskStatus.BLANK, can_lend=True)
+
+
+def copy_at(term, index):
+    return replace(EMPTY, positions={"group": LogPosition(False, term, index)})
+
+
+# The teacher has entries 1 to 4 of term 1, and 5 to 10 of term 2.
+PEERS = {
+    "a copy is ahead": ([copy_at(2, 11), EMPTY], True),
+    "both are": ([copy_at(2, 11), copy_at(3, 20)], True),
+    "it is level": ([copy_at(2, 10), EMPTY], False),
+    "it has missed an election": ([copy_at(1, 3), EMPTY], False),
+    "both are empty": ([EMPTY, EMPTY], False),
+    "another disk is whole": ([copy_at(2, 11), replace(EMPTY, disk_status=DiskStatus.OLD)], False),
+    "a server still runs": ([copy_at(2, 11), replace(EMPTY, is_learning=True)], False),
+    "one is of an earlier release": ([copy_at(2, 11), replace(EMPTY, can_lend=False)], False),
+}
+
+
+@pytest.mark.parametrize(("peers", "expected"), PEERS.values(), ids=PEERS)
+def test_when_disks_are_merged(tmp_path, peers, expected):
+    write_entries(block := tmp_path / "jetstream/$SYS/_js_/group/msgs/1.blk", range(1, 5), 1, 0)
+    write_entries(block, range(5, 11), 2, 4)
+    teacher = PeerStatus(DiskStatus.OLD, positions=read_positions(tmp_path, {}))
+    assert merging.must_merge(tmp_path, teacher, peers) == expected
+
+
+@pytest.mark.parametrize("data", ["jetstream", "damaged-1"])
+def test_a_merge_that_was_stopped_counts_only_if_the_data_was_set_aside(tmp_path, data):
+    for folder in (data, "borrowed/0", "archive/merging"):
+        (tmp_path / folder).mkdir(parents=True)
+    seed.write(tmp_path, [], [])
+    merging.discard_unfinished(tmp_path)
+    assert seed.is_present(tmp_path) == (tmp_path / "archive/restoring").exists() == (data != "jetstream")
+    assert (tmp_path / data).exists() and not (tmp_path / "borrowed").exists()
+
+
+@pytest.mark.live
+async def test_a_half_made_copy_and_a_rolled_back_teacher_need_no_operator(start_cluster, tmp_path):
+    store = Store(start_cluster(small_fleet(regions=1)))
+    copied = await leave_a_half_made_copy(store, tmp_path, teacher_is_erased=False)
+    async with store.at(2) as connection:  # Its first answer has what its own disk had lost.
+        assert (await patiently(Table(connection, "vault").get, "promise", within_s=120)).value == b"<kept>"
+        assert await patiently(Table(connection, "vault").put, "another", b"")
+    assert await store.archived() >= set(copied)
+    assert await store.archived() == set(range(8)) or "no disk has numbers" in store.log_of(2)
