@@ -1,6 +1,7 @@
 """A deposed leader drops at once the writes that it could not confirm, and none that it had confirmed."""
 
 import asyncio
+import os
 import signal
 import struct
 from pathlib import Path
@@ -19,6 +20,7 @@ from lanternfall.cluster.store.disk import (
     term_starts,
 )
 from lanternfall.cluster.store.peers import superseded_from
+from lanternfall.cluster.store.tails import Tail
 from lanternfall.runtime.store import StoreConnection
 from lanternfall_lab.emulation.events import Partition
 from tests.cluster.live import small_fleet
@@ -63,9 +65,33 @@ def test_a_log_is_cut_just_there(tmp_path, from_index):
     assert read_positions(tmp_path, {})["group"][1:] == (2, from_index - 1)
 
 
-async def write_blindly(connection: StoreConnection, count: int) -> None:
+def request(term=2, index=90, voter=b"follower", has_taken=False):
+    return struct.pack("<QQ8s?", term, index, voter, has_taken)
+
+
+REQUESTS = {
+    "from the end of its tail": ([("leader", request())], True),
+    "of another node": ([("leader", request(voter=b"stranger"))], False),
+    "in another group": ([("elsewhere", request())], False),
+    "with the new leader's entries": ([("leader", request(term=3))], False),
+    "from before the tail": ([("leader", request(index=39))], False),
+    "after it has taken an entry": ([("leader", request(has_taken=True)), ("leader", request())], False),
+}
+
+
+@pytest.mark.parametrize(("heard", "is_answered"), REQUESTS.values(), ids=REQUESTS)
+def test_a_request_is_answered_only_while_the_log_still_has_the_tail(heard, is_answered):
+    tail = Tail("group", "follower", LogPosition(True, 2, 40))
+    assert not tail.answer_to(
+        "$NRG.AE.group", "leader", struct.pack("<8sQQQQH", b"a leader", 3, 99, 3, 99, 0)
+    )
+    *_, answer = (tail.answer_to(subject, "inbox", body) for subject, body in heard)
+    assert answer == struct.pack("<8sQQQQH", b"a leader", 3, 0, 3, 40, 0) * is_answered
+
+
+async def write_blindly(connection: StoreConnection, count: int, size_bytes: int = 0) -> None:
     for _ in range(count):
-        await patiently(lambda: connection.client.publish("log.0", b""))
+        await patiently(lambda: connection.client.publish("log.0", os.urandom(size_bytes)))
         await asyncio.sleep(0.02)
 
 
@@ -92,12 +118,10 @@ async def test_another_disk_may_be_replaced_soon_after_a_leader_was_cut_off(star
 
 
 @pytest.mark.live
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="NATS undoes them one by one, and a node that restarted could not come back",
-)
-async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead(start_cluster):
+@pytest.mark.parametrize("later_bytes", [0, 30_000], ids=["little has come since", "megabytes have"])
+async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead(
+    start_cluster, later_bytes
+):
     async def keep_cut(cut):
         while True:
             await asyncio.sleep(1)
@@ -116,7 +140,7 @@ async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_ano
             cutting = asyncio.create_task(keep_cut(cut))
             await write_blindly(cut_off, 150)
             await store.append(range(2, 3), node=deposed - 1)
-            await write_blindly(other, 200)
+            await write_blindly(other, 200, later_bytes)
         committed, tails = committed_indexes(store.disks[deposed]), long_tails(store.disks[deposed])
         if has_a_tail := any(tail.last_index > committed[group] + 50 for group, tail in tails.items()):
             await store.freeze(deposed - 2)

@@ -23,7 +23,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
 from lanternfall.cluster.local.supervisor import die_with
-from lanternfall.cluster.store import disk, eras, leftovers, quota
+from lanternfall.cluster.store import disk, eras, leftovers, quota, tails
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
@@ -133,7 +133,7 @@ class Keeper:
                 self._keep_exchanging,
                 self._end_if_a_twin,
                 self._make_way_if_behind,
-                self._restart_if_superseded,
+                self._drop_superseded,
                 self._restart_if_replayed,
                 self._step_down_if_stalled,
                 self._keep_every_stream_on_every_node,
@@ -221,20 +221,20 @@ class Keeper:
                 self._end_server("it is a term behind a node that waits for it", "makes way")
             before = groups
 
-    async def _restart_if_superseded(self) -> None:
-        """Or the store would have no node to spare for minutes. `rejoin` drops all of those writes at once."""
-        site, settled, before = self._site, dict[str, int](), set[str]()
+    async def _drop_superseded(self) -> None:
+        """Or the store would have no node to spare for minutes. If `tails` cannot drop those writes, `rejoin` does."""
+        site, settled = self._site, dict[str, int]()
         while True:
             await rest(_BEHIND_S)
-            groups = set[str]()
-            if (terms := disk.terms_heard_of(site.disk)) != settled:
-                if all(tail.term >= terms.get(name, 0) for name, tail in disk.long_tails(site.disk).items()):
-                    settled = terms
-                elif all(await self._ask_peers()):  # Otherwise it could not come back.
-                    groups = set(await superseded_tails(site))
-            if groups & before:
-                self._end_server("it has many writes that were never confirmed", "makes way")
-            before = groups
+            if (terms := disk.terms_heard_of(site.disk)) == settled:
+                continue
+            if all(tail.term >= terms.get(name, 0) for name, tail in disk.long_tails(site.disk).items()):
+                settled = terms
+            elif replaced := await superseded_tails(site):
+                await tails.drop(site, replaced)
+                # With a peer away, it could not come back.
+                if replaced.keys() & await superseded_tails(site) and all(await self._ask_peers()):
+                    self._end_server("it has many writes that were never confirmed", "makes way")
 
     async def _restart_if_replayed(self) -> None:
         """NATS replays a snapshot that it has no leader to catch up from, and may then never end its recovery.

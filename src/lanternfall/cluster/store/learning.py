@@ -210,6 +210,6 @@ async def plant_alone(site: StoreSite) -> None:
 
 async def drop_superseded(site: StoreSite) -> None:
     """Cuts off the entries that a later leader has replaced. NATS would take two seconds for each."""
-    for group, index in (await superseded_tails(site)).items():
+    for group, (_, _, index) in (await superseded_tails(site)).items():
         log.warning("dropping writes that were never confirmed", extra={"group": group, "index": index})
         disk.cut_log(site.disk, group, index)

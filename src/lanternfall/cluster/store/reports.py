@@ -97,12 +97,12 @@ async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None)
     return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
 
 
-async def superseded_tails(site: StoreSite) -> dict[str, int]:
-    """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
+async def superseded_tails(site: StoreSite) -> dict[str, disk.LogPosition]:
+    """By Raft group, the last term and first index of a long run of entries that open peers have replaced."""
     tails = disk.long_tails(site.disk)
     reports = await reports_with_logs(site) if tails else []
     return {
-        group: index
+        group: tail._replace(last_index=index)
         for group, tail in tails.items()
         if (index := superseded_from(tail, [report.term_starts.get(group, {}) for report in reports]))
         and tail.last_index - index >= disk.LONG_TAIL

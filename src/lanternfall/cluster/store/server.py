@@ -45,7 +45,7 @@ from lanternfall.runtime.tls import Tls, key_for
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
 _PACER_KEY: Final = "store-pacer"
-_SYSTEM_USER = "admission"
+_SYSTEM_USER, KEEPER_USER = "admission", "keeper"
 _NO_LIMIT_BYTES = 2**60
 _DIRECT_READS = "$JS.API.DIRECT.>"
 
@@ -100,7 +100,7 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
 
     Only leaders answer most calls, but any replica answers a direct read. So one that may be behind hears none.
     """
-    settings = _settings(site)
+    settings = _open_settings(site)
     if may_be_behind:
         settings["cluster"]["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
         settings["authorization"]["users"][0]["permissions"] = {"publish": {"deny": [_DIRECT_READS]}}
@@ -194,7 +194,7 @@ def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
     If its routes' permissions widened, NATS would send a malformed subscription, and a peer would hang up. Nothing
     else may change, or NATS refuses it all. The size of a disk can, where file systems share one.
     """
-    settings, path = _settings(site), site.disk / "nats.conf"
+    settings, path = _open_settings(site), site.disk / "nats.conf"
     settings.get("cluster", {})["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
     with suppress(OSError, msgspec.DecodeError):
         settings["jetstream"] = msgspec.json.decode(path.read_bytes())["jetstream"]
@@ -324,6 +324,13 @@ def _command(site: StoreSite, settings: dict[str, Any]) -> list[str]:
     path = site.disk / "nats.conf"
     write_atomically(path, msgspec.json.format(msgspec.json.encode(settings)))
     return [program, "--config", str(path)]
+
+
+def _open_settings(site: StoreSite) -> dict[str, Any]:
+    """Its keeper may hear Raft's messages, and answer a request for entries. See `tails`."""
+    allowed = {"subscribe": "$NRG.>", "publish": "$NRG.CR.*"}
+    user = {"user": KEEPER_USER, "password": key_for("store-client", site.secret), "permissions": allowed}
+    return _settings(site) | ({"accounts": {"$SYS": {"users": [user]}}} if site.peers else {})
 
 
 def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str, Any]:
