@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 import uvloop
 
-from lanternfall.runtime import store
+from lanternfall.runtime import store_connection
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection
 from tests.runtime.test_rpc import until
 
@@ -44,7 +44,7 @@ def test_dialling_a_store_that_is_down_ends_at_whichever_turn_it_is_cancelled(ru
             await asyncio.wait([keeping], timeout=20)
             assert keeping.done(), turns
 
-    monkeypatch.setattr(store, "TIMEOUT_S", 60)  # Otherwise that would cancel it again.
+    monkeypatch.setattr(store_connection, "TIMEOUT_S", 60)  # Otherwise that would cancel it again.
     with socket.socket() as deaf:
         deaf.bind(("127.0.0.1", 0))
         port = deaf.getsockname()[1]
@@ -125,8 +125,8 @@ class FakeServer:
 
 @asynccontextmanager
 async def probing(servers, monkeypatch):
-    monkeypatch.setattr(store, "_RETRY_S", 0.01)
-    monkeypatch.setattr(store, "_RETRY_NEAREST_S", 0.02)
+    monkeypatch.setattr(store_connection, "_RETRY_S", 0.01)
+    monkeypatch.setattr(store_connection, "_RETRY_NEAREST_S", 0.02)
     async with AsyncExitStack() as stack:
         listeners = [
             await stack.enter_async_context(await asyncio.start_server(each.serve, "127.0.0.1", 0))

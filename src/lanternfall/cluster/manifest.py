@@ -30,6 +30,7 @@ from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starti
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
+from lanternfall.runtime.relays import Relays
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
@@ -265,7 +266,7 @@ class StoreAccess:
         return key_for("operator", self.secret)
 
     def connection(self, replicas: int = 1) -> StoreConnection:
-        return StoreConnection(self.stores, self.secret, replicas, self.tls, PROBE_S)
+        return StoreConnection(self.stores, self.secret, replicas, self.tls, PROBE_S, relays=Relays())
 
     def complaint(self, what: str) -> InputError:
         return InputError(f"--store {','.join(self.stores)}: {what}")

@@ -38,7 +38,7 @@ from lanternfall.cluster.pods import (
 from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.stopping import Stopping
-from lanternfall.cluster.store.server import client_greeting, store_site
+from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.debts import keeping_debts
 from lanternfall.cluster.tenants.doors import DoorLease
@@ -52,10 +52,9 @@ from lanternfall.controller.controller import Controller
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, paced_regions
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
-from lanternfall.records.settling import SETTLING_ROLES
 from lanternfall.runtime.node import MEMBERS_TABLE, NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.registry.registrar import Registrar
@@ -268,15 +267,6 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     return True
 
 
-def _connection_for_records(setup: Setup, runtime: NodeRuntime) -> RelayedConnection:
-    site, layout = runtime.site, setup.layout
-    relays = layout.store_relays_from(site.region) if site.role in SETTLING_ROLES else {}
-    pace = paced_regions(layout.fleet).index(site.region) if relays else 0
-    return RelayedConnection(
-        runtime.connection, relays, client_greeting(setup.secret, pace), setup.secret, site.tls
-    )
-
-
 def _schedulers_config(setup: Setup) -> ClusterConfig:
     """It starts on the file's models, so as to resume their streams, unless a removed one's files are gone."""
     if (fleet := fleet_in_force(setup)).model_named != setup.config.fleet.model_named:
@@ -294,7 +284,7 @@ async def _run_scheduler(
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
-    connection = _connection_for_records(setup, runtime)
+    connection = RelayedConnection(runtime.connection, setup.secret, setup.tls)
     name = runtime.io.me.name
     records = live_records(
         scheduler, connection, site.disk, "" if name == port_owner(name) else port_owner(name)
@@ -424,7 +414,7 @@ async def _run_behind_admin_server(
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
-    connection = _connection_for_records(setup, runtime)
+    connection = RelayedConnection(runtime.connection, setup.secret, setup.tls)
     records = live_records(node, connection, runtime.site.disk)
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)

@@ -1,21 +1,74 @@
 """nats-py's client, with a greeting, and mended where a connection that has just broken surprises it."""
 
 import asyncio
-from collections.abc import Iterator
+import math
+import time
+from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from nats.aio.client import Client
+from nats.aio.msg import Msg
+from nats.errors import TimeoutError as NatsTimeoutError
+
+_SILENCE_S, _POLL_S, _LONGEST_S = 2.0, 0.1, 120.0
 
 
 class NatsClient(Client):
-    greeting = b""
+    greeting = b""  # Only for a pacer.
+    _heard_at_s = -math.inf  # Through a pacer: when any byte last came.
+
+    @property
+    def server_name(self) -> str:
+        return str(self._server_info.get("server_name", ""))
+
+    async def request(
+        self,
+        subject: str,
+        payload: bytes = b"",
+        timeout: float = 0.5,
+        old_style: bool = False,
+        headers: dict[str, Any] | None = None,
+    ) -> Msg:
+        if not self.greeting:
+            return await super().request(subject, payload, timeout, old_style, headers)
+        return await self.await_answer(super().request(subject, payload, _LONGEST_S, False, headers), timeout)
+
+    async def await_answer(self, waiting: Coroutine[Any, Any, Msg], within_s: float) -> Msg:
+        """The time is the server's. What it has sent by then is waited for, so long as a pacer keeps sending."""
+        if not self.greeting:
+            return await asyncio.wait_for(waiting, within_s)
+        answer, pong = asyncio.create_task(waiting), asyncio.Future[Any]()
+        try:
+            if not (await asyncio.wait([answer], timeout=within_s))[0] and self._is_hearing():
+                await self._send_ping(pong)
+                while not (answer.done() or pong.done()) and self._is_hearing():
+                    await asyncio.wait([answer, pong], timeout=_POLL_S, return_when=asyncio.FIRST_COMPLETED)
+            if not answer.done():
+                raise NatsTimeoutError
+            return answer.result()
+        finally:
+            answer.cancel()
+
+    def _is_hearing(self) -> bool:
+        return self.is_connected and time.monotonic() < self._heard_at_s + _SILENCE_S
+
+    def _note_arrivals(self) -> None:
+        """Any byte is a sign of life, since a pong may wait long behind a large answer."""
+        parse = self._ps.parse
+
+        async def note_and_parse(data: bytes = b"") -> None:
+            self._heard_at_s, self._pings_outstanding = time.monotonic(), 0
+            await parse(data)
+
+        self._ps.parse = note_and_parse  # type: ignore[method-assign]
 
     async def _process_connect_init(self) -> None:
         """nats-py has no way to speak before the server does, and a relay admits only a caller that does."""
         with _closed_as_os_error():
             if self.greeting and self._transport:
                 self._transport.write(self.greeting)
+                self._note_arrivals()
             await super()._process_connect_init()
 
     async def _flush_pending(self, force_flush: bool = False) -> Any:

@@ -25,6 +25,7 @@ from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.registry.registration import Registration
 from lanternfall.runtime.registry.visits import StoreVisits
 from lanternfall.runtime.registry.watcher import Watcher
+from lanternfall.runtime.relays import Relays
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import PROBE_S, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
@@ -56,6 +57,7 @@ class Site:
     is_dynamic: bool = False  # The fleet file does not name this node, so it must lease its link quota.
     url: str = ""  # Of its HTTP port, as operators dial it.
     incarnation: int = 0  # If it has claimed one in the store.
+    relays: Relays = field(default_factory=Relays)
 
 
 def _saved_members(disk: Path, file: str = MEMBERS_FILE) -> list[Member]:
@@ -102,7 +104,9 @@ class NodeRuntime:
             tuple(senders_in(config.fleet, site.region).values()),
             cell=cell_of(config.fleet, site.region, site.name),
         )
-        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls, PROBE_S)
+        self.connection = StoreConnection(
+            site.stores, config.secret, config.fleet.stores, site.tls, PROBE_S, relays=site.relays
+        )
         self.control = Table(self.connection, CONTROL_TABLE)
         self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
         self.replaced = asyncio.Future[str]()  # Says so, once a later node has taken this one's name.

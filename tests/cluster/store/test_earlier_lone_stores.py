@@ -2,7 +2,9 @@
 
 import pytest
 
-from lanternfall.runtime.store import RelayedConnection, Table
+from lanternfall.cluster.local.layout import LOOPBACK, FreePorts
+from lanternfall.runtime.relays import Relays
+from lanternfall.runtime.store import StoreConnection, Table
 from tests.cluster.store.archive.conftest import start_rig as start_rig
 from tests.cluster.store.test_store import patiently
 
@@ -10,7 +12,9 @@ from tests.cluster.store.test_store import patiently
 @pytest.mark.live
 async def test_a_far_node_reaches_it_directly(start_rig):
     direct = (await start_rig("earlier")).connection
-    direct.replicas = 1
-    far = RelayedConnection(direct, {direct._address: direct._address}, b"no pacer\r\n", b"secret", None)
+    ports = FreePorts(LOOPBACK)
+    relays = Relays({direct._address: f"{LOOPBACK}:{ports.take()}"}, 0)
+    far = StoreConnection([direct._address], b"", 1, relays=relays)
+    far._password = direct._password
     async with far.kept():
         assert await patiently(Table(far, "control").put, "key", b"")

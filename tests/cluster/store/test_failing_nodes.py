@@ -12,7 +12,6 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.settings.publish import first_publication
 from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
@@ -137,11 +136,3 @@ def test_a_lone_nodes_far_readers_go_through_its_pacer(start_cluster):
     children = psutil.Process(cluster.nodes("store")[0].pid).children()
     (pacer,) = (each for each in children if "pacer.py" in " ".join(each.cmdline()))
     eventually(lambda: any(each.status == psutil.CONN_ESTABLISHED for each in pacer.net_connections()))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Nobody knows which region such a store node is in."
-)
-def test_so_do_those_of_a_store_that_was_started_by_hand():
-    layout = first_publication(replace(small_fleet(regions=2), stores=1)).layout
-    assert any(map(layout.store_relays_from, layout.fleet.region_named))

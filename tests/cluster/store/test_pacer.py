@@ -21,6 +21,7 @@ from lanternfall.cluster.manifest import BOOTSTRAP_KEY, BootstrapConfig
 from lanternfall.cluster.store import pacer, quota, start
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import StoreEntry, paced_regions, store_regions
+from lanternfall.runtime import relays
 from lanternfall.runtime.store import RelayedConnection, StoreConnection, Table
 from tests.link.rig import two_regions
 from tests.runtime.test_rpc import until
@@ -149,9 +150,7 @@ async def test_no_second_holds_more_than_the_quota_over_all_connections(
     assert max(totals[bisect_left(times_s, at_s + 1)] - totals[n] for n, at_s in enumerate(times_s)) <= limit
 
 
-async def test_records_from_a_far_store_node_come_at_its_pace_and_other_answers_do_not_wait(
-    tmp_path, monkeypatch
-):
+async def test_a_far_store_node_answers_at_its_pace_and_nothing_waits_behind_records(tmp_path, monkeypatch):
     async def greet(reader, writer):
         callers.append(writer)
         writer.write(info)
@@ -168,15 +167,18 @@ async def test_records_from_a_far_store_node_come_at_its_pace_and_other_answers_
         await asyncio.start_server(greet, "127.0.0.1", 0) as server,
     ):
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        direct, greeting = StoreConnection([address], b"", 3), b"key" + bytes([pacer.FIRST_CLIENT_RANK])
-        far = RelayedConnection(direct, {address: f"127.0.0.1:{route_port}"}, greeting, b"", None)
-        near = RelayedConnection(direct, {}, greeting, b"", None)
-        async with direct.kept(), far.kept(), near.kept():
-            await until(lambda: far.is_up)
-            assert near.client is direct.client is not far.client
+        monkeypatch.setattr(relays, "key_for", lambda *_: "key")
+        far = StoreConnection(
+            [address], b"", 3, relays=relays.Relays({address: f"127.0.0.1:{route_port}"}, 0)
+        )
+        near = StoreConnection([address], b"", 3, relays=relays.Relays({}, 0))
+        far_records, near_records = (RelayedConnection(each, b"", None) for each in (far, near))
+        async with far.kept(), near.kept(), far_records.kept(), near_records.kept():
+            await until(lambda: far_records.is_up and near.is_up)
+            assert near_records.client is near.client and far_records.client is not far.client
         for writer in callers:
             writer.close()
-    assert paced[QUOTA_BYTES_PER_S] >= len(info)
+    assert paced[QUOTA_BYTES_PER_S] >= 2 * len(info)
 
 
 async def test_only_a_few_strangers_may_stay_and_none_reaches_the_server_or_keeps_a_peer_out(tmp_path):

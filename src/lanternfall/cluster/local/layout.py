@@ -18,7 +18,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import combinations
 from math import comb
 from pathlib import Path
@@ -33,12 +33,20 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.overrides import Overrides
 from lanternfall.config.settings import Settings, digest, model_digest
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role, starting_nodes, store_regions
+from lanternfall.protocol.node import (
+    POD_ROLES,
+    ClusterConfig,
+    Role,
+    paced_regions,
+    starting_nodes,
+    store_regions,
+)
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, PodRole
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import Site
 from lanternfall.runtime.process import write_atomically
+from lanternfall.runtime.relays import Relays
 from lanternfall.runtime.tls import Tls, key_for
 
 DASHBOARD_NODE = "dashboard"
@@ -222,15 +230,12 @@ class Layout(Struct, frozen=True, dict=True):
         stores.sort(key=lambda store: self.fleet.rtt_s(region, store.region))
         return [self.route_to_store(region, store, store.port) for store in stores]
 
-    def store_relays_from(self, region: str) -> dict[str, str]:
-        """Maps the address of each store node in another region to its pacer's."""
-        return {
-            self.route_to_store(region, store, store.port): self.route_to_store(
-                region, store, store.route_port
-            )
-            for store in self.stores
-            if store.region != region
-        }
+    def store_relays_from(self, region: str) -> Relays:
+        """Only a layout that `up` made has store nodes."""
+        route = partial(self.route_to_store, region)
+        far = [store for store in self.stores if store.region != region]
+        known = {route(store, store.port): route(store, store.route_port) for store in far}
+        return Relays(known, paced_regions(self.fleet).index(region)) if self.stores else Relays()
 
     def machine_of_pod(self, name: str, region: str) -> int:
         if name in self._machine_of:
@@ -439,6 +444,7 @@ class Setup:
             self.is_dynamic,
             self.url_of(spec),
             0 if spec.relieves else self.incarnation,
+            layout.store_relays_from(region),
         )
 
 

@@ -30,9 +30,11 @@ from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, unt
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
 from lanternfall.cluster.store.reports import WITH_LOGS, Report, add_logs, subject_of, superseded_tails
 from lanternfall.cluster.store.roster import read_roster
-from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
+from lanternfall.cluster.store.server import ROUTES_ABOVE, StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.store.streams import open_all
+from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.relays import RelayNotice, notice_subject
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
@@ -125,8 +127,10 @@ class Keeper:
         if not self._site.peers:
             self._reader.read()  # NATS has just cut off any write that a crash left unfinished.
             self._spoiled_at_start = self._reader.spoiled_files()
-            async with self._connection.kept():
+            async with self._connection.kept(), asyncio.TaskGroup() as group:
+                pacing = group.create_task(self._follow_published_quota())
                 await self._keep_looking()
+                pacing.cancel()
             return
         async with self._connection.kept(), asyncio.TaskGroup() as group:
             chores = (
@@ -164,8 +168,25 @@ class Keeper:
 
     async def _follow_published_quota(self) -> None:
         """Under `up` the links are those of the layout, and do not change."""
-        if self._site.is_by_hand:
-            await quota.follow_published(self._connection, self._site.disk)
+        site, notice = self._site, RelayNotice()
+
+        def note(fleet: Fleet) -> None:
+            nonlocal notice
+            notice = quota.relay_notice(fleet, site.port + ROUTES_ABOVE)
+
+        async def tell(request: Msg) -> None:
+            await request.respond(msgspec.json.encode(notice))
+
+        async def keep_telling() -> None:
+            while True:
+                with suppress(StoreAway, NatsError, OSError):
+                    await (client := self._connection.client).subscribe(notice_subject(site.name), cb=tell)
+                    while client.is_connected:
+                        await rest(_LOOK_S)
+                await rest(_POLL_S)
+
+        if site.is_by_hand:
+            await asyncio.gather(quota.follow_published(self._connection, site.disk, note), keep_telling())
 
     async def _open_streams(self) -> None:
         """Makes the streams that the store lacks, and stamps the disk with the store's id."""
@@ -222,7 +243,7 @@ class Keeper:
             before = groups
 
     async def _drop_superseded(self) -> None:
-        """Or the store would have no node to spare for minutes. If `tails` cannot drop those writes, `rejoin` does."""
+        """Or the store would have no node to spare for minutes. If `tails` fails, `rejoin` drops those writes."""
         site, settled = self._site, dict[str, int]()
         while True:
             await rest(_BEHIND_S)

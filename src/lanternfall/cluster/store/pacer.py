@@ -4,8 +4,8 @@ NATS cannot limit a rate, so its routes run on loopback, and this process relays
 peer through one pace, whichever side dialled. It also guards the route port: a caller must begin with a key, and
 only a few that have yet to do so may stay. TLS starts after that key, and ends here.
 
-A client in another region calls at that port too, to read records. Its answers take the pace of the peer in its
-region, which is idle while clients must go so far. Its TLS passes through to the server.
+A client in another region calls at that port too. Its answers take the pace of the peer in its region, which is
+idle while clients must go so far, or every pace if its region is not known. Its TLS passes through to the server.
 
 Like `watchdog`, this runs as a script, in an interpreter of its own that imports nothing else of ours. It reads a
 `Plan` from its standard input, as JSON.
@@ -27,6 +27,7 @@ from typing import NamedTuple
 MAX_STRANGERS = 256
 _MAX_DIALS = 16  # To one peer. The server needs one, and a few more while the peer does not answer.
 FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
+EVERY_PACE = 127  # For a client that does not know which link lies between them.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
@@ -129,7 +130,7 @@ class Pacer:
                     except ssl.SSLError as error:
                         print(f"TLS with the store node at {host}:{port} failed: {error}", file=sys.stderr)
                         raise
-                await _join(await asyncio.open_connection(sock=own), outer, self._paces[rank])
+                await _join(await asyncio.open_connection(sock=own), outer, [self._paces[rank]])
 
     async def _answer(self, caller: socket.socket) -> None:
         with caller, suppress(OSError):
@@ -150,7 +151,11 @@ class Pacer:
                     ssl=None if is_client else self._tls_context(ssl.PROTOCOL_TLS_SERVER),
                 )
                 outer = reader, asyncio.StreamWriter(transport, protocol, reader, loop)
-                await _join(inner, outer, self._paces[rank % FIRST_CLIENT_RANK])
+                await _join(inner, outer, self._paces_of(rank))
+
+    def _paces_of(self, rank: int) -> list[Pace]:
+        number = rank % FIRST_CLIENT_RANK
+        return self._paces if number == EVERY_PACE else self._paces[number : number + 1]
 
     async def _read_rank(self, caller: socket.socket) -> int:
         """Reads the key and the rank that follows it, and nothing of the handshake after them."""
@@ -159,7 +164,7 @@ class Pacer:
             if not (more := await asyncio.get_running_loop().sock_recv(caller, missing_bytes)):
                 raise ConnectionError
             said += more
-        if not hmac.compare_digest(said[:-1], key) or said[-1] % FIRST_CLIENT_RANK >= len(self._paces):
+        if not hmac.compare_digest(said[:-1], key) or not self._paces_of(said[-1]):
             raise ConnectionError
         return said[-1]
 
@@ -186,14 +191,14 @@ async def _accept(listener: socket.socket) -> socket.socket:
             return caller
 
 
-async def _join(inner: Connection, outer: Connection, pace: Pace) -> None:
+async def _join(inner: Connection, outer: Connection, paces: list[Pace]) -> None:
     """Relays both ways until either side ends."""
     # What piled up in the kernel while the link stalled would enter the link all at once.
     outer[1].get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
     outer[1].transport.set_write_buffer_limits(1)
     copies = [
-        asyncio.create_task(_copy(inner[0], outer[1], pace)),
-        asyncio.create_task(_copy(outer[0], inner[1], Pace(math.inf))),
+        asyncio.create_task(_copy(inner[0], outer[1], paces)),
+        asyncio.create_task(_copy(outer[0], inner[1], [Pace(math.inf)])),
     ]
     try:
         await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
@@ -205,10 +210,11 @@ async def _join(inner: Connection, outer: Connection, pace: Pace) -> None:
         await asyncio.sleep(0)  # The transports let go of their sockets before the caller closes those.
 
 
-async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, pace: Pace) -> None:
+async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, paces: list[Pace]) -> None:
     with suppress(OSError):
-        while chunk := await reader.read(pace.chunk_bytes):
-            await pace.wait_to_send(len(chunk))
+        while chunk := await reader.read(min(pace.chunk_bytes for pace in paces)):
+            for pace in paces:
+                await pace.wait_to_send(len(chunk))
             writer.write(chunk)
             await writer.drain()
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -14,6 +14,7 @@ from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import paced_regions, store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_if_room
+from lanternfall.runtime.relays import RelayNotice
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 PUBLISHED_FILE = "quota"  # On the node's disk, so that it holds from the next start on.
@@ -60,14 +61,22 @@ def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
     return int(min(windows, default=CATCH_UP_BYTES))
 
 
-async def follow_published(connection: StoreConnection, root: Path) -> NoReturn:
+def relay_notice(fleet: Fleet, port: int) -> RelayNotice:
+    rtts_ms = [link.rtt_ms for link in fleet.links]
+    return RelayNotice(port, min(rtts_ms) / 2000) if rtts_ms else RelayNotice()
+
+
+async def follow_published(
+    connection: StoreConnection, root: Path, on_fleet: Callable[[Fleet], None] = lambda fleet: None
+) -> NoReturn:
     """Keeps the pacer's file up to date with the fleet that was last published."""
     table, revision = Table(connection, CONTROL_TABLE), 0
     while True:
         with suppress(StoreAway):
             if entry := await table.get_newer(BOOTSTRAP_KEY, revision):
                 with suppress(InputError):  # Another release has published it.
-                    content = str(least_in(decode_bootstrap(entry.value).layout.fleet)).encode()
+                    on_fleet(fleet := decode_bootstrap(entry.value).layout.fleet)
+                    content = str(least_in(fleet)).encode()
                     write_if_room(root / PUBLISHED_FILE, content)
                     if read_if_present(root / PUBLISHED_FILE) != content:
                         raise StoreAway

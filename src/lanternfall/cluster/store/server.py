@@ -21,7 +21,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from time import monotonic
-from typing import Any, Final, NoReturn
+from typing import Any, NoReturn
 
 import aiohttp
 import msgspec
@@ -38,14 +38,15 @@ from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.relays import PACER_KEY
 from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
-_PACER_KEY: Final = "store-pacer"
 _SYSTEM_USER, KEEPER_USER = "admission", "keeper"
+ROUTES_ABOVE = 2000  # Its clients' port, by hand, as NATS's usual 6222 is above its 4222.
 _NO_LIMIT_BYTES = 2**60
 _DIRECT_READS = "$JS.API.DIRECT.>"
 
@@ -132,21 +133,23 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
     return replace(site, monitor_port=nats_port)
 
 
-def client_greeting(secret: bytes, pace: int) -> bytes:
-    """Returns what a client must say first to a pacer, to be answered at that one of its paces."""
-    return key_for(_PACER_KEY, secret).encode() + bytes([pacer.FIRST_CLIENT_RANK + pace])
-
-
 def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
     """Starts the process that carries this node's routes. Returns the site with the ends that its servers use."""
-    if not site.peers and (site.is_by_hand or min(site.quotas_bytes_per_s, default=math.inf) == math.inf):
+    if not (site.peers or site.is_by_hand or min(site.quotas_bytes_per_s, default=math.inf) < math.inf):
         return site
     tls = site.tls
     with ExitStack() as stack:
-        outer = stack.enter_context(_listen(site.bind_host, site.route_port))
+        try:
+            outer = stack.enter_context(_listen(site.bind_host, site.route_port))
+        except OSError:
+            if site.peers or not site.is_by_hand:
+                raise
+            return (
+                site  # A fleet of one region has no use for that port, and far clients say that they miss it.
+            )
         dialling = [stack.enter_context(_listen(LOOPBACK, 0)) for _ in site.route_addresses]
         plan = pacer.Plan(
-            key_for(_PACER_KEY, site.secret),
+            key_for(PACER_KEY, site.secret),
             site.rank,
             list(site.route_addresses),
             list(site.quotas_bytes_per_s or [math.inf] * len(dialling)),

@@ -25,6 +25,7 @@ from lanternfall.cluster.store.learning import plant_alone
 from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import (
+    ROUTES_ABOVE,
     StoreSite,
     become_server,
     behind_our_monitor,
@@ -37,8 +38,6 @@ from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.records.jetstream import MIN_LIVE_BYTES, disk_bytes
 from lanternfall.runtime.process import log_to
 from lanternfall.runtime.tls import Tls
-
-_ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
 
 def become_store(site: StoreSite) -> NoReturn:
@@ -93,8 +92,8 @@ def run_alone(
 ) -> NoReturn:
     """Runs a node that an operator has started. The first of `stores` is this node."""
     places = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in stores)]
-    if len(set(places)) < len(places) or max(port for _, port in places) + _ROUTES_ABOVE > 65535:
-        raise InputError(f"--store must name each node once, at a port of {65535 - _ROUTES_ABOVE} or less")
+    if len(set(places)) < len(places) or max(port for _, port in places) + ROUTES_ABOVE > 65535:
+        raise InputError(f"--store must name each node once, at a port of {65535 - ROUTES_ABOVE} or less")
     if len(places) not in STORE_COUNTS:
         raise InputError(f"--store names {len(places)} nodes, and a store must have 1, 3 or 5")
     (own_host, own_port), in_order = places[0], sorted(places)
@@ -102,10 +101,10 @@ def run_alone(
         name,
         in_order.index(places[0]),
         [f"{host}:{port}" for host, port in in_order],
-        [f"{host}:{port + _ROUTES_ABOVE}" for host, port in in_order],
+        [f"{host}:{port + ROUTES_ABOVE}" for host, port in in_order],
         bind_host_for(own_host),
         own_port,
-        own_port + _ROUTES_ABOVE,
+        own_port + ROUTES_ABOVE,
         disk,
         secret,
         tls,

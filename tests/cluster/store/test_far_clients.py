@@ -1,0 +1,68 @@
+"""A store that was started by hand answers its far clients at the link's pace, and its near ones at once."""
+
+import asyncio
+import os
+import time
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.manifest import StoreAccess
+from lanternfall.cluster.store import pacer, quota
+from lanternfall.cluster.store.server import ROUTES_ABOVE
+from lanternfall.runtime.relays import Relays
+from lanternfall.runtime.store import Table
+from tests.cluster.bare import SECRET, BareCluster
+from tests.cluster.live import eventually
+from tests.cluster.store.test_pacer import NARROW
+from tests.cluster.store.test_store import patiently
+
+FAR_MS, NEAR_MS = 0.001, 2000  # On loopback, every answer takes longer than half of the first.
+
+
+def with_round_trip(rtt_ms):
+    return replace(NARROW, stores=1, links=tuple(replace(link, rtt_ms=rtt_ms) for link in NARROW.links))
+
+
+@pytest.fixture
+def bare(tmp_path):
+    with closing(BareCluster(tmp_path)) as cluster:
+        cluster.address = cluster.access[0].removeprefix("--store=")
+        cluster.port = int(cluster.address.rpartition(":")[2])
+        yield cluster
+
+
+def publish(bare, fleet):
+    bare.publish(fleet)
+    eventually((bare.folder / "store" / quota.PUBLISHED_FILE).exists, within_s=60)
+
+
+def test_clients_and_pacers_agree_on_the_ranks():
+    assert Relays().greeting(b"")[-1] == pacer.FIRST_CLIENT_RANK + pacer.EVERY_PACE
+
+
+@pytest.mark.live
+async def test_a_large_answer_and_a_backup_keep_to_the_quota_and_do_not_time_out(bare):
+    publish(bare, fleet := with_round_trip(FAR_MS))
+    value = os.urandom(int(6 * quota.least_in(fleet)))  # It outlasts a request's time, and that of its pings.
+    async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
+        await patiently((table := Table(connection, "control")).put, "large", value)
+        assert connection.client.connected_url.port == bare.port + ROUTES_ABOVE
+        took_s = 0
+        async with asyncio.timeout(90):
+            while took_s < 6:  # The pacer looks for a new quota once a second.
+                asked_s = time.monotonic()
+                assert (await patiently(table.get, "large", within_s=60)).value == value
+                took_s = time.monotonic() - asked_s
+    asked_s = time.monotonic()
+    await asyncio.to_thread(bare.run, "store", "backup", str(bare.folder / "backup"))
+    assert time.monotonic() - asked_s > 6
+
+
+@pytest.mark.live
+async def test_a_near_client_is_answered_directly(bare):
+    publish(bare, with_round_trip(NEAR_MS))
+    async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
+        await patiently(Table(connection, "control").put, "key", b"")
+        assert connection.client.connected_url.port == bare.port
