@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import KeepRecording
@@ -30,7 +31,9 @@ logger = logging.getLogger(__name__)
 # An interim has one on the disk of the scheduler that it relieves, and holds its lock for as long as it runs.
 _UNSAVED, _OF_INTERIM = "unsaved-", "left-by-"
 _HAS_RUN = "has-run"
-_LEAVE_S = 2.0
+_LEAVE_S = (
+    30.0  # For which a stop waits while only its memory has some facts. That outlasts a store's restart.
+)
 _STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
 _RETRY_S = 0.25
@@ -58,6 +61,7 @@ class Records:
         self._store_answered_s = 0.0
         self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
         self._relieved_disk: Disk | None = None
+        self._open_for_next_run = partial(open_disk, f"{_UNSAVED}{node.io.me.incarnation}")
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
@@ -86,7 +90,8 @@ class Records:
 
     def leave_things_to(self, open_disk: Callable[[str], Disk]) -> None:
         """Has the scheduler with that disk do what this one's next run would, since an interim has none."""
-        self._relieved_disk = open_disk(_OF_INTERIM + self._node.io.me.name)
+        self._open_for_next_run = partial(open_disk, _OF_INTERIM + self._node.io.me.name)
+        self._relieved_disk = self._open_for_next_run()
 
     async def run(self) -> None:
         """Runs beside the node's core, from before it serves until after `drain`, and ends only if cancelled."""
@@ -125,19 +130,35 @@ class Records:
     async def drain(self, within_s: float) -> None:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
         await self.writer.flush(within_s / 2)
-        if facts := self.writer.unsaved():
-            try:
-                disk = self._relieved_disk or self._open_disk(f"{_UNSAVED}{self._node.io.me.incarnation}")
-                await asyncio.wait_for(leave_for_next_run(disk, facts), _LEAVE_S)
-                logger.warning(
-                    "some facts stay on this disk until the next start", extra={"facts": len(facts)}
-                )
-            except OSError:
-                logger.exception("some facts could not be saved", extra={"facts": len(facts)})
+        try:
+            async with asyncio.timeout(_LEAVE_S):
+                await self._leave_unsaved_facts()
+        except TimeoutError:
+            logger.exception("some facts could not be saved", extra={"facts": len(self.writer.unsaved())})
         if self.recorder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(within_s / 2):
                     await self.recorder.stop()
+
+    async def _leave_unsaved_facts(self) -> None:
+        """Returns once this node's disk has them for its next run, or they have been saved after all."""
+
+        async def write_to_disk() -> None:
+            while facts := self.writer.unsaved():
+                disk, self._relieved_disk = self._relieved_disk or self._open_for_next_run(), None
+                with suppress(OSError):
+                    await leave_for_next_run(disk, facts)
+                    logger.warning(
+                        "some facts stay on this disk until the next start", extra={"facts": len(facts)}
+                    )
+                    return
+                await asyncio.sleep(4 * _RETRY_S)
+
+        async with asyncio.TaskGroup() as group:
+            writing = group.create_task(write_to_disk())
+            while self.writer.unsaved() and not writing.done():
+                await asyncio.wait([writing], timeout=_RETRY_S)
+            writing.cancel()
 
     def _recorder_of(self, trio: str) -> Recorder:
         disk = self._open_disk(trio)

@@ -1,0 +1,15 @@
+# An orderly stop on a full or stalled disk lost facts
+
+**Status:** fixed if anything heals within 30 s, and given up beyond that
+
+**Found by:** the campaign through the API, at seeds 210000467 and 210000479
+
+**How it showed.** A scheduler was drained while it was cut off and its disk was full or stalled. It logged `some facts could not be saved`.
+
+**Cause.** It tried its recorders for 1 s, and then its disk once, for 2 s.
+
+**Fix.** Rule 2: it tries both until one takes the facts, for up to 30 s. Beyond that there is no fix, since no disk and no other node takes a byte, and whatever stops the process will kill it. `up` does so after 6 s when the whole cluster stops. The records are then as after a crash.
+
+**Test.** `tests/records/test_bad_disks_at_a_stop.py`, whose longest case is expected to fail. Both seeds pass.
+
+**Cost.** Such a stop takes up to 30 s longer.
