@@ -9,7 +9,7 @@ import asyncio
 import re
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -181,6 +181,11 @@ async def last_counted(table: Table, partition: int) -> Horizon:
     keys = [key for keys in listings for key in keys if key.endswith(f".{partition}")]
     totals = (_decode_totals(zlib.decompress(each.value)) for each in await map_concurrently(table.get, keys))
     return max((Horizon(each.through, each.begun_ms) for each in totals), default=NOTHING_COUNTED)
+
+
+def missing_days(keys: Collection[str]) -> set[str]:
+    """Returns the keys that a table of those also needs, or an export would pass over some of its totals."""
+    return {f"days.{key.split('.')[1]}" for key in keys if key.startswith("totals.")}.difference(keys)
 
 
 async def _days(table: Table) -> list[int]:

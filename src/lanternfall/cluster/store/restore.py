@@ -32,6 +32,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
+from lanternfall.records.usage import missing_days
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 
@@ -148,6 +149,11 @@ class Merge:
             self._warn("usage will be counted again from the records that the sources have")
             for partition in range(PARTITIONS):
                 self._keys.pop(f"{USAGE_TABLE}.{checkpoint_key(partition)}", None)
+        prefix = f"{USAGE_TABLE}."
+        for key in missing_days(
+            [each.removeprefix(prefix) for each in self._keys if each.startswith(prefix)]
+        ):
+            self._keys[prefix + key] = Message(0, 0, prefix + key, b"", b"1")
         if settings := self._keys.get(subject := f"{CONTROL_TABLE}.{SETTINGS_KEY}"):
             self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
         seed.write(target, list(configs.values()), list(self._keys.values()))

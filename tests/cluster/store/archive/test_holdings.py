@@ -315,6 +315,19 @@ async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_mi
     assert any(key.subject == "usage.checkpoint.0" for key in keys) != is_cut_short
 
 
+async def test_a_total_that_survives_is_exported_though_the_key_that_lists_its_day_was_lost(rig, tmp_path):
+    await rig.create(stream_configs()[-1])
+    await Table(rig.connection, "control").put("settings", b"value")
+    for key in ("days.7", "totals.7.0.0.0"):
+        await UsageTable(rig.connection).put(key, b"1")
+        await rig.flush_all()
+    await back_up(rig.connection, Directory(place := tmp_path / "backup"))
+    min(place.glob("*/usage/*")).unlink()
+    assert results(tmp_path, place)["usage"][1]
+    keys = msgspec.msgpack.decode((tmp_path / "merged/seed").read_bytes(), type=seed.Seed).keys
+    assert {"usage.days.7", "usage.totals.7.0.0.0"} <= {key.subject for key in keys}
+
+
 async def test_a_bucket_keeps_its_copy_of_a_file_that_the_node_has_set_aside(rig, totals, tmp_path):
     node = await mirrored(rig, tmp_path / "bucket")
     flip_a_bit((shelf := rig.archives[0].shelf("totals")).path(shelf.files[0]), at=-1)
