@@ -195,7 +195,8 @@ def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profi
     snapshot = SnapshotBuilder(LAPTOP).build(answers)
     assert [pod.state for pod in snapshot.regions[0].pods] == ["booting", "slow", "serving"]
     print_status(snapshot)
-    assert "by up to 2.5 times: us-east-pod-1" in capsys.readouterr().out
+    assert "by up to 2.5 times: us-east-pod-1" in (said := capsys.readouterr().out)
+    assert f"us-east-pod-0 cannot serve yet: {heard[0].fault}" in said
 
 
 def test_8640_servers_fit_a_screen_and_a_small_picture_which_keeps_the_failing_pod(capsys):

@@ -69,7 +69,7 @@ class PodSnapshot(Struct, frozen=True):
     busy_fraction: float = 0.0
     memory_fraction: float = 0.0
     streams: int = 0
-    fault: str = ""  # Why a pod that is failing cannot serve.
+    fault: str = ""  # Why a pod that is failing or booting cannot serve.
     activity: Activity | None = None  # Not known unless a scheduler hears from it.
     waiting: int = 0  # Requests in its prefill queue.
     host_fraction: float | None = None  # How full its host memory is, if it has any.
@@ -267,9 +267,10 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
     on_demand = bool(rented and not rented.order.spot)
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     is_booting = rented is not None and rented.state == "booting"
-    # A pod may join before its engine is up.
-    if not (heard and heard.answering) or (is_booting and heard.fault):
+    if not (heard and heard.answering):
         return PodSnapshot(name, role, "booting" if is_booting else unheard, on_demand)
+    if heard.fault and is_booting:  # A pod may join before its engine is up.
+        return PodSnapshot(name, role, "booting", on_demand, fault=heard.fault)
     if heard.fault:
         return PodSnapshot(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"

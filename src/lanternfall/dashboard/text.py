@@ -31,9 +31,15 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"Not answering: {in_runs(down)}" if down else "Every node that was asked answers",
         style="red" if down else "green",
     )
-    for fault in sorted({pod.fault for pod in pods if pod.state == "failing"})[:_LISTED_TROUBLES]:
-        failing = in_runs([pod.name for pod in pods if pod.fault == fault])
-        console.print(f"{failing} cannot serve: {fault}", style="red")
+    for state, words, style in (
+        ("failing", "cannot serve", "red"),
+        ("booting", "cannot serve yet", "yellow"),
+    ):
+        faulty = [pod for pod in pods if pod.state == state and pod.fault]
+        for fault in sorted({pod.fault for pod in faulty})[:_LISTED_TROUBLES]:
+            console.print(
+                f"{in_runs([pod.name for pod in faulty if pod.fault == fault])} {words}: {fault}", style=style
+            )
     if unproven := [pod.name for pod in pods if pod.is_unproven]:
         console.print(
             f"Unproven, since the engine's files or flags cannot be read: {in_runs(unproven)}", style="yellow"
