@@ -45,7 +45,8 @@ the two ways of listing streams are matched so.
 
 **Wait, or go on?** Two empty nodes may be copying from a third when that one is rolled back. They then hold writes that no whole
 disk has. Going on with an alert keeps the store up, but it would deny confirmed writes, such as the revocation of a key. So the
-nodes wait, and name the command. That gives up the automatic recovery that this case used to have. If two whole
+nodes wait, and name the command. That gives up the automatic recovery that this case used to have (the nodes have since come to
+[run that restore themselves](bugs/bug-l18-teacher-rolled-back.md)). If two whole
 disks are rolled back together, they do go on, and the third keeps its copy aside. To hold them, we would have to tell a lost write
 from a deposed leader's unconfirmed one, and a wrong guess there would stop the store after a single bad disk.
 That was too gloomy a guess. In 12 later trials, two rolled-back disks always caught up from a whole third, whether it ran or restarted,

@@ -43,7 +43,7 @@ limit makes it that much cheaper to shut our own nodes out. The routes' cure, a 
 ordinary NATS client. So only a relay that ends TLS and reads the password can close this, and every read and write of every node
 would pass through its one thread, at the cost above and more for TLS. We judged that worse than a firewall rule, and did not build it.
 
-**Membership and settings** leave by that port for clients in other regions, so they are not paced either.
+**Membership and settings** leave by that port for clients in other regions, so they were not paced either, [until later](bugs/bug-a23-unpaced-store-traffic.md).
 
 ## Records that are read from another region
 
@@ -58,4 +58,4 @@ A region with no store node, or whose node is down, reads its look-ups, views an
 
 It needs no new quota. The store's quota on a link is idle exactly when clients at its far end must cross it: there is no peer there, or the peer is down. So they share that peer's pace.
 
-A store that was started by hand may have its route port closed to other nodes, and we would not break their records, so only `up`'s nodes use it.
+A store that was started by hand may have its route port closed to other nodes, and we would not break their records, so at first only `up`'s nodes used it.

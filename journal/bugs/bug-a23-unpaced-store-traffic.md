@@ -8,8 +8,16 @@
 
 **Cause.** Only a node with peers had a pacer, and only `up` knows which link lies between a store node and its client.
 
-**Fix.** Under `up`, a lone node of a fleet with several regions has a pacer too, and far readers use it. The rest was not attempted. It needs each store node and each command to know its region, and a quota of its own, so that heartbeats never wait behind a copy. Sending every client through the pacer would slow the near settlers to a link's quota, and its port may be closed to them.
+**Fix.** Every connection to a store node in another region goes through that node's pacer (`runtime/relays.py`), a lone node's included.
+The pacer serves its connections in turn, and records have one of their own, so leases need no separate quota. Nobody need know a region: an answer
+that takes under half of the least `rtt_ms` has crossed no link, and any other client is charged to every one of the node's paces.
 
-**Test.** The last two tests of `tests/cluster/store/test_failing_nodes.py`. The second is expected to fail.
+A large answer can then take longer than a request's 2 s, and its repeats would never end. So after that time a client sends a ping, and waits for
+whatever is ahead of the pong, for as long as bytes keep coming.
 
-**Cost.** One more process. The first version also cut far nodes off from a lone node of an earlier release, which has no pacer. A model that tested the fix found that. They now ask the node (`tests/cluster/store/test_earlier_lone_stores.py`).
+**What is left.** Calls to the store, other than records, are not paced.
+
+**Test.** `tests/cluster/store/test_far_clients.py`, `test_pacer.py` and `test_earlier_lone_stores.py`.
+
+**Cost.** A store that was started by hand gives all of a node's far clients together the narrowest link's quota, so far backups and far pods' starts are slower.
+Those clients need its route port, and about six more round trips to connect. The first version cut far nodes off from a lone node of an earlier release, which has no pacer.

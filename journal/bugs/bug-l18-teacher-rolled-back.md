@@ -1,6 +1,6 @@
 # L18: Two nodes waited for ever on a teacher that was rolled back
 
-**Status:** given up
+**Status:** fixed
 
 **Found by:** the outside review of 0.2.0
 
@@ -8,21 +8,18 @@
 
 **Cause.** They had its later snapshot without its messages, so they could neither lead nor vote for it.
 
-**Fix.** As in L9: they start again, and give back what only they had, while the teacher keeps its port shut. A waiting node now logs what it waits
-for and who does not answer, and `status` shows that.
+**Two earlier answers.** At first the copies were written back into the rolled-back store, which
+[lost data in three ways](../founding-a-store-once.md). Then the nodes waited for an operator to restore from their disks.
 
-**Test.** `tests/cluster/store/test_last_copies.py::test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_answered[teacher rolled
-back]`, and the audit's plan `teacher-rolled-back`. `teacher_rolled_back_stops_store` exits with 0.
+**Fix.** The nodes do that restore themselves (`cluster/store/merging.py`), before any of them answers a client. The teacher fetches
+its peers' data, set-aside folders and archives through the pacers, and merges them with its own and with its bucket, by the code of
+`store restore`. Nothing is written into a running store, no number is used twice, and readers see the missing numbers as lost (rule 4).
+The peers set their data aside only once the result is on its disk. If the sources disagree, one cannot be read, or a peer is of an
+earlier release, they wait as before.
 
-**Cost.** One more election in that case.
+**Test.** `tests/cluster/store/test_merging.py`. `teacher_rolled_back_stops_store` exits with 0.
 
-**Since then.** `store restore` has replaced giving back. The nodes now answer nobody, and log that they wait for an operator to restore
-from their disks. `test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored` has replaced the test above.
-
-**Why it stays.** `teacher_rolled_back_stops_store` exits with 1 again. In its last run the two copies held five confirmed writes, and
-the teacher two. Going on from the teacher would deny three, and NATS cannot lead from a half-made copy. The only other way that we know
-is giving back, which [lost data in three ways](../founding-a-store-once.md), so we tried no new fix.
-
-A restore that the nodes run by themselves was designed, and rejected unbuilt. The script confirms 24 writes, so 19 were on no disk, and the copies' snapshots prove that they existed. Any store that takes a write denies them. A restore also draws a new id, after which a backup or a bucket that has them can never be merged in. Only the operator knows whether there is one, so waiting is the only answer that loses nothing.
-
-`test_two_half_made_copies_and_a_rolled_back_teacher_need_no_operator` in `tests/cluster/store/test_turns.py` is expected to fail.
+**Cost.** That script confirms 24 writes, of which about 19 are then on no disk. The store now goes on without those, as it does when the
+two other disks are empty. If an operator's backup has them, it can still be restored, but not merged with what the new store has taken
+since. That was the reason for waiting. A teacher that is killed in the moment between its own setting aside and its peers' exits, and says
+to start them on empty disks.

@@ -181,7 +181,7 @@ async def test_readers_share_one_commit_but_not_one_that_failed_or_was_on_anothe
 
     connection, replies = StoreConnection([], b"", 3), [{"error": {}}, {}, {}]
     connection.ask = ask
-    for expected in (store.StoreAway, type(None), type(None)):
+    for expected in (store_connection.StoreAway, type(None), type(None)):
         readers = [asyncio.create_task(connection.confirm_leader("log")) for _ in range(5)]
         await asyncio.sleep(0)
         readers.pop(0).cancel()

@@ -44,6 +44,9 @@ class NatsClient(Client):
                 await self._send_ping(pong)
                 while not (answer.done() or pong.done()) and self._is_hearing():
                     await asyncio.wait([answer, pong], timeout=_POLL_S, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(
+                    [answer], timeout=_POLL_S
+                )  # It passes through a queue, which a pong does not.
             if not answer.done():
                 raise NatsTimeoutError
             return answer.result()

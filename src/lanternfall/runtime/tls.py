@@ -29,7 +29,15 @@ _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
 _MAX_ACCEPTS_PER_TURN = 128
 
 Purpose = Literal[
-    "api", "operator", "dashboard", "peers", "store-client", "store-route", "store-pacer", "store-replicas"
+    "api",
+    "operator",
+    "dashboard",
+    "peers",
+    "store-client",
+    "store-route",
+    "store-pacer",
+    "store-replicas",
+    "store-merge",
 ]
 
 
