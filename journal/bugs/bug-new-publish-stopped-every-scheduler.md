@@ -1,6 +1,6 @@
 # New: The first `publish` after an upgrade, or to a new store, could stop every scheduler
 
-**Status:** fixed for the first model, and given up for a later one
+**Status:** fixed
 
 **Found by:** an independent tester
 
@@ -12,7 +12,9 @@
 
 So a node does not stop for a model that was published with no knowledge of its settings (K34, rule 4). It keeps them and logs the conflict. It stops only once a scheduler of the other model runs, since one name would then mean two models. The next `publish` goes on from the nodes' settings. At first it went on from the store's, which gave the right model another salt, and so stopped the nodes after all.
 
-A node still stops if only a later model has another meaning. Handshakes compare the first model's digest, so it would otherwise exchange KV cache and streams with nodes of the other meaning. A test in `tests/cluster/test_following_settings.py` is expected to fail for that.
+The same holds for another version of a later model. Each greeting carries a mark of what the node means by each name, and nodes that differ refuse each other.
+A greeting has room for 24 names, and those of earlier releases have none. A node that cannot rule out a peer of the other version therefore stops, as before.
+`tests/cluster/test_after_a_restore.py` shows it.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it has the new store.
 

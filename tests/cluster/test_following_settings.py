@@ -139,9 +139,6 @@ async def test_only_a_scheduler_that_outlived_a_restore_vouches_that_no_publicat
     assert table.entry.value == content
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Nodes of both meanings would speak to each other."
-)
 async def test_a_node_outlives_a_new_stores_other_meaning_for_its_second_model(tmp_path):
     def meaning(digest):
         return replace(catalog_of(with_models(FLEET, 2)), model_digests={"model-1": digest})

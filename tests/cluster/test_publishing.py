@@ -40,6 +40,7 @@ from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings, SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
+from lanternfall.runtime.members import MemberRecord
 from lanternfall.runtime.store import Table
 from tests.api.rig import tenant
 from tests.cluster.bare import API_KEY, SECRET, BareCluster, freeze_keeper
@@ -398,6 +399,13 @@ def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first
     eventually(lambda: publishing.publish(fleet, access, check=True).members)
     freeze_keeper(bare.processes["store"])
     assert asyncio.run(retry_in_store(access.connection(1), lose, 60))["success"]
+    bare.processes["store"].send_signal(
+        signal.SIGSTOP
+    )  # A store cannot lose its disk and keep its connections.
+    eventually(
+        lambda: "lost the store" in (bare.folder / "logs" / f"{SCHEDULER}.log").read_text(), within_s=90
+    )
+    bare.processes["store"].send_signal(signal.SIGCONT)
     with pytest.raises(InputError, match="must begin with first"):
         publishing.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
     assert publishing.publish(fleet, access).in_force_on == 1
@@ -482,3 +490,11 @@ async def test_a_pod_that_ends_during_a_publication_is_not_waited_for(monkeypatc
     publisher = publishing._Publisher(FLEET, StoreAccess([], SECRET, None), False, False, False)
     await publisher._without_ended_pods(publication, SimpleNamespace(connection=None))
     assert publication.unconfirmed == ["frozen", "cut-off"]
+
+
+@pytest.mark.parametrize("state", ["left", "expired"])
+def test_a_removed_regions_scheduler_must_confirm_unless_it_has_left(state):
+    old = small_fleet(regions=2)
+    stays, goes = (Member(f"{each.name}-scheduler-0", "scheduler", each.name, 1) for each in old.regions)
+    records, new = [MemberRecord(stays, "joined"), MemberRecord(goes, state)], small_fleet(regions=1)
+    assert (goes.name in publishing._schedulers_out_of_touch(old, new, records)) == (state == "expired")

@@ -223,6 +223,7 @@ def _follow_settings(
         stop_as_outdated,
         runtime.registrar,
         runtime.membership.lists_scheduler_of,
+        runtime.io.may_have_rival,
     )
 
 

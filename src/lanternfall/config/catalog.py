@@ -4,6 +4,7 @@ Nodes hear of a change at different times, and one that is cut off may not hear 
 name keeps its meaning: while nodes run, other weights, files or limits can be published only under another name.
 """
 
+import zlib
 from hashlib import blake2s
 from typing import Literal
 
@@ -152,6 +153,21 @@ def redefined_models(old: Fleet, new: Fleet) -> list[str]:
     known = before.keys() & after.keys()
     names = {name: model for model in new.model_named.values() for name in (model.name, *model.adapters)}
     return [name for name, model in names.items() if name in known and is_redefined(name, model)]
+
+
+def meaning_marks(fleet: Fleet) -> dict[int, int]:
+    """Returns, by the mark of each name that is served, one that differs if that name is redefined."""
+    meanings = _meanings(fleet)
+    names = [*fleet.model_named.items(), *((a, m) for m in fleet.model_named.values() for a in m.adapters)]
+    return {
+        mark_of(name): mark_of(f"{meanings[name]} {0 if fleet.has_real_engines else model.salt}")
+        for name, model in names
+        if model.name in fleet.model_digests
+    }
+
+
+def mark_of(text: str) -> int:
+    return zlib.crc32(text.encode())
 
 
 def _meanings(fleet: Fleet) -> dict[str, str]:

@@ -19,6 +19,7 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
 
 LIVE_KEYS = ("tenants", "objectives", "models", "aliases")
+OF_ANOTHER_MODEL = "they are for another model, tokenizer or chat template"  # A node's refusal of settings.
 _MEANING = "its revision, base model, window or KV cache, or the content of `tokenizer` or `chat_template`"
 _FIXED_KEYS = ("stores", "cache_shrink")
 

@@ -12,7 +12,8 @@ import os
 import socket
 import struct
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from itertools import islice
 from time import monotonic
 from typing import cast
 
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 
 MAX_FRAME_BYTES = 16 * 2**20
 MAX_GREETING_BYTES = 1024
+MAX_MEANINGS = 24  # A greeting has room for so many beside the longest names.
 
 _HEADER = struct.Struct("<I")
 _HEADER_BYTES = _HEADER.size
@@ -100,6 +102,7 @@ class _Hello(Struct):
     oldest_version: int = 1
     your_successor: str = ""  # The address of a newer node with the caller's name, which the listener hears.
     uptime_s: float | None = None  # Only a caller gives it.
+    meanings: dict[int, int] = {}  # The first of its `meaning_marks`. Earlier releases give none.
 
 
 class Handshake:
@@ -120,7 +123,10 @@ class Handshake:
         calling: str | None = None,
         successor_of: Callable[[Start], str] = lambda _: "",
         started_at_s: float | None = None,
+        meanings: Mapping[int, int] | None = None,
     ) -> None:
+        self._meanings = meanings or {}
+        self.peers_meanings: dict[int, int] = {}
         self._started_at_s = started_at_s
         self.peer_started_at_s: float | None = None  # On this node's monotonic clock.
         self.peers_successor = ""
@@ -129,6 +135,11 @@ class Handshake:
         self._mine = self._theirs = b""
         self._claimed: Member | None = None
         self.peer: Member | None = None  # Set once it is proven.
+
+    @property
+    def has_other_meaning(self) -> bool:
+        """Whether the two nodes have different models under one name."""
+        return any(self._meanings.get(name, mark) != mark for name, mark in self.peers_meanings.items())
 
     def opening(self) -> bytes:
         return self._greet(self._calling) if self._calling else b""
@@ -149,6 +160,7 @@ class Handshake:
             self.peers_successor = self._successor_of(Start(self._claimed, self.peer_started_at_s))
         uptime_s = None if self._started_at_s is None else monotonic() - self._started_at_s
         hello = _Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION, self.peers_successor, uptime_s)
+        hello.meanings = dict(islice(self._meanings.items(), MAX_MEANINGS))
         self._mine = msgspec.msgpack.encode(hello)
         return frame(self._mine)
 
@@ -163,7 +175,7 @@ class Handshake:
             raise ProtocolError("another node has that address now")
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
-        self.my_successor = hello.your_successor
+        self.my_successor, self.peers_meanings = hello.your_successor, hello.meanings
         self.peer_started_at_s = None if hello.uptime_s is None else monotonic() - hello.uptime_s
         return hello.sender
 

@@ -43,6 +43,8 @@ class Caller:
     on_down: Callable[[str], None]
     on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
     started_at_s: float = field(default_factory=monotonic)
+    meanings: Callable[[], dict[int, int]] = dict  # See `meaning_marks`.
+    check: Callable[[Handshake], None] = lambda handshake: None  # Raises `ProtocolError` to refuse a peer.
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -110,7 +112,13 @@ class Outbox:
         if (wait_s := self._dial_at_s - monotonic()) > 0:
             await asyncio.sleep(wait_s)
         caller, loop = self._caller, asyncio.get_running_loop()
-        handshake = Handshake(caller.key, caller.me, self.peer.name, started_at_s=caller.started_at_s)
+        handshake = Handshake(
+            caller.key,
+            caller.me,
+            self.peer.name,
+            started_at_s=caller.started_at_s,
+            meanings=caller.meanings(),
+        )
         channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
         sock = None
         try:
@@ -131,6 +139,7 @@ class Outbox:
     def _on_proven(self, channel: Channel, peer: Member) -> None:
         if successor := channel.handshake.my_successor:
             self._caller.on_replaced(successor)
+        self._caller.check(channel.handshake)
         self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
         held, self.frames, self.queued_bytes = self.frames, [], 0
         self._caller.on_open(self, held)

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from random import Random
 from time import monotonic
@@ -17,12 +17,14 @@ from typing import Any
 
 import msgspec
 
+from lanternfall.config.catalog import mark_of, meaning_marks
 from lanternfall.link.pacer import Pacer, QuotaLease
 from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
 from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
     MAX_FRAME_BYTES,
+    MAX_MEANINGS,
     Channel,
     Handshake,
     ProtocolError,
@@ -100,8 +102,19 @@ class SocketIO:
         self._decode: Callable[[memoryview], Message] = message_decoder().decode
         key = key_for("peers", config.secret).encode()
         self._caller = Caller(
-            me, key, tls.dialling if tls else None, self._on_open, self._on_down, self._on_replaced
+            me,
+            key,
+            tls.dialling if tls else None,
+            self._on_open,
+            self._on_down,
+            self._on_replaced,
+            meanings=self._meanings,
+            check=self._require_same_meanings,
         )
+        self._marked = self._fleet, meaning_marks(self._fleet)
+        self._rivals: set[Member] = (
+            set()
+        )  # Schedulers that have another version of one of this node's models.
         self._outboxes: dict[str, Outbox] = {}
         self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind KV cache.
         remote_regions = self._fleet.region_named.keys() - {me.region}
@@ -318,7 +331,9 @@ class SocketIO:
             oldest = next(iter(self._unauthenticated))
             del self._unauthenticated[oldest]
             oldest.drop(TimeoutError())
-        handshake = Handshake(self._caller.key, self.me, successor_of=self._successor_of)
+        handshake = Handshake(
+            self._caller.key, self.me, successor_of=self._successor_of, meanings=self._meanings()
+        )
         channel = Channel(handshake, self._on_caller_proven, self._on_frame, self._on_caller_lost)
         self._unauthenticated[channel] = None
         return channel
@@ -327,6 +342,7 @@ class SocketIO:
         self._unauthenticated.pop(channel, None)
         if peer.region not in self._fleet.region_named:
             raise ProtocolError(f"this fleet has no region {peer.region}")
+        self._require_same_meanings(channel.handshake)
         if channel.handshake.peers_successor:
             return  # It has been told, and stops.
         start = Start(peer, channel.handshake.peer_started_at_s)
@@ -336,6 +352,25 @@ class SocketIO:
         self._callers.setdefault(peer.name, set()).add(channel)
         self.member_list.met(peer, is_replacement=bool(earlier))
         self.notify_members()
+
+    def _meanings(self) -> dict[int, int]:
+        if (fleet := self._node.config.fleet) is not self._marked[0]:
+            self._marked = fleet, meaning_marks(fleet)
+        return self._marked[1]
+
+    def _require_same_meanings(self, handshake: Handshake) -> None:
+        if handshake.has_other_meaning:
+            if handshake.peer and handshake.peer.role == "scheduler":
+                self._rivals.add(handshake.peer)
+            raise ProtocolError("the peer has another version of a model")
+
+    def may_have_rival(self, names: Collection[str]) -> bool:
+        """Whether a scheduler runs with another version of those models, or a peer could have one unnoticed."""
+        marks = set(map(mark_of, names))
+        peers = (channel.handshake.peers_meanings for each in self._callers.values() for channel in each)
+        if any(not each or (len(each) == MAX_MEANINGS and not marks <= each.keys()) for each in peers):
+            return True
+        return not self._rivals.isdisjoint(self.member_list.schedulers.values())
 
     def _starts_of(self, name: str) -> list[tuple[Channel, Start]]:
         channels = self._callers.get(name, ())

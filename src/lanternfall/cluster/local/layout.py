@@ -177,7 +177,7 @@ class Layout(Struct, frozen=True, dict=True):
     forwards: dict[str, list[Forward]]  # By link emulator.
     # This many hosts, at the end, run the link emulators, and the store too if there are enough.
     wire_machines: int = 0
-    basis: str = ""  # Kept through `roll`, since a release with a new key gives one fleet another digest.
+    basis: str = ""  # It is stored, since a release with a new key gives one fleet another digest.
 
     @cached_property
     def stores(self) -> list[Spec]:

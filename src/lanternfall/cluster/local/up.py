@@ -131,6 +131,7 @@ def up(
         raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
     layout = lay_out(fleet, hosts, ports.take, wire_machines)
+    layout = msgspec.structs.replace(layout, basis=layout.settings_basis)
     if api_port:
         layout = with_api_ports(layout, api_port)
         for spec in layout.nodes:

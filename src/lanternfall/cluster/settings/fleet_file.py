@@ -56,16 +56,17 @@ class _Start(Struct):
     serial: int = 0
 
 
-def note_start(state: Path, basis: str, file: FileVersion) -> int:
+def note_start(state: Path, basis: str, file: FileVersion, published_basis: str = "") -> int:
     """Returns the serial up to which the file replaces publications. It never falls, and `publish` goes above it.
 
     Serials are times, but the clock may be behind them. A file that has changed is then taken to be the later.
+    A start with another fleet replaced all before it, even if it died before it could publish.
     """
     path, last, now_ms = state / "started.json", _Start(), time.time_ns() // 1_000_000
     with suppress(msgspec.DecodeError):
         last = msgspec.json.decode(read_if_present(path) or b"", type=_Start)
     had = highest_serial_in(state / "settings")
-    serial = last.serial if basis == last.basis else max(last.serial, last.at_ms)
+    serial = last.serial if last.basis in (basis, published_basis) else max(last.serial, last.at_ms)
     if file.identity != last.file.identity:
         serial = max(serial, had if had > now_ms else file.written_at_ms)
     if (basis, file.identity, serial) != (last.basis, last.file.identity, last.serial):
@@ -85,7 +86,9 @@ class FleetFile:
         self._saved = newest_copy_in(setup.state / "settings", setup.secret)
         if self._saved and not setup.machine:  # A start that is refused must replace no publication.
             _require_owner_of_cluster_key(self._fleet, self._saved)
-        self._replaces_up_to = note_start(setup.state, self._basis, file)
+        self._replaces_up_to = note_start(
+            setup.state, self._basis, file, self._saved.basis if self._saved else ""
+        )
 
     def saved_settings(self) -> Settings | None:
         """What this machine's nodes last had, if that is still in force. They can then start without the store."""
@@ -172,6 +175,7 @@ class FleetFile:
             catalog=catalog,
             revoked_sha256=revoked,
             former_tenants=former,
+            is_restored=is_kept and last.is_restored,  # No file's keys have been compared with theirs.
             history=followed_by(secrets.randbits(32), last.history),
         )
 

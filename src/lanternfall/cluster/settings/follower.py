@@ -6,6 +6,7 @@ import time
 import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from random import random, sample
 
 import msgspec
@@ -31,6 +32,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import problems
 from lanternfall.config.settings import (
+    OF_ANOTHER_MODEL,
     Settings,
     SettingsStatus,
     models_agree,
@@ -71,9 +73,11 @@ class SettingsFollower:
         on_other_model: Callable[[], None],
         registrar: Callable[[], str] = str,
         is_served: Callable[[str], bool] = lambda model_digest: False,
+        may_have_rival: Callable[[list[str]], bool] = lambda models: False,
     ) -> None:
-        self._is_served = is_served
-        self._rival_model = ""  # The digest of one that was published with no knowledge of this node.
+        self._is_served, self._may_have_rival = is_served, may_have_rival
+        # Whether a model is in use that was published with no knowledge of this node's.
+        self._is_overtaken: Callable[[], bool] = bool
         self._registrar = registrar
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
         self._heard_lately, self._on_other_model = heard_lately, on_other_model
@@ -218,7 +222,7 @@ class SettingsFollower:
             nonlocal is_store_answering
             while True:
                 is_store_answering = await self.catch_up()
-                if self._rival_model and self._is_served(self._rival_model):
+                if self._is_overtaken():
                     self._on_other_model()
                 await rest(_POLL_S * (0.5 + random()))
 
@@ -330,21 +334,23 @@ class SettingsFollower:
 
     async def _apply(self, settings: Settings) -> None:
         setup = self._setup
-        is_redefined = redefined_models(self._core.config.fleet, settings.over(setup.layout.fleet))
+        redefined = redefined_models(self._core.config.fleet, settings.over(setup.layout.fleet))
         is_apart = not models_agree(settings.model_digest, setup.config.model_digest)
-        if is_redefined or is_apart:
+        if redefined or is_apart:
             # Nothing could check it against this node, and its own nodes will never speak to this one.
-            if is_apart and is_unknown_to(settings, self._newest):
-                self._rival_model = settings.model_digest
-            else:
+            if not is_unknown_to(settings, self._newest):
                 self._on_other_model()
-            raise InputError("they are for another model, tokenizer or chat template")
+            elif is_apart:
+                self._is_overtaken = partial(self._is_served, settings.model_digest)
+            else:
+                self._is_overtaken = partial(self._may_have_rival, redefined)
+            raise InputError(OF_ANOTHER_MODEL)
         if problem := next(problems(settings.over(setup.layout.fleet)), None):
             raise InputError(problem)
         fleet = with_cluster_key(settings.over(setup.layout.fleet), setup.secret)
         if self._reconfigure_api:
             await self._reconfigure_api(fleet)
         self._core.reconfigure(fleet)
-        self._rival_model = ""
+        self._is_overtaken = bool
         log.info("new settings are in force", extra={"serial": settings.serial})
         self._status = SettingsStatus(settings.serial)

@@ -53,9 +53,11 @@ from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.config.quotas import can_be_mixed
 from lanternfall.config.settings import (
     LIVE_KEYS,
+    OF_ANOTHER_MODEL,
     Settings,
     SettingsStatus,
     changed_keys,
+    digest,
     incompatibilities,
     model_digest,
     models_agree,
@@ -203,14 +205,21 @@ class _Publisher:
         return publication if is_written else None
 
     async def _kept_in_place_of(self, stored: BootstrapConfig, members: Sequence[Member]) -> bytes:
-        """Returns a scheduler's settings, if it has refused the store's, and no node runs the store's model."""
-        if any(models_agree(member.model_digest, stored.model_digest) for member in members):
+        """Returns a scheduler's settings, if it has refused the store's, and no node runs the store's models."""
+        alike = [member for member in members if models_agree(member.model_digest, stored.model_digest)]
+        if alike and not redefined_models(stored.layout.fleet, self._as_first.layout.fleet):
             return b""
-        statuses = await statuses_of([each for each in members if each.role == "scheduler"], self._access)
+        asked = {*alike, *(each for each in members if each.role == "scheduler")}
+        statuses = await statuses_of(list(asked), self._access)
+        refusers = {member for member, status in statuses.items() if status.refusal == OF_ANOTHER_MODEL}
+        if any(each.role == "scheduler" and each not in refusers for each in alike):
+            return b""
+        if any(statuses[each].serial >= stored.serial for each in statuses.keys() & alike):
+            return b""
         async with aclosing(AdminClient(self._access)) as client:
             for member, status in sorted(statuses.items(), key=lambda each: -each[1].serial):
                 with suppress(Unreachable):
-                    if status.refused_serial >= stored.serial > 0:
+                    if member.role == "scheduler" and status.refused_serial >= stored.serial > 0:
                         return bytes(await client.call(member.url, "published", None, bytes))
         return b""
 
@@ -226,7 +235,7 @@ class _Publisher:
         ]  # Pods may lack the tenants.
         if not (stored_bootstrap and informed) or self._force:
             return None
-        before = decode_bootstrap(stored_bootstrap.value)
+        before = _with_its_basis(stored_bootstrap.value)
         async with aclosing(AdminClient(self._access)) as client:
             best_informed = max(informed, key=lambda member: statuses[member].serial)
             try:
@@ -289,7 +298,7 @@ class _Publisher:
         publication.has_pod_doors = fleet.pod_doors or old_fleet.pod_doors
         earlier_keys = keys_of(old_fleet, self._access.secret) | await unconfirmed_removals(old, table)
         publication.removes_keys = earlier_keys - keys_of(fleet, self._access.secret)
-        publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
+        publication.out_of_touch = _schedulers_out_of_touch(old_fleet, fleet, records)
         new_ids = {tenant.id for tenant in fleet.tenants if tenant.id != tenant.name}
         publication.new_ids = sorted(new_ids - {tenant.id for tenant in old_fleet.tenants})
         publication.unlimited = await check_against_commands(old_fleet, fleet, table.connection)
@@ -386,17 +395,30 @@ async def _read_all_members(table: Table, access: StoreAccess) -> list[MemberRec
     return await with_pods(records, access)
 
 
-def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
-    """A scheduler that is cut off still accepts the old keys. One in the fleet file may even start that way."""
+def _schedulers_out_of_touch(old: Fleet, new: Fleet, records: Sequence[MemberRecord]) -> list[str]:
+    """A scheduler that is cut off still accepts the old keys. One that both files count may even start so."""
     if all(record.state == "left" for record in records):
         return []  # The cluster has not started, or has stopped.
     in_touch = {port_owner(member.name) for member in _running(records)}
-    return sorted(expected_schedulers(fleet, records).keys() - in_touch)
+    counts = {region.name: region.schedulers for region in new.regions}
+    regions = (
+        replace(each, schedulers=min(each.schedulers, counts.get(each.name, 0))) for each in old.regions
+    )
+    return sorted(expected_schedulers(replace(old, regions=tuple(regions)), records).keys() - in_touch)
+
+
+def _with_its_basis(content: bytes) -> BootstrapConfig:
+    """An earlier `up` stored none, and its digest is of the fleet as that release encoded it."""
+    bootstrap = decode_bootstrap(content)
+    if bootstrap.layout.nodes and not bootstrap.layout.basis:
+        basis = digest(msgspec.msgpack.decode(content)["layout"]["fleet"])
+        bootstrap.layout = replace(bootstrap.layout, basis=basis)
+    return bootstrap
 
 
 def _published(content: bytes, force: bool) -> BootstrapConfig | None:
     try:
-        return decode_bootstrap(content) if content else None
+        return _with_its_basis(content) if content else None
     except InputError as error:
         if force:
             return None
