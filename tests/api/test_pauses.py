@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from lanternfall.records.outcome import outcome
 from tests.api.rig import completion
 from tests.api.test_outcomes import begun, hang_up, saved
 
@@ -48,6 +49,24 @@ async def test_so_is_one_whose_deadline_passes_in_the_turn_of_the_loop_that_read
     assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
     await saved(site)
     assert [leg.ending for leg in await rig.legs(site, heard.id)][-1:] == ["failed"]
+
+
+async def test_so_is_one_that_times_out_before_its_body_is_read(rig, monkeypatch):
+    site = await rig.start(stepping=True)
+    await hang_up(site, heard := await begun(site, 5))
+    monkeypatch.setattr("lanternfall.records.settler.Settler.decide", lambda *_: [])
+    await rig.pass_time(599.9)
+    reader, writer = await asyncio.open_connection("127.0.0.1", int(site.url.rpartition(":")[2]))
+    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: 9\r\n"
+    writer.write(f"{head}Last-Event-ID: {heard.marks[-1][0]}\r\n\r\n".encode())
+    assert b"resume_timed_out" in await reader.read()
+    writer.close()
+    for _ in range(50):
+        found = outcome(await rig.legs(site, heard.id))
+        if found.status == "failed":
+            break
+        await asyncio.sleep(0.1)
+    assert (found.status, found.completion_tokens, found.is_in_doubt) == ("failed", 5, False)
 
 
 async def test_a_look_up_waits_for_the_connection_to_the_store_that_a_pause_broke(rig):

@@ -52,6 +52,7 @@ from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.api.resume.unread import UnreadResumes
 from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -128,6 +129,7 @@ class ApiServer:
         self._tracer = Tracer(scheduler.io.me, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
         services = ReplyServices(scheduler, self._id_signer, records, self.kept)
+        self._unread_resumes = UnreadResumes(services)
         self.streams = scheduler.api_server = OutputProcessor(
             scheduler, services, self._metrics, self._tracer, TokenLimits(scheduler.token_buckets)
         )
@@ -273,6 +275,7 @@ class ApiServer:
             self._tracer.close(1.0), self.kept.hand_over(), _until(lambda: not listener.connections, 1.0)
         )
         self.streams.counter.close()
+        self._unread_resumes.close()
         for connection in list(listener.connections):
             connection.transport.abort()
 
@@ -371,6 +374,7 @@ class ApiServer:
         if account and has_body:
             if route.makes_reply and http.headers.get(b"last-event-id"):
                 routed.last_call = self._last_call_for(account, http)
+                routed.on_refused = partial(self._unread_resumes.on_refused, account)
             else:
                 self._admit(account, route, routed)
         return routed

@@ -210,7 +210,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             refuse_instead(*self._waiting[0], error)
         elif self._routed:
             request = HttpRequest(0.0, chunked=self._incoming.chunked, style=self._incoming.style)
-            self._waiting.append((request, Routed(self.quota, error)))
+            self._waiting.append((request, Routed(self.quota, error, on_refused=self._routed.on_refused)))
             self._give_up(None)
         self._serve_next(in_turn=True)
 

@@ -39,7 +39,7 @@ _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within 
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
 _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
-_UNSETTLED_FOR_S = 30.0  # After its deadline. A later resume would only make a settler read its page again.
+UNSETTLED_FOR_S = 30.0  # After its deadline. A later resume would only make a settler read its page again.
 _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept reply too.
 _OUTPOST_ASKS, _ASK_OUTPOSTS_AGAIN_S = 7, 0.04
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
@@ -119,7 +119,7 @@ class Resolver:
         is_latest = self._may_be_latest() and not (repeats or is_late)
         stream.outcome.must_record_failure = (
             self._needs_tokens
-            and time.monotonic() < self._request.deadline_s + _UNSETTLED_FOR_S
+            and time.monotonic() < self._request.deadline_s + UNSETTLED_FOR_S
             and self._pace.until_turn_s(self._request.id) <= 0
         )
         stream.hold()
