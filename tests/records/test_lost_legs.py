@@ -3,7 +3,8 @@
 import pytest
 
 from lanternfall.records.facts import Resumes
-from lanternfall.records.log import Pages
+from lanternfall.records.log import Kind, Pages
+from lanternfall.records.marks import encode_mark, start_mark
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
@@ -150,3 +151,13 @@ async def test_a_resumes_ending_is_the_requests_though_the_first_scheduler_stays
         (ending, True, True),
     ]
     assert late["unaccounted_for"] == ["scheduler-0"]
+
+
+@pytest.mark.parametrize("incarnation", [7, 8], ids=["its own run", "the next run"])
+async def test_a_start_ends_only_the_legs_of_other_runs_whatever_their_clocks_said(incarnation):
+    rig = Rig()
+    await rig.ship(opened(request(), incarnation=7))
+    await rig.log.append(Kind.MARKS, 0, encode_mark(start_mark("scheduler-0", NOON_MS + 5000, incarnation)))
+    await rig.mark(DEADLINE_MS)
+    await rig.settle()
+    assert bool(rig.verdicts()) == (incarnation == 8)

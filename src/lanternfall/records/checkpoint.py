@@ -23,6 +23,11 @@ class OpenPage(Struct, array_like=True, gc=False):
     oldest_carried_ms: int = FOREVER_MS  # The first arrival among the requests that were carried.
     exact_ms: tuple[int, int] | None = None  # Only while stored: `whole_since_ms` and `begun_ms`.
 
+    def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
+        """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""
+        is_cut = dropped_through >= self.first_sequence
+        return max(self.whole_since_ms, min(since_ms, max(self.begun_ms, self.reopened_ms if is_cut else 0)))
+
     def to_store(self) -> "OpenPage":
         """The last release cannot tell a carried fact from a repeat, so the times that it reads must admit them."""
         if self.oldest_carried_ms == FOREVER_MS:

@@ -138,6 +138,7 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     is_refused: bool = False  # It ended while its open was being saved, so its request was never accepted.
     # In a copy that a settler made, so that the original could be dropped: it had no verdict up to this entry.
     carried_through: int = 0
+    incarnation: int = 0  # Of its scheduler.
 
     @property
     def begun_ms(self) -> int:

@@ -101,7 +101,7 @@ class Lookups:
                 return _final(request, verdict)
             if whole_since_ms is None:
                 raise StoreAway
-        if not (is_whole(request, view.facts, whole_since_ms) or _has_first_open(view.facts)):
+        if not (is_whole(request, view.facts, whole_since_ms) or await self._awaits_verdict(view.facts)):
             self._pages.require_dropped_everywhere(request.page)
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts:
@@ -118,6 +118,11 @@ class Lookups:
         if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
             raise Expired
         return blank_answer(request) | {"last_known": None, "unaccounted_for": sorted(view.lagging)}
+
+    async def _awaits_verdict(self, facts: Sequence[Fact]) -> bool:
+        """Facts from a time that has been dropped may have come late, or again from a recorder's old disk."""
+        first = next((fact for fact in facts if _has_first_open([fact])), None)
+        return first is not None and first.begun_ms >= await self._pages.settles_since_ms(first.request.page)
 
     def _without_store(self, request: RequestRef, view: View, running: list[Fact]) -> Answer:
         if not view.facts:

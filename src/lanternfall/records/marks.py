@@ -54,15 +54,20 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
     has_stopped: bool = False  # The run ended in order, with all shipped. The next may begin without the log.
+    incarnation: int = 0  # Only in a scheduler's start mark.
 
     @property
     def key(self) -> tuple[str, str, int]:
         return self.trio, self.recorder, self.started_ms
 
 
-def start_mark(scheduler: str, started_ms: int) -> Mark:
+def run_name(scheduler: str, incarnation: int) -> str:
+    return f"{scheduler}/{incarnation}"
+
+
+def start_mark(scheduler: str, started_ms: int, incarnation: int = 0) -> Mark:
     """Returns a scheduler's word that it started then. It vouches for no trio, and tells no time."""
-    return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0)
+    return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0, incarnation=incarnation)
 
 
 Gap = tuple[int, int]  # The moments after the first, up to and including the second.
@@ -85,7 +90,7 @@ class Coverage:
     def __init__(self, marks: Iterable[Mark] = (), voids: Iterable[Gap] = ()) -> None:
         self._voids: list[Gap] = []
         self._newest_ms = 0
-        self.starts_ms: dict[str, int] = {}  # When each scheduler last started.
+        self.starts_ms: dict[str, int] = {}  # When each scheduler last started, and each `run_name` did.
         self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
         self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
         for mark in marks:
@@ -160,6 +165,9 @@ class Coverage:
             self._newest_ms = max(self._newest_ms, mark.through_ms)
         if mark.trio == NO_TRIO and mark.started_ms > self.starts_ms.get(mark.recorder, 0):
             self.starts_ms[mark.recorder] = mark.started_ms
+        if mark.incarnation:
+            name = run_name(mark.recorder, mark.incarnation)
+            self.starts_ms[name] = max(self.starts_ms.get(name, 0), mark.started_ms)
         runs = self._runs.setdefault(mark.trio, {})
         known = runs.get(mark.key)
         if not known or (mark.is_closing, mark.through_ms) > (known.is_closing, known.through_ms):

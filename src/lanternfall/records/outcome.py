@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from lanternfall.records.facts import Fact, Resumes
 from lanternfall.records.log import is_page_of
+from lanternfall.records.marks import run_name
 
 Status = Literal["completed", "failed", "cancelled", "unknown"]
 
@@ -199,9 +200,12 @@ def _last_try(legs: list[Fact]) -> Fact:
 def _lost_by_ms(leg: Fact, starts_ms: Mapping[str, int]) -> int:
     """Returns when the leg's scheduler started again, or 0 if it has not."""
     page = leg.request.page
-    names = [leg.scheduler] if leg.scheduler else [name for name in starts_ms if is_page_of(page, name)]
+    schedulers = (name for name in starts_ms if "/" not in name)
+    names = [leg.scheduler] if leg.scheduler else [name for name in schedulers if is_page_of(page, name)]
     started_ms = min((starts_ms.get(name, 0) for name in names), default=0)
-    return started_ms if started_ms > leg.at_ms else 0
+    # A run whose clock was slow at first has legs that seem older than itself.
+    is_own_start = started_ms == starts_ms.get(run_name(leg.scheduler, leg.incarnation))
+    return started_ms if started_ms > leg.at_ms and not is_own_start else 0
 
 
 def _has_rival(winner: Fact, legs: list[Fact]) -> bool:

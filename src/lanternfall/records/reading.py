@@ -7,10 +7,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import Fact, body_of, pack
 from lanternfall.records.horizons import Horizon, whole_since_ms
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table, partition_of
-from lanternfall.records.marks import Coverage, decode_mark
+from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
 from lanternfall.records.settling import read_checkpoint
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.usage import read_settled
@@ -18,6 +19,7 @@ from lanternfall.runtime.store import StoreAway
 
 _MAX_PAGES = 1024
 _MAX_BYTES = 32 * 2**20
+_KEEP_CHECKPOINT_S = 1.0
 _READ_S = 6.0  # A read is several calls, each of which fails sooner if the store is away.
 _KEEP_S = 60.0  # Since the last use. By size alone, a quiet fleet's memory would grow for hours.
 
@@ -55,6 +57,7 @@ class _Refresher:
 class _Page:
     entries: list[Entry] = field(default_factory=list)
     whole_since_ms: int = 0
+    dropped_through: int = 0
     may_be_kept: bool = False
     lost: tuple[tuple[int, int], ...] = ()
     size_bytes: int = 0
@@ -75,6 +78,8 @@ class PageCache:
         self._horizons: list[list[Horizon]] = [[] for _ in range(PARTITIONS)]
         self._pages: OrderedDict[_Key, _Page] = OrderedDict()  # The least recently used is first.
         self._size_bytes = 0
+        self._checkpoints = [(Checkpoint(), float("-inf"))] * PARTITIONS  # Each with when it was read.
+        self._checkpoint_readers = [_Refresher() for _ in range(PARTITIONS)]
         self.reads = 0  # That the store has answered.
 
     def known(self, kind: Kind, number: int) -> list[Entry]:
@@ -109,13 +114,32 @@ class PageCache:
             history = await self._log.read_page(kind, number, after)
             if not after:
                 page.whole_since_ms = await self._whole_since_ms(partition_of(number), history)
-                page.may_be_kept = history.may_be_kept
+                page.dropped_through, page.may_be_kept = history.dropped_through, history.may_be_kept
             self.reads += 1
             page.lost = tuple({*page.lost, *history.lost})
             self._extend(key, page, history.entries)
 
         await page.refresher.refresh(read_on)
         return History(page.entries, page.whole_since_ms, page.lost)
+
+    async def settles_since_ms(self, number: int) -> int:
+        """The page's settler takes the facts of a request that began earlier for repeats of dropped ones."""
+        page, partition = self._use(_Key(Kind.VERDICTS, number)), partition_of(number)
+        now_s = asyncio.get_running_loop().time()
+
+        async def read() -> None:
+            self._checkpoints[partition] = (await read_checkpoint(self._table, partition))[0], now_s
+
+        if self._checkpoints[partition][1] + _KEEP_CHECKPOINT_S < now_s:
+            await self._checkpoint_readers[partition].refresh(read)
+        checkpoint, _ = self._checkpoints[partition]
+        if checkpoint.schedulers.floor_ms == FOREVER_MS:  # It does not say.
+            return 0
+        since_ms = checkpoint.schedulers.unsettled_since_ms(
+            number, page.dropped_through or checkpoint.through
+        )
+        known = checkpoint.open_pages.get(number)
+        return known.from_store().admits_since_ms(since_ms, page.dropped_through) if known else since_ms
 
     def require_dropped_everywhere(self, number: int) -> None:
         """Raises `StoreAway` if an archive was away when the page was read, and has it read afresh."""

@@ -22,9 +22,8 @@ from lanternfall.protocol.records import (
     SaveFacts,
     TellFacts,
 )
-from lanternfall.records.closures import CLOSURES_FILE
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
-from lanternfall.records.marking import BEAT_EVERY_S, MARK_FILE, Marker
+from lanternfall.records.marking import BEAT_EVERY_S, Marker
 from lanternfall.records.marks import FOREVER_MS, encode_mark
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import Batch, Spool, SpoolLimits
@@ -132,7 +131,10 @@ class Recorder:
         self._needed_until_s = self._io.now_s() + _STAY_S
 
     async def close(self) -> None:
-        """Ships the disk of a trio that the fleet file no longer has, and tells the log that it has closed."""
+        """Ships the disk of a trio that the fleet file no longer has, and tells the log that it has closed.
+
+        Its last mark stays on the disk, so that it can close again in a store that is restored from before then.
+        """
         try:
             spool = await self._take_disk()
             while True:
@@ -144,9 +146,6 @@ class Recorder:
                 except (StoreAway, OSError):
                     await asyncio.sleep(_RETRY_DISK_S)
             await spool.remove_shipped()
-            with suppress(OSError):
-                await self._disk.remove(MARK_FILE)
-                await self._disk.remove(CLOSURES_FILE)
         finally:
             self._disk.unlock()
 

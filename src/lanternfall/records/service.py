@@ -104,7 +104,7 @@ class Records:
         if self.has_recorder:
             jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._mark_start(me.name)
+            jobs += self._watch_marks(), self._mark_start(me.name, me.incarnation)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -194,7 +194,7 @@ class Records:
         for trio in sorted(own.intersection(coverage.open_trios()) - known):
             await self._recorder_of(trio).close()
 
-    async def _mark_start(self, scheduler: str) -> None:
+    async def _mark_start(self, scheduler: str, incarnation: int = 0) -> None:
         """Tells settlers not to wait for the ends of the connections that a scheduler's last run died with."""
         started_s = self._node.io.now_s()
         while True:
@@ -202,7 +202,7 @@ class Records:
             if self.is_store_writable and self.clock.is_settled:
                 age_ms = round(1000 * (self._node.io.now_s() - started_s))
                 with suppress(StoreAway):
-                    await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms))
+                    await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation))
                     return
 
     async def _watch_marks(self) -> None:

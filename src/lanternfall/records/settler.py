@@ -173,9 +173,7 @@ class Settler:
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
         page = self._pages[number] = Page(self.through + 1, since_ms, self.now_ms)
         if known := self.open_pages.get(number):
-            is_cut = history.dropped_through >= known.first_sequence
-            kept_from_ms = max(known.begun_ms, known.reopened_ms if is_cut else 0)
-            page.whole_since_ms = max(known.whole_since_ms, min(since_ms, kept_from_ms))
+            page.whole_since_ms = known.admits_since_ms(since_ms, history.dropped_through)
             page.undecidable_before = known.written_through
         if known and page.whole_since_ms:
             for fact in (

@@ -56,14 +56,10 @@ def test_nor_do_facts_that_are_shipped_again_change_that(upheaval):
     assert breaches_after(upheaval, has_earlier_disks=True) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A look-up takes them for a whole history.")
 def test_an_expired_request_whose_facts_are_shipped_again_is_not_reopened():
     assert breaches_after(Upheaval.TRIM, has_earlier_disks=True) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The backup lacks the old trio's closing marks."
-)
 def test_verdicts_go_on_after_a_restore_from_before_a_change_of_trios():
     assert breaches_after(Upheaval.RESTORE_BACKUP, regroups=True) == []
 

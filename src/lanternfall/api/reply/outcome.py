@@ -83,6 +83,7 @@ class Outcome:
             client_request_id=parsed.client_request_id,
             prompt_tokens=self.prompt_tokens,
             scheduler=node.io.me.name,
+            incarnation=node.io.me.incarnation,
             leg=random.randrange(1, 2**63) if token else 0,
             rank=rank,
             start_position=sent.position,
