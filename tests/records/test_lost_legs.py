@@ -3,8 +3,8 @@
 import pytest
 
 from lanternfall.records.facts import Resumes
-from lanternfall.records.log import Kind, Pages
-from lanternfall.records.marks import encode_mark, start_mark
+from lanternfall.records.log import Entry, Kind, Pages
+from lanternfall.records.marks import Mark, encode_mark, start_mark
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
@@ -161,3 +161,17 @@ async def test_a_start_ends_only_the_legs_of_other_runs_whatever_their_clocks_sa
     await rig.mark(DEADLINE_MS)
     await rig.settle()
     assert bool(rig.verdicts()) == (incarnation == 8)
+
+
+async def test_a_restore_from_before_a_node_was_removed_does_not_wait_for_that_node():
+    rig, later_ms = Rig(), DEADLINE_MS + 60_000
+    await rig.ship(ended(request(), ending="cancelled"))
+    await rig.mark(NOON_MS)
+    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
+    for name in "ab":
+        left = Mark("a+b+c", name, later_ms, later_ms, later_ms, later_ms, is_closing=True, has_left=True)
+        await rig.log.append(Kind.MARKS, 0, encode_mark(left))
+    for at_ms in later_ms, later_ms + 60_000:
+        await rig.mark(at_ms, "abd", "abd")
+    await rig.settle()
+    assert [each.is_in_doubt for each in rig.verdicts().values()] == [True]

@@ -126,6 +126,7 @@ class Coverage:
         marks = self.marks_of(trio)
         gaps = self._gaps_of(trio) if trio != NO_TRIO else []
         recent = [gap for gap in gaps if self._newest_ms - _GAPS_MATTER_MS < gap[1] < FOREVER_MS]
+        recent = [gap for gap in recent if not self._was_dissolved_unseen(trio, *gap)]
         awaited = {}
         for name in recorders_of(trio) if recent else ():
             reach_ms = max((_reach_ms(each, marks) for each in marks if each.recorder == name), default=0)
@@ -133,6 +134,12 @@ class Coverage:
                 awaited[name] = starts_ms[0]
         is_retired = any(each.recorder == OPERATOR and _reach_ms(each, marks) == FOREVER_MS for each in marks)
         return {} if is_retired else awaited
+
+    def _was_dissolved_unseen(self, trio: str, from_ms: int, through_ms: int) -> bool:
+        """Whether the log lost marks of that stretch, which a node that has since been removed cannot repeat."""
+        last = {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=lambda mark: mark.key)}
+        has_dissolved = sum(mark.has_left for mark in last.values()) >= quorum_of(trio)
+        return has_dissolved and any(after < through_ms and from_ms <= end for after, end in self._voids)
 
     def whole_through_ms(self, trio: str) -> int:
         """Returns the moment after which verdicts wait for that trio."""
@@ -200,6 +207,8 @@ class Coverage:
         def has_shipped(trio: str) -> bool:
             marks = self.marks_of(trio)
             if self.reached_ms(trio) == FOREVER_MS and self._covered_through_ms(trio, from_ms) >= through_ms:
+                return True
+            if self._was_dissolved_unseen(trio, from_ms, through_ms):
                 return True
             past = (
                 each for each in marks if _reach_ms(each, marks) >= max(shipped_ms, each.from_ms) + _RESENT_MS
