@@ -4,8 +4,10 @@ Live tests mostly wait, for leases, elections and deadlines, so there is one mor
 They go first: simulated tests take a whole core each, and would starve a cluster that ran beside them.
 """
 
+import faulthandler
 import fcntl
 import os
+import sys
 from collections.abc import Generator
 from contextlib import suppress
 from pathlib import Path
@@ -19,9 +21,9 @@ _WORKER_BYTES = 1.5e9  # With a cluster.
 _SHARED = ("cluster", "frontends")
 # Their live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
 _BUSIEST = ("test_rollout.py", "test_audit.py")
-# On so few cores, their live tests run with no other. The audit must send fast enough to overload its fleet, and a
-# flood of bad input can starve the store until a node restarts.
-_FEW_CORES, _ALONE = 3, ("test_audit.py", "test_bad_input.py")
+# On so few cores, the live audit runs with no other test, since its probes allow a resume only half a second.
+_FEW_CORES, _ALONE = 3, ("test_audit.py",)
+_EXITS_WITHIN_S = 120
 _LONGEST = (
     "test_rollout.py",
     "test_audit.py",
@@ -93,3 +95,9 @@ def pytest_runtest_protocol(
             fcntl.flock(queue, fcntl.LOCK_EX)
             fcntl.flock(cores, fcntl.LOCK_EX if runs_alone else fcntl.LOCK_SH)
         return (yield)
+
+
+@pytest.hookimpl(trylast=True)  # After pytest has turned its own fault handler off.
+def pytest_unconfigure() -> None:
+    """No test's time limit covers the exit. If a thread that a test left holds that up, this says which."""
+    faulthandler.dump_traceback_later(_EXITS_WITHIN_S, file=sys.__stderr__ or 2)

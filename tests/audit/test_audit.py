@@ -121,12 +121,14 @@ def test_ids_that_were_not_asked_for_are_named():
     assert not broken(record)
 
 
-def test_an_unknown_cache_hit_is_excused_only_in_a_resume_from_before_the_first_token():
+def test_an_unknown_cache_hit_is_excused_only_in_a_resume_from_before_the_first_token_in_trouble():
     record = honest()
     first, second = record.exchanges[0].attempts
     second.usage = second.usage | {"prompt_tokens_details": {"cached_tokens": None}}
     assert streams.exact.__doc__ in broken(record)
     second.after, second.chunks = Bookmark("0", 0, 0), [first.chunks.pop(), *second.chunks]
+    assert streams.exact.__doc__ in broken(record)
+    record.faults.append(Fault("SIGSTOP store", 1, 3, ["store-0"]))
     assert not broken(record) and judge.findings(record)[streams.exact.__doc__]
     second.after = None
     assert streams.exact.__doc__ in broken(record)

@@ -256,7 +256,7 @@ def hit_is_real(record: Record, exchange: Exchange) -> Iterator[str]:
     told = [
         hit
         for made in completions
-        if (hit := cache_hit(made.usage)) is not None or not may_not_know_its_hit(exchange, made)
+        if (hit := cache_hit(made.usage)) is not None or not may_not_know_its_hit(record, exchange, made)
     ]
     recorded = cache_hit(outcome["usage"])
     if set(told) - {recorded}:

@@ -131,16 +131,34 @@ async def lost_endings(traffic: Traffic) -> str | None:
 
 
 async def repeated_prompts(traffic: Traffic) -> str | None:
-    """A prompt that is sent again and again is soon reported as a cache hit."""
-    prompt, scheduler = traffic.oracle.alphabet[:1000], traffic.site.nodes("scheduler")[0]
-    body = traffic.options("quitting") | {"prompt": prompt, "max_tokens": 2}
-    for _ in range(30):
-        exchange = Exchange("plain", PATH, body, len(prompt), traffic.oracle.reply(prompt, body), 60)
-        traffic.record.probed.append(exchange)
-        made = await client.attempt(traffic.site, exchange, scheduler, None, None)
-        if (outcomes.cache_hit(made.usage) or 0) >= len(prompt) - BLOCK_TOKENS:
-            return None
-    return f"its usage is still {made.usage}"
+    """A prompt that is sent again soon returns to its pod, and each time that it does, all its blocks are hits."""
+
+    async def repeat(prompt: list[int]) -> str | None:
+        body, scheduler = (
+            traffic.options("quitting") | {"prompt": prompt, "max_tokens": 2},
+            traffic.pick(set()),
+        )
+        whole_blocks, pods, returns = len(prompt) - len(prompt) % BLOCK_TOKENS, set(), 0
+        for _ in range(30):
+            exchange = Exchange("plain", PATH, body, len(prompt), traffic.oracle.reply(prompt, body), 60)
+            traffic.record.probed.append(exchange)
+            made = await client.attempt(traffic.site, exchange, scheduler, None, None)
+            if not made.completed:
+                continue
+            await traffic.look_up(exchange)
+            outcome, hit = exchange.lookups[-1].body, outcomes.cache_hit(made.usage)
+            if not outcome.get("plan") or outcome["earlier_plans"]:
+                continue  # It is not known which pod's hit it reports.
+            if (pod := outcome["prefill_pod"]) in pods and hit != whole_blocks:
+                return f"{pod} had computed all {len(prompt)} tokens before, and its hit was {hit}"
+            returns += pod in pods
+            pods.add(pod)
+            if returns == 2:
+                return None
+        return f"{len(prompt)} tokens were sent 30 times, and returned to a pod {returns} times"
+
+    prompts = (traffic.rng.choices(traffic.oracle.alphabet, k=tokens) for tokens in (129, 1000, 5000))
+    return next(filter(None, await asyncio.gather(*map(repeat, prompts))), None)
 
 
 PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from tools.audit.causes import (
     POD_START_S,
     PULSE_GAP_S,
+    STORE_RETURN_S,
     faults_during,
     has_a_pod,
     hindered,
@@ -34,10 +35,20 @@ def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
     return slice(token_at, token_at + len(tokens)), tokens, slice(text_at, text_at + len(text)), text
 
 
-def may_not_know_its_hit(exchange: Exchange, made: Attempt) -> bool:
-    """Whether it is a resume from before the first token, or follows one. Later events know the cache hit."""
-    return bool(made.after) and any(
-        other.after and not other.after.tokens and other.sent_s <= made.sent_s for other in exchange.attempts
+def may_not_know_its_hit(record: Record, exchange: Exchange, made: Attempt) -> bool:
+    """Only a resume from before the first token, or one that follows it, has an event id without the cache hit.
+
+    The request's only resume reads the hit from the records, if it has the time and nothing holds them up.
+    """
+    resumes = [other for other in exchange.attempts if other.after and other.sent_s <= made.sent_s]
+    if not (made.after and any(other.after and not other.after.tokens for other in resumes)):
+        return False
+    during = made.sent_s, made.closed_s
+    return (
+        len(resumes) > 1
+        or exchange.deadline_s - made.sent_s < CALM_START_S
+        or bool(faults_during(record, made.sent_s - STORE_RETURN_S, made.closed_s))
+        or any(starved_s(record, name, *during) > PULSE_GAP_S / 2 for name in record.starved)
     )
 
 
@@ -53,7 +64,7 @@ def exact(record: Record, exchange: Exchange) -> Iterator[str]:
         usage = made.usage or {}
         counts = usage.get("prompt_tokens"), usage.get("completion_tokens")
         cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
-        if cached is None and may_not_know_its_hit(exchange, made):
+        if cached is None and may_not_know_its_hit(record, exchange, made):
             cached = 0
             yield EXCUSED + "a resume did not know the cache hit"
         is_in_range = cached in range(exchange.prompt_tokens + 1)
