@@ -88,7 +88,7 @@ def test_each_ranks_pod_learns_its_cache_from_its_own_events(ranks):
     time.sleep(3)  # For the replay, and the pods' reports.
     replies = [through(cluster, prompt_of(seed, 3000)) for seed in range(10, 18)]
     hits = [(plan_of(cluster, each)["plan"]["expected_tokens"], each.cached_tokens) for each in replies]
-    assert hits == [(2944, 2944)] * 8
+    assert hits == [(2944, 2944)] * 8, json.dumps([plan_of(cluster, each)["plan"] for each in replies])
 
 
 @pytest.fixture(scope="module")
