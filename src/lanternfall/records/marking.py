@@ -272,13 +272,15 @@ class Marker:
 
     async def leave(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
-        marks = (await self._source.coverage(0)).marks_of(self._trio)
+        coverage = await self._source.coverage(0)
+        marks = coverage.marks_of(self._trio)
         last, kept = self._compare_with_log(marks), self._inherited
-        if last and not last.is_closing:
+        if last and not (last.is_closing and last.from_ms < FOREVER_MS):
             run = self._start_run(self._intact_from_ms(last), after_ms=last.started_ms)
             left_ms = run.started_ms + _HAND_OVER_MS
-            # On a new disk it says only that it has nothing to ship.
-            from_ms = left_ms if kept and kept.mark.from_ms < FOREVER_MS else FOREVER_MS
+            # On a new disk it says only that it has nothing to ship, unless a restore has stopped every node.
+            is_sole_run = (kept and kept.mark.from_ms < FOREVER_MS) or coverage.has_void(max(_progress(last)))
+            from_ms = left_ms if is_sole_run else FOREVER_MS
             closing = replace(run, from_ms=from_ms, through_ms=left_ms, is_closing=True, has_left=True)
             self._is_pause_witnessed = True  # Its trio no longer beats, so its disk's word must do.
             await self._send(self._spanning_pause(closing, last))

@@ -139,7 +139,10 @@ class Coverage:
         """Whether the log lost marks of that stretch, which a node that has since been removed cannot repeat."""
         last = {mark.recorder: mark for mark in sorted(self.marks_of(trio), key=lambda mark: mark.key)}
         has_dissolved = sum(mark.has_left for mark in last.values()) >= quorum_of(trio)
-        return has_dissolved and any(after < through_ms and from_ms <= end for after, end in self._voids)
+        return has_dissolved and self.has_void(from_ms, through_ms)
+
+    def has_void(self, from_ms: int, through_ms: int = FOREVER_MS) -> bool:
+        return any(after < through_ms and from_ms <= end for after, end in self._voids)
 
     def whole_through_ms(self, trio: str) -> int:
         """Returns the moment after which verdicts wait for that trio."""

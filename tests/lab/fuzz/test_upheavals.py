@@ -60,8 +60,10 @@ def test_an_expired_request_whose_facts_are_shipped_again_is_not_reopened():
     assert breaches_after(Upheaval.TRIM, has_earlier_disks=True) == []
 
 
-def test_verdicts_go_on_after_a_restore_from_before_a_change_of_trios():
-    assert breaches_after(Upheaval.RESTORE_BACKUP, regroups=True) == []
+@pytest.mark.parametrize("are_disks_empty", [False, True])
+def test_verdicts_go_on_after_a_restore_from_before_a_change_of_trios(monkeypatch, are_disks_empty):
+    monkeypatch.setattr(Dealt, "choice", lambda _, options: {} if options[-1] == {} else options[0])
+    assert breaches_after(Upheaval.RESTORE_BACKUP, has_earlier_disks=are_disks_empty, regroups=True) == []
 
 
 def test_a_settler_that_doubts_all_that_follows_a_restore_is_caught(monkeypatch):

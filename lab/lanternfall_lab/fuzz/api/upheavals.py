@@ -70,5 +70,6 @@ def _restore(world: World) -> None:
     store = world.store
     store.lost = ((max(map(store.end, range(PARTITIONS))) + 1, LEAP),)
     for partition, entries in enumerate(store.partitions):
-        entries.append(Entry(LEAP, Kind.GAP, partition, b""))
+        entries.append(gap := Entry(LEAP, Kind.GAP, partition, b""))
+        store.pages.setdefault((Kind.MARKS, partition), []).append(gap)
     store.table |= {key: StoreEntry(each.value, LEAP + each.revision) for key, each in store.table.items()}
