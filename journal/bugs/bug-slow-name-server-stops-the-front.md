@@ -8,8 +8,8 @@
 
 **Cause.** The front gave a look-up and a connection 1.2 s together, and counted the timeout as a refusal. [Our client's remedy](bug-new-a-look-up-outlasted-every-probe.md) had not been given to it.
 
-**Fix.** Its connections and probes use that remedy. A timeout is no refusal until the stock SDK would have given up too (rule 2).
+**Fix.** Its connections and probes [share a look-up](bug-one-unanswered-name-stops-the-front.md) that outlasts them. A timeout is no refusal until the stock SDK would have given up too (rule 2).
 
-**Test.** `tests/api/test_front.py::test_a_look_up_that_outlasts_the_wait_for_a_connection_fails_no_call`.
+**Test.** `tests/api/test_front.py::test_slow_and_unanswered_look_ups_fail_no_call_of_a_burst`.
 
 **Cost.** If every scheduler's machine is silent, the `503` comes some seconds later.

@@ -7,7 +7,7 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from lanternfall.client import connect_async
 from lanternfall.cluster.local.layout import FreePorts
 from tests.api.rig import TOKENIZER, completion, eventually, expected
-from tests.api.test_nginx import is_kept_open_for_a_slow_reader
+from tests.api.test_nginx import is_kept_open_for_a_slow_reader, post
 from tests.cluster.live import small_fleet
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
@@ -251,3 +251,15 @@ async def test_a_resume_that_takes_a_while_to_answer_is_not_given_up(rig, tmp_pa
         headers = KEY | {"Last-Event-ID": whole.marks[0][0]}
         response = await rig.http.post(f"{url}/v1/completions", json=completion(), headers=headers)
     assert response.status_code == 200 and response.text.endswith("[DONE]\n\n")
+
+
+async def test_nor_is_one_whose_body_takes_a_while_to_arrive(site):
+    event_id = (await site.run(completion())).marks[0][0]
+    request = post(completion(), b"1.1", f"Last-Event-ID: {event_id}\r\nX-Proxy-Takes-Heartbeats: 1\r\n")
+    reader, writer = await asyncio.open_connection("127.0.0.1", httpx2.URL(site.url).port)
+    with closing(writer):
+        async with asyncio.timeout(20):
+            writer.write(request[:-1])
+            await reader.readuntil(b"HTTP/1.1 102")
+            writer.write(request[-1:])
+            await reader.readuntil(b"[DONE]")

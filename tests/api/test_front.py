@@ -3,10 +3,13 @@
 import asyncio
 import json
 import socket
+import threading
 import time
+from collections import Counter
 from contextlib import closing, suppress
 from dataclasses import replace
 from itertools import count
+from types import SimpleNamespace
 from unittest.mock import Mock
 from urllib.parse import urlsplit
 
@@ -16,6 +19,7 @@ import pytest
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import text_of
 from lanternfall.cluster.local.up import tls_from
+from lanternfall.front.names import Name
 from lanternfall.front.relay import Mode, Relay
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
@@ -288,21 +292,39 @@ async def test_behind_a_balancer_only_its_own_scheduler_excuses_a_silent_connect
     assert silent.transport.abort.called == is_left
 
 
-async def test_a_look_up_that_outlasts_the_wait_for_a_connection_fails_no_call(
-    site, start_front, monkeypatch
-):
-    async def look_up(host, port, **_):
-        await asyncio.sleep(1.5 * (host == "slow.test"))
-        return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", ("127.0.0.1", port))]
+@pytest.fixture
+def names(monkeypatch):
+    """Nothing listens at a name's first address. `lost.test` gets no answer."""
 
-    async def connect(protocol, host, port, **options):
-        await look_up(host, port)
-        return await really_connect(protocol, "127.0.0.1", port, **options)
+    def look_up(host, port, *args, **options):
+        if not host.endswith(".test"):
+            return really_look_up(host, port, *args, **options)
+        names.asked[host] += 1
+        ended.wait(60 if host == "lost.test" else names.delay_s)
+        if names.error:
+            raise socket.gaierror(names.error, "no answer")
+        return [(socket.AF_INET, socket.SOCK_STREAM, 6, "", (f"127.0.0.{n}", 0)) for n in (9, 1)]
 
-    loop = asyncio.get_running_loop()
-    really_connect = loop.create_connection
-    monkeypatch.setattr(loop, "getaddrinfo", look_up)
-    monkeypatch.setattr(loop, "create_connection", connect)
-    url = site.url.replace("127.0.0.1", "slow.test")
-    front = await start_front(url, timeouts=ClientTimeouts(silence_s=100, admission_s=0.2))
-    assert (await post(front, completion())).status_code == 200
+    names, ended = SimpleNamespace(asked=Counter(), delay_s=0, error=0), threading.Event()
+    really_look_up = socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    yield names
+    ended.set()
+
+
+async def test_slow_and_unanswered_look_ups_fail_no_call_of_a_burst(site, start_front, names):
+    names.delay_s, urls = 1.5, [site.url.replace("127.0.0.1", f"{each}.test") for each in ("lost", "slow")]
+    front = await start_front(*urls, timeouts=ClientTimeouts(silence_s=100))
+    answers = await asyncio.gather(*(post(front, completion()) for _ in range(20)))
+    assert {each.status_code for each in answers} == {200} and names.asked["lost.test"] == 1
+
+
+async def test_a_names_addresses_outlast_its_name_server_but_not_the_name(names):
+    name = Name("a.test")
+    addresses, names.error = await name.addresses(), socket.EAI_AGAIN
+    assert await name.addresses() == addresses
+    names.error = socket.EAI_NONAME
+    with pytest.raises(OSError, match="no address"):
+        async with asyncio.timeout(30):
+            while True:
+                await name.addresses()

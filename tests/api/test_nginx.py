@@ -313,3 +313,11 @@ async def test_a_broken_stream_shows_as_broken_behind_a_proxy_that_can_only_clos
     with suppress(ConnectionResetError):
         passed_on += await reader.read()
     assert b"content-length" in passed_on.lower() or b'"error"' in passed_on
+
+
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+async def test_it_keeps_the_operators_routes_from_the_public(site, tmp_path):
+    async with front(tmp_path, [site, site]) as nginx:
+        paths = "/metrics", "/metrics?a", "/admin/glance", "/health"
+        statuses = [(await site.http.get(nginx.url + path)).status_code for path in paths]
+    assert statuses == [404, 404, 404, 200]

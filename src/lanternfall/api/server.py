@@ -375,6 +375,7 @@ class ApiServer:
             if route.makes_reply and http.headers.get(b"last-event-id"):
                 routed.last_call = self._last_call_for(account, http)
                 routed.on_refused = partial(self._unread_resumes.on_refused, account)
+                routed.is_upload_timed = b"x-proxy-takes-heartbeats" in http.headers
             else:
                 self._admit(account, route, routed)
         return routed

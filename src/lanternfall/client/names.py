@@ -11,7 +11,7 @@ import math
 import socket
 import sys
 import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
@@ -54,7 +54,7 @@ def looking_up_first(request: httpx2.Request) -> httpx2.Request:
 def _hurried_wire(host: str) -> Wire | None:
     """The current try's, if a look-up could outlast its deadline."""
     wire = current_wire()
-    return wire if wire and wire.left_s() <= _LONGEST_LOOK_UP_S and not _is_address(host) else None
+    return wire if wire and wire.left_s() <= _LONGEST_LOOK_UP_S and not is_address(host) else None
 
 
 @dataclass
@@ -77,7 +77,7 @@ def _look_up(host: str, port: int, wait_s: float) -> list[str]:
 
     def ask() -> None:
         try:
-            addresses.extend(_addresses(socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)))
+            addresses.extend(addresses_in(socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)))
         except Exception as error:
             errors.append(error)
         done.set()
@@ -120,25 +120,14 @@ class SlowNames:
         self._look_ups: dict[tuple[str, int], _LookUp] = {}
 
     def spared(self, request: httpx2.Request, *, is_probe: bool = False) -> httpx2.Request:
-        theirs, ours = request.extensions.get("trace"), self.tracer(may_ask=is_probe)
-
-        async def trace(event: str, info: dict[str, Any]) -> None:
-            await ours(event, info)
-            if theirs:
-                await theirs(event, info)
-
-        request.extensions["trace"] = trace
-        return request
-
-    def tracer(self, *, may_ask: bool) -> Callable[[str, dict[str, Any]], Awaitable[None]]:
-        """It is told each step of one try, as the HTTP library names them, and may replace the `host`."""
-        name, address = ("", 0), None
+        """For a request that has been tapped."""
+        theirs, name, address = request.extensions["trace"], ("", 0), None
 
         async def trace(event: str, info: dict[str, Any]) -> None:
             nonlocal name, address
             if event.endswith("connect_tcp.started"):
                 name = info["host"], info["port"]
-                address = self._address_of(name, may_ask=may_ask)
+                address = self._address_of(name, may_ask=is_probe)
                 info["host"] = address or info["host"]
             elif event.endswith("connect_tcp.complete") and not address:
                 self._forget(name)
@@ -150,8 +139,10 @@ class SlowNames:
                     if not event.endswith("connect_tcp.failed"):  # It may only have paused.
                         known.addresses.append(address)
                         known.ask(name)
+            await theirs(event, info)
 
-        return trace
+        request.extensions["trace"] = trace
+        return request
 
     def close(self) -> None:
         for name in list(self._look_ups):
@@ -161,7 +152,7 @@ class SlowNames:
         known = self._look_ups.get(name)
         if known and known.addresses and monotonic() < known.until_s:
             return known.addresses[0]
-        if may_ask and not _is_address(name[0]):
+        if may_ask and not is_address(name[0]):
             self._look_ups.setdefault(name, _LookUp()).ask(name)
         return None
 
@@ -174,13 +165,13 @@ async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> None:
     began_s = monotonic()
     with suppress(Exception):
         found = await asyncio.get_running_loop().getaddrinfo(*name, type=socket.SOCK_STREAM)
-        kept = _addresses(found) if monotonic() - began_s > _SLOW_LOOK_UP_S else []
+        kept = addresses_in(found) if monotonic() - began_s > _SLOW_LOOK_UP_S else []
         tried = [address for address in look_up.addresses if address in kept]  # The last to fail is last.
         look_up.addresses = [address for address in kept if address not in tried] + tried
         look_up.until_s = monotonic() + _KEPT_S
 
 
-def _addresses(found: Sequence[tuple[Any, ...]]) -> list[str]:
+def addresses_in(found: Sequence[tuple[Any, ...]]) -> list[str]:
     """A link-local IPv6 address means nothing without its interface."""
     return [f"{at[0]}%{at[3]}" if any(at[3:]) and "%" not in at[0] else at[0] for *_, at in found]
 
@@ -192,7 +183,7 @@ def _half_green_library() -> Any:
     return sys.modules[name] if is_half_green else None
 
 
-def _is_address(host: str) -> bool:
+def is_address(host: str) -> bool:
     with suppress(ValueError):
         ipaddress.ip_address(host)
         return True

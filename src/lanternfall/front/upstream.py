@@ -7,6 +7,7 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from random import Random
 from ssl import SSLContext
 from time import monotonic
@@ -25,10 +26,10 @@ from lanternfall.client.endpoints import (
     Search,
     finish_search,
 )
-from lanternfall.client.names import SlowNames
 from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
 from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
 from lanternfall.client.wire import sending_of
+from lanternfall.front.names import Name
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _FULL_FOR_S = 2.0  # After a slow upload has advanced. Uploads are looked at every second, or more often.
@@ -147,7 +148,7 @@ class Schedulers:
         self.in_use = Counter[Endpoint]()  # Connections.
         self.pulses = WeakValueDictionary[bytes, Pulse]()  # By scheduler.
         self._ssl = ssl
-        self._names = SlowNames()
+        self._names = {each: Name(urlsplit(each.url).hostname or "") for each in self.endpoints.all}
         self._idle: dict[Endpoint, list[Upstream]] = {
             each: [] for each in self.endpoints.all
         }  # Oldest first.
@@ -165,23 +166,19 @@ class Schedulers:
         while idle:
             if not (upstream := idle.pop()).transport.is_closing():
                 return upstream
+        async with asyncio.timeout(within_s):
+            *others, last = await self._names[endpoint].addresses()
+            for address in others:
+                with suppress(OSError):
+                    return await self._connect_to(endpoint, address)
+            return await self._connect_to(endpoint, last)
+
+    async def _connect_to(self, endpoint: Endpoint, address: str) -> Upstream:
         url = urlsplit(endpoint.url)
-        ssl = self._ssl if url.scheme == "https" else None
-        place: dict[str, Any] = {"host": url.hostname or "", "port": url.port or (443 if ssl else 80)}
-        trace = self._names.tracer(may_ask=True)
-        await trace("connect_tcp.started", place)
-        try:
-            async with asyncio.timeout(within_s):
-                _, upstream = await asyncio.get_running_loop().create_connection(
-                    lambda: Upstream(endpoint),
-                    **place,
-                    ssl=ssl,
-                    server_hostname=url.hostname if ssl else None,
-                )
-        except OSError as error:
-            await trace("connect_tcp.failed", {"exception": error})
-            raise
-        await trace("connect_tcp.complete", {})
+        ssl, name, port = (self._ssl, url.hostname, 443) if url.scheme == "https" else (None, None, 80)
+        _, upstream = await asyncio.get_running_loop().create_connection(
+            lambda: Upstream(endpoint), address, url.port or port, ssl=ssl, server_hostname=name
+        )
         return upstream
 
     def release(self, upstream: Upstream) -> None:
@@ -209,18 +206,33 @@ class Schedulers:
 
     async def aclose(self) -> None:
         await asyncio.gather(*self._probes.values())
-        self._names.close()
         await self._prober.aclose()
         for idle in self._idle.values():
             while idle:
                 idle.pop().transport.close()
 
+    async def _send_probe(self, endpoint: Endpoint) -> httpx2.Response:
+        async def use_address(event: str, info: dict[str, Any]) -> None:
+            if event.endswith("connect_tcp.started"):
+                info["host"] = addresses[0]
+
+        try:
+            addresses = await asyncio.wait_for(self._names[endpoint].addresses(), endpoint.probe_timeout_s)
+        except TimeoutError:
+            raise httpx2.ConnectTimeout("its name is still being looked up") from None
+        request = probe_request(endpoint)
+        request.extensions["trace"] = use_address
+        while addresses[1:]:
+            with suppress(httpx2.ConnectError):
+                return await self._prober.handle_async_request(request)
+            addresses = addresses[1:]
+        return await self._prober.handle_async_request(request)
+
     def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
         async def ask() -> bool:
             sent_s = monotonic()
             try:
-                request = self._names.spared(probe_request(endpoint), is_probe=True)
-                response = await self._prober.handle_async_request(request)
+                response = await self._send_probe(endpoint)
                 await response.aread()
             except (httpx2.HTTPError, OSError) as error:
                 return note_failed_probe(endpoint, error)

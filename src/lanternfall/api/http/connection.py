@@ -280,8 +280,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._cancel_last_call()
         if self._heads:
             self._charge_heads()
-        self.busy = True
-        self._is_new = False
+        self.busy, self._is_new = True, False
         self._keep_alive = request.keep_alive
         self._frame_for(request)
         self._style = request.style
@@ -459,8 +458,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             self._paused = self._was_paused = True
             self.transport.pause_reading()
             self.quota.cpu.wait(self._take_turn, goes_first=bool(self._routed and self._routed.last_call))
-            if self._routed and not self.busy:
-                self._listener.on_queued(self, self._incoming)
+        if self._routed and not self.busy and (self._paused or self._routed.is_upload_timed):
+            self._listener.on_queued(self, self._incoming)
 
     def _is_only_refusing(self) -> bool:
         """Whether it is reading one ordinary request, which was refused at its headers for overload."""

@@ -71,6 +71,7 @@ class Routed:
     # returns the error to send.
     on_refused: Callable[[ApiError, bool], ApiError] | None = None
     last_call: LastCall | None = None
+    is_upload_timed: bool = False  # Its proxy needs heartbeats while the body is still on its way.
     # A refusal for overload costs less than a place in the queue would, so it does not wait for CPU time either.
     skips_queue: bool = False
     is_new_work: bool = False  # Whether it takes its turn at the `CpuGate`.
