@@ -292,6 +292,15 @@ async def test_behind_a_balancer_only_its_own_scheduler_excuses_a_silent_connect
     assert silent.transport.abort.called == is_left
 
 
+async def test_a_wait_for_a_connection_ends_by_the_deadline(rig, start_front, monkeypatch):
+    site = await rig.start(stepping=True)
+    asking = asyncio.create_task(post(await start_front(site.url), completion(), x_deadline_ms="4000"))
+    await eventually(lambda: any(each.accepted for each in site.api_server.streams.open.values()))
+    monkeypatch.setattr(Schedulers, "_connect_to", lambda *_: asyncio.Future())
+    rig.kill(site)
+    assert (await Heard(await asyncio.wait_for(asking, 20)).until()).ending == "resume_timed_out"
+
+
 @pytest.fixture
 def names(monkeypatch):
     """Nothing listens at a name's first address. `lost.test` gets no answer."""

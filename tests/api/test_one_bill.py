@@ -84,6 +84,25 @@ async def test_the_client_keeps_its_callers_call_key(rig, site, call):
     assert await waivers_of(rig, site, request_ids) == {False: 1, True: 1}
 
 
+DRAINING = b'HTTP/1.1 503 Bye\r\nConnection: close\r\nContent-Length: 20\r\n\r\n"scheduler_draining"'
+
+
+@pytest.mark.parametrize("last_words", [b"", DRAINING], ids=["killed", "drained"])
+async def test_a_call_outlasts_more_losses_than_it_has_schedulers_if_each_had_it_for_long(
+    proxy, caller, monkeypatch, last_words
+):
+    async def lose(head, far, near):
+        await asyncio.sleep(0.05)
+        near.write(last_words)
+        if proxy.posts >= 4:
+            proxy.answer = proxy.pass_on
+
+    monkeypatch.setattr("lanternfall.client.silence._LONG_TRY_S", 0.04, raising=False)
+    proxy.answer = lose
+    (reply,) = await caller([proxy.url], BATCH)
+    assert [choice.text for choice in reply.choices] == [REPLY, REPLY]
+
+
 async def test_a_stream_that_cannot_be_resumed_outlasts_a_silence(proxy, caller, monkeypatch):
     async def pause(head, far, near):
         near.write(head)

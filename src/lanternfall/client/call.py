@@ -47,6 +47,7 @@ from lanternfall.client.events import (
     is_unavailable,
     json_answer,
     refusal_event,
+    sdk_error,
     text_of,
 )
 from lanternfall.client.probes import note_answer, root_of
@@ -68,13 +69,12 @@ from lanternfall.client.silence import (
     after_silences_s,
     waits_for_events,
 )
-from lanternfall.client.state import ClientState, call_of
+from lanternfall.client.state import MAX_SDK_BACKOFF_S, ClientState, call_of
 from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
-_FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
 _NEARLY_DUE_S = 3.0
@@ -198,10 +198,6 @@ class Journey:
             and self._client.quiet_s - self._began_s < self._timeouts.outage_s / 4
         )
 
-    @property
-    def _sdk_backoff_s(self) -> float:
-        return min(_FIRST_SDK_BACKOFF_S * 2.0 ** min(self._call.retries, 10), _MAX_SDK_BACKOFF_S)
-
     def may_try(self) -> bool:
         """If not, `no_answer` is the answer. Raises where the stock SDK's transport would."""
         if self.is_closed:
@@ -219,16 +215,12 @@ class Journey:
         try:
             yield
         except httpx2.TransportError as error:
-            if self.left_s > self._sdk_backoff_s or "x-stainless-retry-count" not in self._request.headers:
+            if (
+                self.left_s > self._call.sdk_backoff_s
+                or "x-stainless-retry-count" not in self._request.headers
+            ):
                 raise
-            import openai  # It is slow to import, but has made this request.
-
-            kind = (
-                openai.APITimeoutError
-                if isinstance(error, httpx2.TimeoutException)
-                else openai.APIConnectionError
-            )
-            raise kind(request=self._request) from error
+            raise sdk_error(error, self._request) from error
 
     def may_send(self, has_turn: bool) -> bool:
         """A resume whose turn has not come in time gives up. To send them all at once would make them all late."""
@@ -444,13 +436,16 @@ class Journey:
             return False
         is_proxys = is_unavailable(response) and not is_from_scheduler(response)
         self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
+        if is_proxys and status != 504 and makes_reply(self._request):  # A timeout would only come again.
+            self._has_proxy_failed = True
+            self._start_afresh()
         if is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
             return False
         if is_proxys and self._may_ask_proxy_again:
             return False
-        if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
+        if status >= 400 and self.left_s < MAX_SDK_BACKOFF_S:
             retry_after_s = seconds_in(response.headers.get("retry-after-ms")) or (
-                _MAX_SDK_BACKOFF_S if "retry-after" in response.headers else self._sdk_backoff_s
+                MAX_SDK_BACKOFF_S if "retry-after" in response.headers else self._call.sdk_backoff_s
             )
             if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
                 response.headers["X-Should-Retry"] = "false"
@@ -519,12 +514,13 @@ class Journey:
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:
             self._failures, self._heard_if_open_s = 0, math.inf
+        is_afresh = isinstance(error, httpx2.ReadError | httpx2.RemoteProtocolError) and self._start_afresh()
         if not self._failures:
             self._failing_since_s = self._client.quiet_s
         failing_s = self._client.quiet_s - self._failing_since_s
         is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
         hope = None if self.endpoint else self._endpoints.last_hope()
-        gets_another_round = hope or is_crowded_out or self._may_ask_proxy_again
+        gets_another_round = hope or is_afresh or is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         if isinstance(error, httpx2.TimeoutException):
@@ -548,7 +544,7 @@ class Journey:
         elif gets_another_round:
             gives_up = False
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
-            gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
+            gives_up = self._failures >= count and self.left_s > MAX_SDK_BACKOFF_S
         if gives_up:
             if isinstance(error, httpx2.TransportError):
                 raise error
@@ -557,6 +553,11 @@ class Journey:
         if self._failures % count or self._failures == 1 or has_waited:
             return 0.0
         return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
+
+    def _start_afresh(self) -> bool:
+        if is_afresh := not self.begun and self._call.fresh_starts.take(self._sent_s):
+            self._failures, self._began_s = 0, self._client.quiet_s
+        return is_afresh
 
     def _note_timeout(self) -> None:
         """A proxy may give try after try to a frozen scheduler, so a resume makes short ones between the long."""

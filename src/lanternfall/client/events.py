@@ -72,6 +72,13 @@ def json_answer(status: int, body: bytes, headers: httpx2.Headers | None = None)
     return httpx2.Response(status, headers=headers, content=body)
 
 
+def sdk_error(error: httpx2.TransportError, request: httpx2.Request) -> Exception:
+    import openai  # It is slow to import, but has made this request.
+
+    is_timeout = isinstance(error, httpx2.TimeoutException)
+    return (openai.APITimeoutError if is_timeout else openai.APIConnectionError)(request=request)
+
+
 def refusal_event(why: str) -> bytes:
     message = f"The stream could not be resumed: {why}"
     return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})

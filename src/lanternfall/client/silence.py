@@ -19,6 +19,7 @@ _MAX_STREAM_CROWDED_OUT_S = 5.0
 _MIN_UNASKED_S, _MAX_UNASKED_S = 0.4, 2.0  # The silence after which a scheduler is probed.
 _MIN_LOOK_GAP_S = 0.1
 _MAX_PAUSE_S = 60.0
+_LONG_TRY_S, _MAX_FRESH_STARTS = 2.0, 4
 
 
 @dataclass
@@ -26,6 +27,18 @@ class Pulse:
     """When one scheduler was last heard, on any stream and through whatever proxy."""
 
     heard_s: float = -math.inf
+
+
+@dataclass
+class FreshStarts:
+    """A call with no `200` gets one round of the schedulers, and another if it loses one that had it for long."""
+
+    count: int = 0
+
+    def take(self, sent_s: float) -> bool:
+        is_long = monotonic() - sent_s > _LONG_TRY_S
+        self.count += is_long
+        return is_long and self.count <= _MAX_FRESH_STARTS
 
 
 def crowded_out_s(limit_s: float, left_s: float, more_s: float = _MAX_STREAM_CROWDED_OUT_S) -> float:

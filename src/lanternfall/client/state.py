@@ -11,8 +11,9 @@ from weakref import WeakValueDictionary
 
 import httpx2
 
-from lanternfall.client.silence import Pulse
+from lanternfall.client.silence import FreshStarts, Pulse
 
+_FIRST_SDK_BACKOFF_S, MAX_SDK_BACKOFF_S = 0.5, 8.0
 _BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 
@@ -27,6 +28,11 @@ class Call:
     unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
     headers: httpx2.Headers | None = None  # Of its first `200`.
     event_id: bytes = b""
+    fresh_starts: FreshStarts = field(default_factory=FreshStarts)
+
+    @property
+    def sdk_backoff_s(self) -> float:
+        return min(_FIRST_SDK_BACKOFF_S * 2.0 ** min(self.retries, 10), MAX_SDK_BACKOFF_S)
 
 
 _call: ContextVar[Call] = ContextVar("call")

@@ -23,6 +23,7 @@ from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
+    FreshStarts,
     Pulse,
     after_silences_s,
     crowded_out_s,
@@ -111,6 +112,8 @@ class Relay:
         self._sent_before = tries_before(http)
         self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._failures = 0  # In a row, with no event between them.
+        self._fresh_starts = FreshStarts()
+        self._round_began = self._refusals = 0  # At how many failures, and those since that were not silence.
         self._silences = 0  # In mid-reply.
         self._request_id = ""
         self._headers = b""  # For the client.
@@ -138,7 +141,7 @@ class Relay:
     async def _keep_trying(self) -> ApiError | None:
         endpoints = self._schedulers.endpoints
         endpoint = endpoints.choose() or await self._schedulers.find(self._deadline_s - _ENDING_S)
-        failing_since_s, refusals = 0.0, 0
+        failing_since_s = 0.0
         while True:
             event_id = self._events.event_id
             if endpoint:
@@ -155,8 +158,8 @@ class Relay:
             if self._is_accepted and monotonic() > failing_since_s + self._schedulers.timeouts.outage_s:
                 return _NOT_RESUMED.for_a_resume()
             # A client without the front would wait for a paused scheduler, so silence is no reason to give up.
-            refusals += not (endpoint and self._fell_silent)
-            if not self._is_accepted and refusals > len(endpoints.all):
+            self._refusals += not (endpoint and self._fell_silent)
+            if not self._is_accepted and self._refusals > len(endpoints.all):
                 return _NO_SCHEDULER
             if self._failures > 1 and self._is_accepted:
                 await asyncio.sleep(min(uniform(0.1, 0.5), self._left_s() / 8))
@@ -176,9 +179,10 @@ class Relay:
             self._turn = schedulers.turns[endpoint]
         schedulers.in_use[endpoint] += 1
         try:
-            self._upstream = await schedulers.connect(
-                endpoint, max(self._silence_s, 2 * self._schedulers.timeouts.admission_s)
-            )
+            left_s = self._left_s() if self._failures else inf  # A scheduler refuses too short a deadline.
+            connect_s = max(self._silence_s, 2 * schedulers.timeouts.admission_s)
+            self._upstream = await schedulers.connect(endpoint, min(connect_s, left_s - _ENDING_S))
+            self._silence_s = min(self._silence_s, left_s - 2 * _ENDING_S)
             self._sent_s = monotonic()
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
@@ -234,6 +238,11 @@ class Relay:
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""
         status = self._status
+        is_lost = not (is_whole or self._fell_silent) or (
+            status == 503 and b'"scheduler_draining"' in self._body
+        )
+        if is_lost and not self._is_accepted and self._fresh_starts.take(self._sent_s):
+            self._round_began, self._refusals = self._failures + 1, 0
         if self._mode is Mode.VERBATIM and self._is_accepted:
             self._is_done = True
             if is_whole:
@@ -251,7 +260,7 @@ class Relay:
                 self._fail(
                     replace(_NOT_RESUMED, message=f"The reply could not be resumed: {why}").for_a_resume()
                 )
-        elif status != 503 or self._failures + 1 >= len(self._schedulers.endpoints.all):
+        elif status != 503 or self._failures + 1 - self._round_began >= len(self._schedulers.endpoints.all):
             self._answer(status, bytes(self._body), self._content_type)
 
     def _answer(self, status: int, body: bytes, content_type: bytes = b"application/json") -> None:
