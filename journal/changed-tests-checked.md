@@ -411,3 +411,31 @@ Models that had written none of the changes read them. Changes that are stricter
 
 The readers disputed these rows of [the review](rows-of-the-review.md): A28's cause is not known, A38 fails where tenants fill the memory, K21 and K22 are not shown to be
 impossible, and the arguments of K29 and W12 leave a case out.
+
+## The changes that had no reader, and what was restored
+
+A model that had written none of them read 118777c6, and every function that changed in `tests/api` and `tests/cluster/store` from 5f4403d7 to 65b4b8f3. The rigs' classes were left out. Over 200 tests
+went with the old request log, the tracking of calls, and the store's lending and giving back. Those were judged by their names, and [the cases of old bugs](cases-of-the-stale-scripts.md) by their bodies.
+
+| Change | Verdict |
+|---|---|
+| 118777c6, five excuses of the API campaign | Four are narrower. The one for a missing ending had become **wider** for a try in the last 2.5 s, since a fault before that try counted. It now needs both conditions |
+| The store's tests | As strict, or they follow a decided rule: a disk of another history is kept aside, and not given back. One wait for a folder to go was added |
+| `test_true_outcomes.py` had lost a restart with a clock that goes back, and a second `503` in a cut-off region | **Restored** |
+| `test_two_completions.py` no longer checked an early answer's status and length, a late try's tokens, or that its verdict is prompt and sure | **Restored.** The early answer is now `running`, with the open resume's length |
+| `test_resume.py` compared only the choices of a late whole reply | **Restored,** but its cache hit may be `null`, as the manual says |
+| The other changes in `tests/api` | Renames, or they follow the new records. That a busy tenant cannot push out a quiet one's records is no longer promised or tested, which is A17 |
+| The core campaign's client follows a region's hint (28a7b45e) | Sound. The shipped client follows that hint too, and nothing is excused |
+
+These were found looser by earlier readers. The new cases passed while their processes were paused for 40% of the time, but for the last, which ran unpaused.
+
+| Test | What was restored |
+|---|---|
+| `test_flex.py` | `test_flex_waits.py` has its old times in virtual time, and the client's default timeouts on the steady clock |
+| `test_nginx.py` | The deadline of 3 s, beside 30 s. A call that took over 1.5 s starts the count of four again |
+| `test_true_outcomes.py` | A reply that ends as a cut begins, and a store that leaves during a request or as it ends |
+| `test_two_completions.py` | A receipt that may arrive apart from its completion |
+| `test_cache_hits.py` | A first connection that is still open. The resume must report the billed hit, or none |
+| `test_slow_links.py` | The default timeouts and the short deadline. **That case still failed,** and came back as an expected failure |
+| `test_departures.py` | A pod that returns at once. **That case failed,** and came back as an expected failure |
+| `test_repeated_commands.py` | Another customer gets a new id, live |

@@ -25,6 +25,9 @@ raised as an `AssertionError`, which any such mark would have excused.
   widened our own bound twice before we traced it. The bound is back where it began.
 - A region that lost a scheduler often left its old trio open. [Part of that stays open](bugs/bug-fault-while-trios-change-stops-verdicts.md).
 
+Seeds from 240,000,000 may end with every node down while the log is trimmed, the store is restored, whole or from an earlier backup, or every recorder's disk is lost. No final answer that the store still has may change, and
+the totals must stay exact. That found two bugs: a look-up reopened an expired request, and a restore reopened a former trio.
+
 ## What we took back
 
 As the new draws failed, we added allowances: for a fast clock, a retired trio, a bad disk's logged error, a slower verdict after a gap, and a
@@ -40,10 +43,14 @@ client that avoids a scheduler. A second reader showed that each was an exemptio
 
 ## What is still excused
 
-- The campaign has no restore, trimming, duplicate name, second wiped disk, front or discovery, and its store loses no write.
-- After two recorders restart on bad disks, any resumable request that had arrived by then may be in doubt.
-- The audit cannot see that one request's cache hit is too low. It takes each pod's word for its memory, and looks for leaks only in a run of 600 s.
-  The campaign of the cores checks hits and memory exactly, and looks for anything that a node still holds.
+- Trimming, restores and the loss of several disks come only once a seed's requests are settled. The campaign has no duplicate name, front or discovery: its hosts are keyed by name and have no sockets. Each has tests of its own.
+- After two recorders of one trio restart on bad disks, any resumable request that had arrived by then may be in doubt.
+- A client that goes back behind its latest event, and does not count its tries, may get a mismatch after a fault. The API has forbidden that since it gained `X-Is-Latest` (23480e03).
+  Such a client can get one with no fault too, which would fail its seed.
+- Under load the audit cannot see that a cache hit is too low, since nothing outside a pod shows what it evicted. On the calm cluster it requires exact hits. A resume from before the first token may
+  report none only near a fault, a stall or its deadline, or after another resume.
+- A simulated pod's memory is a count inside it, so the audit takes its word. The campaign of the cores recounts the data, and checks every hit.
+- The audit looks for leaks only in a run of 600 s. In CI, `tests/lab/fuzz/test_leaks.py` counts what the nodes hold after each of eight rounds of clients, and catches a planted leak of one id for each request.
 - The drill compares sums for requests that broke off with no error.
 - A live link meter cannot date the bytes that came during its own stall. In virtual time it is exact.
 
@@ -56,8 +63,8 @@ client that avoids a scheduler. A second reader showed that each was an exemptio
 | `audit/test_audit.py`, in the burst | It sent one request for each turn of a starved loop. Beside another audit on four cores, its calm part took over four minutes | It encodes faster, and sends five at a time |
 | The same, in `lost_endings` | One look-up must be final, and waits 6.5 s from the reply's end. On crowded cores 100 verdicts took 0.7 to 3.1 s, so a stall of a few seconds more would fail it. We did not see that happen | It asks again only for as long as a scheduler was starved. A test in virtual time holds a verdict to 3 s |
 | The same, in `names_its_pods` | A stalled scheduler leaves an attempt running. If a client goes back to it, the check expects another connection's pods | A resume is held to the pods of the event that it came from |
-| The same, in two probes of the calm cluster | With 40% of the CPU stolen, the watcher measured starvation nearly all the time. Stalled schedulers leave attempts running for a resume, and a reply with a deadline of 3 s did not complete | Nothing |
-| A run of the suite that was cut off at 100% | Not reproduced | Nothing |
+| The same, in two probes of the calm cluster | With 40% of the CPU stolen, the watcher measured starvation nearly all the time. Stalled schedulers leave attempts running for a resume, and a reply with a deadline of 3 s did not complete | [Its reply has longer](tests-on-starved-cores.md) |
+| A run of the suite that was cut off at 100% | Not reproduced | [A hang at the exit would now show its cause](tests-on-starved-cores.md) |
 
 Two planted bugs ran only with `THOROUGH=1`, by a search through seeds. One search took 60 s, and the other found nothing in 100 seeds. Each is now a story with the order of faults that it needs.
 The live drill has its overload and five store nodes again. Hypothesis keeps its fixed examples in CI, and one run of its 30 tests with new ones passed.
