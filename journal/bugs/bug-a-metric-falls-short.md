@@ -1,16 +1,16 @@
 # A metric of requests fell short of the clients' count
 
-**Status:** not reproduced
+**Status:** no bug
 
 **Found by:** the check of clients' records against the promises.
 
-**How it showed.** One counter was once 12 short, in a run with faults whose records were not kept.
+**How it showed.** `lanternfall_unfinished_total` was one short, once with no fault. An earlier run, whose records were not
+kept, was 12 short.
 
-**What was checked.** The counters were rewritten since, and the check held in all 68 comparisons of its latest runs. A
-request is counted only when it can no longer change: a resumable hang-up at its deadline, and a resumed completion once its
-first scheduler has answered, or after three minutes. A scrape before then is short, and a later one is not. We also compared
-three counters with the final answers in 7 runs of the campaign that had no restart. Six agreed. The other was 4 unfinished
-requests short. Exactly 4 were waiting for their deadlines, since the campaign skips the clocks past deadlines without running
-timers.
+**Cause.** We ran that seed again, and the counter had 135 for at least 136. Two of those were hang-ups with a deadline of 600
+s, whose answers were not yet final. The check counted them, and the schedulers had not.
+
+**Why it is no bug.** A resume may still complete such a request, and a counter cannot fall. To count it once, it must be
+counted at its deadline, as [the manual](../../docs/observability.md) says.
 
 **Test.** `tests/api/test_counted_once.py`.

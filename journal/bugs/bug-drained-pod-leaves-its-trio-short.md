@@ -1,6 +1,6 @@
 # A recorder that left in good order was still waited for
 
-**Status:** given up for the first of two pods in a trio, and otherwise fixed
+**Status:** fixed
 
 **Found by:** a model that tested the operator's procedures. The campaign found the second case.
 
@@ -24,6 +24,6 @@ disk](bug-a-retired-trio-was-only-cut-off.md).
 **What failed.** At first no pod caught up from its peers at all. A model that tested the fix showed that resumes then timed
 out if pods restarted while the store was away. `test_pods_that_restart_without_the_store_save_resumes` shows it.
 
-**What is given up.** A pod that gets SIGTERM cannot tell whether it will be started again. When both pods closed, a restart
-without the store failed streams, which is worse than a delay that one command ends.
-`test_nor_does_one_after_the_first_of_two_such_pods_was` is expected to fail.
+**A second attempt.** [Whichever recorder stops first now closes](../closing-a-recorder.md), with a vote that a peer keeps on
+its disk. That ended both the wait for the first pod and the case of the old disk. The test is
+`test_nor_does_one_after_the_first_of_two_such_pods_was`.

@@ -1,6 +1,6 @@
 # After a stall, a stream that was left before its first token could not be resumed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the campaign through the API (seed 210000623).
 
@@ -10,7 +10,6 @@
 **Cause.** An attempt that has no token yet is cancelled at once, unless its scheduler has just stalled. It then runs on for 3 s, and not the 10 s of
 other attempts on real engines. A later resume is sent the stopped attempt's tokens, which a new attempt cannot repeat.
 
-**Fix.** It was found too late to land one. `left_running_s` should give such an attempt the 10 s too, by asking
-`has_begun or may_come_back`. With that change this test and `tests/engine/vllm/test_resumes.py` passed.
+**Fix.** `left_running_s` gives such an attempt the 10 s too.
 
-**Test.** `tests/lab/fuzz/test_early_hang_ups.py`, which is expected to fail after a stall.
+**Test.** `tests/lab/fuzz/test_early_hang_ups.py`.

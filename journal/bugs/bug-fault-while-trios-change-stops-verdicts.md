@@ -1,16 +1,20 @@
-# A fault while trios change holds up verdicts until the old trio is retired
+# A fault while trios changed held up verdicts until the old trio was retired
 
-**Status:** open
+**Status:** given up for a lost disk together with a removed node that did not close, and otherwise fixed
 
-**Found by:** the campaign through the API, once it drew changes of trios (seeds 200001355, 200001557 and 200011333, among others).
+**Found by:** the campaign through the API (seeds 200001355, 200011333, 220000162 and 220000244).
 
-**How it showed.** A region gained or lost a scheduler. The old trio stayed listed after every fault had healed. Requests
-that needed its marks had no final answer for hours, or at all, and a resume without `X-Is-Latest` timed out.
+**How it showed.** A region gained or lost a scheduler. The old trio stayed listed after every fault had healed, so requests
+had no final answer, and a resume without `X-Is-Latest` timed out.
 
-**Cause.** A recorder that restarts on an empty or old disk after the change cannot close its old trio, since its former machine may
-only be cut off. Nor can one that crashed, and never meets a peer of the old trio again.
+**Cause.** A node on an empty disk did not know of its old trio. A scheduler that was removed never closed. One that had
+crashed could not mark again, since no peer was left to confirm its time.
 
-**Fix.** Two thirds of the failing seeds had other causes, which are fixed. For the rest, `lanternfall recorders --retire` is a remedy and no fix.
-We had the campaign run it, and all 23 such seeds that we tried then settled, in doubt. That step was taken out again, since it excused the doubt.
+**Fix.** [Each now closes or marks](../closing-a-recorder.md). Those seeds pass, and so did 200 new ones in which every run
+with faults changed its trios.
 
-**Test.** `test_a_trio_closes_when_its_region_loses_a_scheduler` in `tests/records/test_unseen_resumes.py`, which is expected to fail with a lost disk.
+**What is given up.** If one node comes back on an empty disk and another is removed without closing, the log is the same as
+if their machines were cut off together and still saving resumes. Only the operator can tell.
+
+**Test.** `test_a_trio_closes_when_its_region_loses_a_scheduler` in `tests/records/test_unseen_resumes.py`, and the last five
+tests in `tests/records/test_departures.py`, of which the last is expected to fail.

@@ -21,5 +21,5 @@ over 10,000 contests open in a partition.
 **Test.** `test_the_try_that_completed_first_is_the_one_that_is_billed` and the three after it, in
 `tests/records/test_bills.py`. `test_the_first_try_is_billed_though_its_region_was_cut_off_for_long` is expected to fail.
 
-**Cost.** By estimate, a keyed completion that was final at once is now final up to 1.6 s later, and up to 15 s later as a
+**Cost.** Measured live, a keyed completion is final about 1 s later than another at the median, and up to 15 s later as a
 partition begins. Marks and checkpoints have one more field.

@@ -69,6 +69,16 @@ async def test_so_is_one_that_times_out_before_its_body_is_read(rig, monkeypatch
     assert (found.status, found.completion_tokens, found.is_in_doubt) == ("failed", 5, False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A final answer cannot change.")
+async def test_so_is_one_that_comes_after_the_verdict(rig):
+    site = await rig.start(stepping=True)
+    await hang_up(site, heard := await begun(site, 5))
+    await rig.pass_time(601)
+    await rig.final(site, heard.id)
+    await site.run(completion(), last_event_id=heard.marks[-1][0])
+    assert (await rig.final(site, heard.id))["status"] == "failed"
+
+
 async def test_a_look_up_waits_for_the_connection_to_the_store_that_a_pause_broke(rig):
     first, second = await rig.start("a"), await rig.start("b")
     answer = await rig.final(first, (await first.run(completion())).id)

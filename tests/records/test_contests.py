@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall_lab.fuzz.api.world import TENANTS, World
-from tests.records.recorders import LAPTOP
+from tests.records.recorders import FIRST, LAPTOP
 
 FLEET = replace(LAPTOP, tenants=TENANTS, controllers=0)
 PROMISED_S = 3.0
@@ -54,3 +54,14 @@ def test_the_first_of_two_tries_in_a_row_is_billed_wherever_they_ran():
         return await asyncio.gather(*map(waivers, range(60)))
 
     assert World(0, FLEET).run(story) == [[False, True]] * 60
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="That region may have completed an earlier try."
+)
+def test_a_try_is_final_as_soon_just_after_another_region_was_cut_off():
+    async def story(world):
+        world.far_side = {name for name in world.everyone if name.startswith(FLEET.regions[-1].name)}
+        return await look_up(world, FIRST, await complete(world, FIRST, 0))
+
+    assert World(0, FLEET).run(story)["final"]

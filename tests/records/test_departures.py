@@ -211,3 +211,16 @@ def test_a_node_on_a_new_disk_does_not_close_a_trio_in_which_its_old_machine_sti
         rig.wait(15.0)
         assert rig.save(last, resume := rig.fact(rig.request(), leg=5, rank=1))
         assert not is_covered_since(rig, resume.request.arrived_ms)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log is the same as in the test before.")
+def test_a_trio_closes_though_one_node_lost_its_disk_and_another_was_killed_for_good():
+    with running(one_region(3, 0)) as rig:
+        first, second, last = rig.schedulers
+        rig.kill(second, last)
+        del rig.platters[second]
+        stop(rig, first)
+        rig.fleet = one_region(2, 0)
+        rig.start_all()
+        rig.wait(15.0)
+        assert is_covered_since(rig, rig.now_ms())

@@ -286,3 +286,13 @@ async def test_a_look_up_tries_again_if_the_store_answered_some_of_its_reads():
     rig, end = Rig(), ended(request(), ending="cancelled")
     answer = await rig.look_up(end.request, View([end], False, has_store=False), View([end]))
     assert answer["status"] == "cancelled"
+
+
+@pytest.mark.xfail(strict=True, raises=StoreAway, reason="It looks like a store that is away.")
+async def test_a_look_up_waits_for_a_store_that_is_slower_than_its_timeouts(monkeypatch):
+    rig, end = Rig(), ended(request())
+    await rig.ship(end)
+    await rig.settle()
+    monkeypatch.setattr("lanternfall.records.reading._READ_S", 0.001)
+    slow = MemoryLog(rig.store, lambda: asyncio.sleep(0.05))
+    assert (await rig.look_up(end.request, View([end]), log=slow))["final"]

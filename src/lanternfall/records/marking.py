@@ -171,7 +171,7 @@ class Marker:
                 self._remembers_from = kept.stop.remembers_from
 
     def beat(self) -> None:
-        listed = tuple(sorted(self._listed))
+        listed = tuple(sorted(self._listed.difference(self._closures.names)))
         beat = RecorderBeat(
             self._trio,
             self._clock.now_ms(),

@@ -12,6 +12,7 @@ from lanternfall.records.facts import Fact, RequestRef, Resumes
 from lanternfall.records.outcome import outcome
 
 _MAX_AT_ONCE = 20_000
+_PACE_S = 0.5  # Between two records of one request.
 _VIEW_CPU_S = 0.0005
 
 
@@ -52,6 +53,7 @@ class UnreadResumes:
             tenant=last.tenant,
             model=last.model,
             resumes=last.resumes,
+            call=found.call,
             prompt_tokens=last.prompt_tokens,
             scheduler=self._services.node.io.me.name,
             leg=random.randrange(1, 2**63),
@@ -63,3 +65,4 @@ class UnreadResumes:
             reason=DEADLINE.code,
         )
         records.writer.record(leg)
+        await asyncio.sleep(_PACE_S)

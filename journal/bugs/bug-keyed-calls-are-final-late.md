@@ -1,0 +1,22 @@
+# Calls with a key were final later than promised
+
+**Status:** given up for the first 15 s of a partition, and otherwise fixed
+
+**Found by:** the check of clients' records against the promises.
+
+**How it showed.** Keyed calls took a median of 3.4 s to be final, and others 1.8 s. While two schedulers of a trio were
+paused, they took 15 s.
+
+**Cause.** [Our fix for the billed try](bug-later-try-is-billed-and-first-is-waived.md) waited for two marks of every trio,
+after a shipment that even a small fleet put off for a second.
+
+**Fix.** Beats say how far each recorder has shipped, so one mark speaks for its trio. A recorder that hears no peer holds up
+no call. A recorder with few pages ships every 0.25 s. [The decision](../choosing-the-billed-try.md) has the figures.
+
+**What is given up.** A region that has just been cut off may have completed an earlier try. Nothing outside it can tell, so
+either the verdict is late or the wrong try may be billed. We wait for 15 s.
+
+**Test.** `tests/records/test_contests.py`, whose last test is expected to fail.
+
+**Cost.** A trio of a small fleet makes up to four times as many appends. One with 34 pages or more in a shipment, as at full
+size, makes as many as before.
