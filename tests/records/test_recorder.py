@@ -423,3 +423,17 @@ def test_a_replaced_recorder_that_is_only_cut_off_hides_no_resume(rig, has_met_p
     assert rig.save(FIRST, resume) != has_met_peers
     rig.wait(10.0)
     assert rig.view(FAR, resume.request).is_complete == has_met_peers
+
+
+def test_ends_from_a_partition_leave_their_region_once_it_heals_though_the_store_is_still_away():
+    with running() as rig:
+        rig.cut_off = {FIRST, SECOND, GATE}
+        ends = [rig.fact(rig.request(), ending="completed") for _ in range(60)]
+        assert all(rig.end(FIRST, end) < 1.0 for end in ends)
+        rig.wait(10.0)
+        rig.cut_off = {STORE}
+        rig.wait(4.0)
+        rig.kill(FIRST, SECOND, GATE)
+        rig.cut_off = set()
+        rig.wait(5.0)
+        assert set(rig.stored()) == set(ends)

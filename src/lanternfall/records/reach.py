@@ -33,6 +33,11 @@ class Reach:
         return self._trio is not None
 
     @property
+    def far_recorder(self) -> str:
+        """The nearest of another region that answers, or else the nearest. A fleet of one region has none."""
+        return self._far or next(iter(self._far_rtt_s), "")
+
+    @property
     def can_leave_region(self) -> bool:
         """A region counts as cut off only once the store and all far recorders are silent."""
         return bool(self._far or (self._far_rtt_s and not self.is_store_silent))

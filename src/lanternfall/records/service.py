@@ -212,6 +212,9 @@ class Records:
                 self._store_answered_s = self._node.io.now_s()
             except StoreAway:
                 self.is_store_writable = False
+            if self.is_store_writable:  # The recorders ship them.
+                self.writer.owed_copies.clear()
+            self.writer.send_owed_copies()
             wait_s = MARK_EVERY_S if self.is_store_writable else _RETRY_S
             await asyncio.sleep(wait_s * (1 + self._node.io.rng.random()))
 

@@ -8,7 +8,8 @@ above all, are taken at any time. They are sent again until they are saved, and 
 None is ever dropped: a scheduler takes no new work while too many are unsaved.
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
-have missed a batch. Endings then stop waiting for the far copy.
+have missed a batch. Endings then stop waiting for the far copy. The last of those copies are made up for once
+another region answers, since the store may take much longer to return.
 """
 
 import asyncio
@@ -43,6 +44,8 @@ _SECOND_TRIO_AFTER_S = 0.05
 _RESTAMP_AFTER_S = 0.5
 _FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to it are ignored.
 _BATCH_BYTES = 96 * 1024
+# All of a region's schedulers send these to one recorder, which must ship them beside its own.
+_MAX_OWED_COPIES, _OWED_COPIES_AT_ONCE = 2000, 25
 
 
 @dataclass(eq=False, slots=True)
@@ -60,7 +63,7 @@ class Wait:
     """A `200` or an ending that waits for its fact."""
 
     then: Callable[[], None] | None
-    needs_far_copy: bool
+    far_copy: PackedFact | None = None  # What another region must have.
     is_saved: bool = False
 
     def cancel(self) -> None:
@@ -114,6 +117,8 @@ class Writer:
         self._sent: dict[int, _Sent] = {}
         self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
+        self.owed_copies: deque[PackedFact] = deque(maxlen=_MAX_OWED_COPIES)
+        self._copying: tuple[SaveFacts, float] | None = None  # With the time at which it is given up.
         self._appends: set[asyncio.Task[None]] = set()
         node.handlers |= {FactsSaved: self._on_saved, FactsRefused: self._on_refused}
 
@@ -130,14 +135,14 @@ class Writer:
         """Saves a fact that nothing waits for: a position, a receipt, a hang-up, or an error that cannot wait."""
         now_s = self._io.now_s()
         if fact.ending == "cancelled":
-            self._add(fact, self._sent_at_s + _GATHER_S)
+            self._add(_packed(fact), self._sent_at_s + _GATHER_S)
         else:  # Any other end leaves with what its client is told, so that a crash can hardly come between the two.
-            self._add(fact, now_s if fact.ending else now_s + _LINGER_S)
+            self._add(_packed(fact), now_s if fact.ending else now_s + _LINGER_S)
 
     def open(self, fact: Fact, then: Callable[[], None]) -> Wait:
         """Calls `then` once a first leg's open is saved."""
-        self._waits.append(wait := Wait(then, needs_far_copy=False))
-        self._add(fact, self._sent_at_s + _GATHER_S)
+        self._waits.append(wait := Wait(then))
+        self._add(_packed(fact), self._sent_at_s + _GATHER_S)
         return wait
 
     def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> Wait:
@@ -145,8 +150,8 @@ class Writer:
 
         An end may linger if its client has every token already. A batch costs four recorders a sync each.
         """
-        self._waits.append(wait := Wait(then, needs_far_copy=True))
-        self._add(fact, self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S))
+        self._waits.append(wait := Wait(then, packed := _packed(fact)))
+        self._add(packed, self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S))
         return wait
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
@@ -176,8 +181,7 @@ class Writer:
         batches = (sent.message.facts for sent in (*self._sent.values(), *self._overdue) if not sent.is_saved)
         return [fact for group in (self._facts, *batches) for fact in group]
 
-    def _add(self, fact: Fact, send_by_s: float) -> None:
-        packed = _packed(fact)
+    def _add(self, packed: PackedFact, send_by_s: float) -> None:
         self.unsaved_facts += 1
         self._facts.append(packed)
         self._facts_bytes += len(packed.packed)
@@ -207,7 +211,7 @@ class Writer:
     def _send_unstamped(self, facts: list[PackedFact], waits: list[Wait]) -> _Sent:
         sent = self._send(facts, 0, self._reach.holders(with_far_copy=True))
         sent.waits = waits
-        if any(wait.needs_far_copy for wait in waits) and self._reach.needs_store_for_far_copy():
+        if any(wait.far_copy for wait in waits) and self._reach.needs_store_for_far_copy():
             self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + self._reach.hold_s(HOLD_S), self._on_late, sent)
         return sent
@@ -328,6 +332,20 @@ class Writer:
                 sent.has_left_region |= is_far
                 if sent.is_saved or sent.has_quorum(saved.trio):
                     self._note_saved(sent)
+        if self._copying and self._copying[0].batch in saved.batches:
+            self._copying = None
+        self.send_owed_copies()
+
+    def send_owed_copies(self) -> None:
+        """Sends the next batch of them, unless one is on its way."""
+        now_s, owed, far = self._io.now_s(), self.owed_copies, self._reach.far_recorder
+        if self._copying and self._copying[1] < now_s:
+            owed.extend(self._copying[0].facts)
+            self._copying = None
+        if owed and far and not self._copying:
+            facts = [owed.popleft() for _ in range(min(len(owed), _OWED_COPIES_AT_ONCE))]
+            self._copying = SaveFacts(self._io.rng.getrandbits(63), 0, (far,), facts), now_s + _FORGET_AFTER_S
+            self._io.send(far, self._copying[0])
 
     def _on_refused(self, sender: str, refused: FactsRefused) -> None:
         self._reach.note_silent([sender])
@@ -363,8 +381,10 @@ class Writer:
         is_safe = self._is_safe(sent)
         for wait in sent.waits:
             wait.is_saved = True
-            if (then := wait.then) and (is_safe or not wait.needs_far_copy):
+            if (then := wait.then) and (is_safe or not wait.far_copy):
                 wait.then = None
+                if wait.far_copy and not sent.has_left_region and self._reach.far_recorder:
+                    self.owed_copies.append(wait.far_copy)
                 try:
                     then()
                 except Exception:  # The batch's other clients must still be told.

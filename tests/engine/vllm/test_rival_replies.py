@@ -340,7 +340,7 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
         def end_at_once(fact, then, **_):
             writer.record(fact)
             io.call_at(0, then)
-            return Wait(None, needs_far_copy=False)
+            return Wait(None)
 
         writer.end = end_at_once
         await reading
