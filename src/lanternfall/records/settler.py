@@ -296,15 +296,20 @@ class Settler:
             for request_id, each in page.pending.items()
             if self._is_due(each) and not is_contested(request_id) and (verdict := self._judge(page, each))
         ]
-        for verdict in verdicts:
-            pending = page.pending.pop(verdict.id)
-            page.decided[verdict.id] = pending
-            self._resize(page, 1 - _FACT_SIZE * len(pending.facts))
-            pending.facts = []
+        self.note_decided(number, verdicts)
         if not page.decided:  # Otherwise it stays due, since a successor may have to write those verdicts.
             opened.covered_ms = min(each.covered_ms for each in requests)
             opened.latest_ms = min(each.latest_ms for each in requests)
         return verdicts
+
+    def note_decided(self, number: int, verdicts: Iterable[Verdict]) -> None:
+        """A page that is loaded again must be told of the verdicts that are still to be appended."""
+        page = self._pages[number]
+        for verdict in verdicts:
+            if pending := page.pending.pop(verdict.id, None):
+                page.decided[verdict.id] = pending
+                self._resize(page, 1 - _FACT_SIZE * len(pending.facts))
+                pending.facts = []
 
     def note_written(self, number: int, sequence: int) -> None:
         if opened := self.open_pages.get(number):

@@ -449,6 +449,7 @@ class PartitionRunner:
         for last in settler.undated_gaps(history):
             settler.date_gap(last, (await self._log.read(self._partition, last)).entries)
         settler.load(page, history)
+        settler.note_decided(page, self._unwritten.get(page, ()))
 
     async def _decide(self, settler: Settler) -> None:
         def decide(page: int) -> bool:
