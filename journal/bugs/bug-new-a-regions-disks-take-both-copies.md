@@ -51,3 +51,11 @@ wait 0.75 s. The test is
 
 **What is given up.** A cut-off region must serve, and nothing that it writes can leave it. Only refusing every request during
 a partition would close this.
+
+**After the partition.** The check of the promises lost 59 completions whose disks were wiped 5 s after the partition had
+healed. They could leave their region only through the store, which had no leader for 6 s more. A scheduler now keeps its last
+2,000 such ends, and sends them to the first far recorder that answers.
+`test_ends_from_a_partition_leave_their_region_once_it_heals_though_the_store_is_still_away` in
+`tests/records/test_recorder.py` shows it. Older ends, and those from before a restart, still wait for the store, and that
+part is **open**. Recorders could relay their disks, but that was not built: a whole region's backlog would have to be paced
+into one far recorder.

@@ -1,28 +1,34 @@
-# A rollback forgot carried requests
+# A rollback forgets carried requests
 
-**Status:** given up for a disk that is put back, and otherwise fixed
+**Status:** given up. The double bills that our fix for it caused are fixed.
 
-**Found by:** a model that tested the fix beside the earlier release.
+**Found by:** a model that tested carrying beside the earlier release. Another, which tested the operator's procedures, found
+the double bills.
 
 **How it showed.** A full archive had dropped the originals of carried facts, and the settler went back to 4dbbd817. Those
 requests were never billed, though resumes completed them.
 
-**Cause.** That release takes a fact for expired if its request arrived before a time in the checkpoint, and carrying raised
+**Cause.** That release takes a fact for expired if its request arrived before a time in the checkpoint, and carrying raises
 that time.
 
-**Fix.** The fields which that release reads now admit the oldest carried request, and the exact times are in a new field.
+**What failed.** We lowered that time for the earlier release, in e4f938ee. A recorder's old disk could then have a dropped
+request billed again, so we next carried the verdicts from around an absent recorder's last mark. But a roll back and forth
+under load, with full archives and no old disk, billed 243,843 requests for 242,535. Its log was not kept. We then had the
+real settlers of both releases take turns on a log in memory, where an archive could drop a page between the read of its facts
+and that of its verdicts. With the lowered time, its settled requests then look pending.
 
-**Test.** `test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy` in `tests/records/test_expiry.py`.
+| Of 100 runs with such reads | Billed too much | Left waiting requests unbilled |
+|---|--:|--:|
+| Either release alone | 0 | 0 |
+| Both, with the lowered time | 12 to 31 | 0 |
+| Both, without it | 1 | 100 |
 
-**Cost.** That release cannot tell a copy from a repeat. While it settles, an old recorder's disk that ships a dropped request
-of a carried page again would have it billed again.
+We undid both fixes, since a bill that is too high is the worse fault. The one run that is left was not traced. By reading,
+the earlier release forgets the time if it loads the page just before the drop.
 
-**A second attempt.** A recorder that died holds only the facts of its last seconds. So a carried page now also keeps the
-verdicts of the requests that were open within 15 s of an absent recorder's last mark, and that release takes them for
-settled. The tests are `test_nor_does_it_for_a_recorder_that_has_been_away_since` and the one after it.
+**Why it is given up.** That release admits facts by one time for each page, and knows a settled request only by its verdict.
+To carry every verdict would keep 200 of each request's 530 bytes for as long as a trio is silent, so the archive would fill
+and the store refuse all records.
 
-**What is given up.** A disk that is put back from a snapshot, or that of a recorder which ran on without the store before it
-died, can hold any request. That release admits facts by one time for each page, and knows a settled request only by its
-verdict. To carry every verdict would keep 200 of each request's 530 bytes for as long as a trio is silent, so the archive
-would fill and the store refuse all records. To undo the first fix would lose every carried request at a rollback, with no old
-disk at all. `test_that_release_does_not_bill_a_dropped_request_of_the_same_page_again` is expected to fail.
+**Test.** `test_a_rollback_bills_no_dropped_request_of_a_carried_page_again` in `tests/records/test_expiry.py`. The test after
+it is expected to fail.

@@ -173,48 +173,33 @@ async def test_a_request_that_was_settled_without_its_first_leg_is_not_billed_ag
     assert await requests_billed(rig) == 3
 
 
-async def test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch):
+async def roll_back_after_carrying(rig, monkeypatch):
+    """4dbbd817 cannot tell a carried fact from a repeat."""
+
     def decode_as_before(body):
         return [replace(fact, carried_through=0) for fact in decode_facts(body)]
 
     await rig.ship(ended(request(1), ending="cancelled"), opened(request(2)), OLD)
     await rig.settle()
-    rig.store.wanted_through[0] = wanted = rig.store.end(0)
-    await rig.settle()
-    rig.drop_released()
-    assert rig.store.dropped_through[0] >= wanted
-    monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
-    monkeypatch.setattr(OpenPage, "from_store", lambda page: OpenPage(*astuple(page)[:6]), raising=False)
-    await rig.ship(ended(request(1), leg=7, rank=1))
-    assert await requests_billed(rig) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 cannot tell a repeat from a copy.")
-async def test_that_release_does_not_bill_a_dropped_request_of_the_same_page_again(rig, monkeypatch):
-    await test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch)
-    await rig.ship(OLD)
-    assert await requests_billed(rig) == 2
-
-
-@pytest.mark.parametrize("is_rolled_back", [True, False])
-async def test_nor_does_it_for_a_recorder_that_has_been_away_since(rig, monkeypatch, is_rolled_back):
-    await rig.mark(NOON_MS + 120_000, ("a", "b"))
-    await test_a_carried_request_is_billed_by_a_release_that_cannot_tell_a_copy(rig, monkeypatch)
-    if not is_rolled_back:
-        monkeypatch.undo()
-    await rig.ship(OLD)
-    assert await requests_billed(rig) == 2
-
-
-async def test_a_settler_that_wakes_after_the_drop_does_not_count_a_carried_verdict(rig):
-    await rig.mark(NOON_MS + 120_000, ("a", "b"))
-    await rig.ship(opened(request(1)), OLD)
-    await rig.settle(paused := rig.runner(max_held=0))
     rig.store.wanted_through[0] = rig.store.end(0)
     await rig.settle()
     rig.drop_released()
-    await rig.settle(paused)
+    monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
+    monkeypatch.setattr(OpenPage, "from_store", lambda page: OpenPage(*astuple(page)[:6]))
+
+
+async def test_a_rollback_bills_no_dropped_request_of_a_carried_page_again(rig, monkeypatch):
+    await roll_back_after_carrying(rig, monkeypatch)
+    assert rig.store.dropped_through[0] >= rig.store.wanted_through[0]
+    await rig.ship(OLD)
     assert await requests_billed(rig) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 takes the copy for a repeat.")
+async def test_a_carried_request_is_billed_after_a_rollback(rig, monkeypatch):
+    await roll_back_after_carrying(rig, monkeypatch)
+    await rig.ship(ended(request(1), leg=7, rank=1))
+    assert await requests_billed(rig) == 2
 
 
 async def test_a_new_request_is_billed_just_after_a_recount_began(rig):

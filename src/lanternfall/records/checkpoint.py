@@ -20,24 +20,14 @@ class OpenPage(Struct, array_like=True, gc=False):
     carried_ms: int = 0  # When its pending facts were last carried. That too sets `begun_ms`.
     # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
     reopened_ms: int = 0
-    oldest_carried_ms: int = FOREVER_MS  # The first arrival among the requests that were carried.
-    exact_ms: tuple[int, int] | None = None  # Only while stored: `whole_since_ms` and `begun_ms`.
+    # Only e4f938ee wrote these two. It lowered `whole_since_ms` and `begun_ms`, and kept the true ones here.
+    oldest_carried_ms: int = FOREVER_MS
+    exact_ms: tuple[int, int] | None = None
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""
         is_cut = dropped_through >= self.first_sequence
         return max(self.whole_since_ms, min(since_ms, max(self.begun_ms, self.reopened_ms if is_cut else 0)))
-
-    def to_store(self) -> "OpenPage":
-        """The last release cannot tell a carried fact from a repeat, so the times that it reads must admit them."""
-        if self.oldest_carried_ms == FOREVER_MS:
-            return replace(self)
-        return replace(
-            self,
-            whole_since_ms=min(self.whole_since_ms, self.oldest_carried_ms),
-            begun_ms=min(self.begun_ms, self.oldest_carried_ms),
-            exact_ms=(self.whole_since_ms, self.begun_ms),
-        )
 
     def from_store(self) -> "OpenPage":
         whole_since_ms, begun_ms = self.exact_ms or (self.whole_since_ms, self.begun_ms)

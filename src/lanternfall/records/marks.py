@@ -148,11 +148,6 @@ class Coverage:
         """Returns the moment after which verdicts wait for that trio."""
         return min([self.reached_ms(trio), *self.awaited_since_ms(trio).values()])
 
-    def absences_ms(self, before_ms: int) -> list[int]:
-        """Returns when each recorder last marked, of those that have not since that time."""
-        last = {(mark.trio, mark.recorder): mark for mark in sorted(self.marks, key=lambda mark: mark.key)}
-        return [mark.through_ms for mark in last.values() if mark.trio and mark.through_ms < before_ms]
-
     def void(self) -> None:
         """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.
 

@@ -126,7 +126,7 @@ class Settler:
         return Checkpoint(
             through=self.through,
             coverage=self.coverage.state(),
-            open_pages={number: page.to_store() for number, page in self.open_pages.items()},
+            open_pages={number: replace(page) for number, page in self.open_pages.items()},
             patient_until_ms=self._patient_until_ms,
             credits=dict(self._waivers.credits.shares),
             repeats=self._waivers.repeats.copy(),
@@ -230,9 +230,8 @@ class Settler:
                     self._waivers.claim(claim)
             else:
                 for verdict in self._file_verdicts(page, entry.body):
-                    if not verdict.is_carried:
-                        self.uncounted.append((entry.sequence, verdict))
-                        self._waivers.count(verdict)
+                    self.uncounted.append((entry.sequence, verdict))
+                    self._waivers.count(verdict)
             self._schedulers.note(entry.page, page.accepted_ms, self.through, self.now_ms)
             self._note_change(entry.page, page)
         self.through = entry.sequence
@@ -332,26 +331,7 @@ class Settler:
         page = self._pages[number]
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
         legs = [leg for each in requests for leg in legs_of(map(_decode_fact, each.facts))]
-        if legs:
-            self.open_pages[number].oldest_carried_ms = min(leg.request.arrived_ms for leg in legs)
         return [replace(leg, carried_through=self.through) for leg in legs]
-
-    def verdicts_to_carry(self, entries: list[Entry]) -> list[Verdict]:
-        """Returns those of a page whose facts may lie on an absent recorder's disk.
-
-        The last release admits such facts to a carried page, and only a verdict keeps it from billing them again.
-        """
-        firsts = {each.id: each for entry in reversed(entries) for each in decode_verdicts(entry.body)}
-        absences_ms = self.coverage.absences_ms(self.now_ms - _MARKS_LAG_MS)
-        return [
-            replace(verdict, is_carried=True)
-            for verdict in firsts.values()
-            if any(
-                leg.opened_ms - _MARKS_LAG_MS < at_ms < leg.at_ms + _MARKS_LAG_MS
-                for leg in decode_facts(verdict.legs)
-                for at_ms in absences_ms
-            )
-        ]
 
     def note_carried(self, number: int, sequence: int) -> None:
         """Takes the last entry of the copies. None may have been applied since `facts_to_carry`."""
@@ -416,7 +396,6 @@ class Settler:
                 written_through=known.written_through if known else 0,
                 begun_ms=page.begun_ms,
                 carried_ms=page.carried_ms,
-                oldest_carried_ms=known.oldest_carried_ms if known else FOREVER_MS,
                 reopened_ms=known.reopened_ms if known else self._horizons[-1].begun_ms + 1,
             )
         else:

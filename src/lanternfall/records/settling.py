@@ -294,8 +294,6 @@ class PartitionRunner:
             if settler.lacks(page):
                 await self._load(settler, page)
             if facts := settler.facts_to_carry(page):
-                verdicts = await self._log.read_page(Kind.VERDICTS, page, through=settler.through)
-                await append_verdicts(self._log, page, settler.verdicts_to_carry(verdicts.entries))
                 packed = (PackedFact(each.request.id, page, pack(each)) for each in facts)
                 settler.note_carried(page, await Shipper(self._log).ship(packed))
 

@@ -46,7 +46,6 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=
     )
     is_free: bool = False  # It is waived at no cost to its tenant's credit.
     is_refused: bool = False  # It got no `200`, so no total counts it.
-    is_carried: bool = False  # It is a copy of a first verdict, which has been counted.
 
 
 decode_verdicts = msgspec.msgpack.Decoder(list[Verdict]).decode
