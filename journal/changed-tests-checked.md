@@ -432,10 +432,19 @@ These were found looser by earlier readers. The new cases passed while their pro
 | Test | What was restored |
 |---|---|
 | `test_flex.py` | `test_flex_waits.py` has its old times in virtual time, and the client's default timeouts on the steady clock |
-| `test_nginx.py` | The deadline of 3 s, beside 30 s. A call that took over 1.5 s starts the count of four again |
+| `test_nginx.py` | The deadline of 3 s, beside 30 s. With 3 s, a call that took over 1.5 s is not judged |
 | `test_true_outcomes.py` | A reply that ends as a cut begins, and a store that leaves during a request or as it ends |
 | `test_two_completions.py` | A receipt that may arrive apart from its completion |
 | `test_cache_hits.py` | A first connection that is still open. The resume must report the billed hit, or none |
 | `test_slow_links.py` | The default timeouts and the short deadline. **That case still failed,** and came back as an expected failure |
 | `test_departures.py` | A pod that returns at once. **That case failed,** and came back as an expected failure |
 | `test_repeated_commands.py` | Another customer gets a new id, live |
+
+Another model then read that reader's own changes.
+
+| Change | Verdict |
+|---|---|
+| `test_nginx.py` forgot earlier answers after a slow one, and had lost its dead scheduler with 30 s | Both are mended |
+| The check of upheavals compared no answer after a restore from a backup, and let any request expire after a trim | Mended: every verdict that the store kept must be answered as before |
+| [The steadier tests](tests-on-starved-cores.md) | **Looser, live:** a transport need only be chosen once, the steady clock can hide the emulator's own stall, two tests have 900 s, and no probe fetches an ending that is both new and nearly due |
+| `test_slow_links.py`, after the fix for its restored case | **Looser** than that case, since it checks a sum of waits and not an upload |

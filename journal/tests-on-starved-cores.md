@@ -15,6 +15,8 @@ The live audit judges times of half a second, so it needs a core when it asks fo
 once and failed once, when the auditor sent a resume 0.6 s late and then gave it up. Paused for 50%, in stalls of 0.3 s on average, it broke five checks, and the auditor itself heard nothing for 43 s.
 Only more excuses would let that pass, so it still runs alone there.
 
+On 32 cores, while 19 other workers started clusters, it measured a stall of 0.65 s among its probes. So it now runs later, beside the simulated tests, and alone unless three cores are spare.
+
 The soak of bad input passed eight times of eight on those two cores, so it no longer runs alone.
 
 ## The run that was cut off at 100%

@@ -19,14 +19,14 @@ _MAX_WORKERS = 20  # With more, the run would still last as long as its longest 
 _WORKER_BYTES = 1.5e9  # With a cluster.
 # Fixtures that are clusters, whose users go to one worker so that it starts once.
 _SHARED = ("cluster", "frontends")
-# Their live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
-_BUSIEST = ("test_rollout.py", "test_audit.py")
-# On so few cores, the live audit runs with no other test, since its probes allow a resume only half a second.
-_FEW_CORES, _ALONE = 3, ("test_audit.py",)
+# Its live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
+_BUSIEST = "test_rollout.py"
+# The live audit allows a resume half a second, and clusters that start beside it can stall it for longer. So it
+# runs among the simulated tests, on three cores that no worker needs. With fewer cores than that, it runs alone.
+_AUDIT, _CORES_FOR_ALL = "test_audit.py", _MAX_WORKERS + 3
 _EXITS_WITHIN_S = 120
 _LONGEST = (
     "test_rollout.py",
-    "test_audit.py",
     "test_frozen_state.py",
     "test_last_copies.py",
     "test_empty_logs.py",
@@ -62,7 +62,7 @@ def pytest_xdist_auto_num_workers() -> int:
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     def turn(item: pytest.Function) -> tuple[bool, int]:
         name = item.path.name
-        if not item.get_closest_marker("live"):
+        if name == _AUDIT or not item.get_closest_marker("live"):
             return True, 0
         if "cluster" in item.fixturenames:
             return False, -1
@@ -76,7 +76,7 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
         ):  # Copies of one state have one secret and one set of ports.
             name = item.callspec.params["name"]
             item.add_marker(pytest.mark.xdist_group("bare" if "bare" in name else name))
-        elif item.path.name in _BUSIEST and item.get_closest_marker("live"):
+        elif item.path.name == _BUSIEST and item.get_closest_marker("live"):
             item.add_marker(pytest.mark.xdist_group("busiest"))
     items.sort(key=turn)
 
@@ -86,9 +86,9 @@ def pytest_runtest_protocol(
     item: pytest.Item, nextitem: pytest.Item | None
 ) -> Generator[None, object, object]:
     item.stash[NEXT_TEST] = nextitem
-    if usable_cores() > _FEW_CORES or not hasattr(item.config, "workerinput"):
+    if usable_cores() >= _CORES_FOR_ALL or not hasattr(item.config, "workerinput"):
         return (yield)
-    runs_alone = item.path.name in _ALONE and item.get_closest_marker("live")
+    runs_alone = item.path.name == _AUDIT and item.get_closest_marker("live")
     run = Path(item.config.option.basetemp).parent
     with (run / "cores.lock").open("a") as cores:
         with (run / "queue.lock").open("a") as queue:  # Or others would keep overtaking one that runs alone.
@@ -98,6 +98,7 @@ def pytest_runtest_protocol(
 
 
 @pytest.hookimpl(trylast=True)  # After pytest has turned its own fault handler off.
-def pytest_unconfigure() -> None:
+def pytest_unconfigure(config: pytest.Config) -> None:
     """No test's time limit covers the exit. If a thread that a test left holds that up, this says which."""
-    faulthandler.dump_traceback_later(_EXITS_WITHIN_S, file=sys.__stderr__ or 2)
+    if not hasattr(config, "workerinput"):  # A worker that has finished waits for the others.
+        faulthandler.dump_traceback_later(_EXITS_WITHIN_S, file=sys.__stderr__ or 2)

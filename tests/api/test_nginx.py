@@ -118,10 +118,11 @@ async def test_behind_it_silent_requests_that_time_out_fail_nobody_else(rig, tmp
 
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
 @pytest.mark.parametrize(
-    ("fault", "deadline_ms"), [("silent", 3000), ("silent", 30_000), ("silent", None), ("dead", 3000)]
+    ("fault", "deadline_ms"),
+    [("silent", 3000), ("silent", 30_000), ("silent", None), ("dead", 3000), ("dead", 30_000)],
 )
 async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(rig, tmp_path, fault, deadline_ms):
-    site, answers = await rig.start(), []
+    site, answers, wanted = await rig.start(), [], 4
     headers = {"Authorization": "Bearer ada"} | ({"X-Deadline-Ms": str(deadline_ms)} if deadline_ms else {})
     with socket.socket() as other, socket.socket() as filler:
         other.bind(("127.0.0.1", 0))
@@ -130,11 +131,12 @@ async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(rig, tmp
             filler.connect(other.getsockname())
         away = replace(site, url=f"http://127.0.0.1:{other.getsockname()[1]}")
         async with front(tmp_path, [site, away]) as nginx, asyncio.timeout(120):
-            while len(answers) < 4:
+            while len(answers) < wanted:
                 url = f"{nginx.url}/v1/completions"
                 answers.append(await nginx.http.post(url, json=completion(), headers=headers))
                 if deadline_ms == 3000 and answers[-1].elapsed.total_seconds() > 1.5:
-                    answers.clear()  # The machine took half of its time, so it may rightly have failed.
+                    answers.pop()  # The machine took half of its time, so it may rightly have failed.
+                    wanted = len(answers) + 4
     assert {answer.status_code for answer in answers} == {200}
     if deadline_ms and fault == "silent":
         assert min(int(answer.headers["x-deadline-ms"]) for answer in answers) <= deadline_ms - 300

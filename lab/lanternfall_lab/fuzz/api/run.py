@@ -311,14 +311,15 @@ async def check_upheaval(
 ) -> list[str]:
     """No final answer may change unless the store has lost it, and a new request must be billed once."""
     report.seen[upheaval.value] += 1
-    await befall(world, upheaval, backup, rng, report.faults)
+    in_store = await befall(world, upheaval, backup, rng, report.faults)
     breaches = await _check_service(world, rng, _CLIENTS + 1)
     await asyncio.sleep(_SHIPPED_WITHIN_S)
-    kept = {} if upheaval is Upheaval.RESTORE_BACKUP else {final["id"]: final for final in earlier}
+    is_rolled_back = upheaval is Upheaval.RESTORE_BACKUP
+    kept = {final["id"]: final for final in earlier if final["id"] in in_store or not is_rolled_back}
     found = await asyncio.gather(*(look_up(world, rng, each["id"], each["tenant"]) for each in kept.values()))
     for final, now in zip(kept.values(), found, strict=True):
         has_expired = now and now.status == 404 and now.answer["error"]["code"] == "request_expired"
-        if has_expired and upheaval is Upheaval.TRIM:
+        if has_expired and upheaval is Upheaval.TRIM and final["id"] not in in_store:
             report.seen["expired"] += 1
         elif not now or now.answer != final:
             breaches.append(f"changed: after the upheaval, {final} became {now and now.answer}")

@@ -7,6 +7,7 @@ from random import Random
 
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.log import PARTITIONS, Entry, Kind, partition_of
+from lanternfall.records.verdicts import decode_verdicts
 from lanternfall.runtime.archive import LEAP
 from lanternfall_lab.fuzz.api.world import World
 
@@ -34,8 +35,11 @@ async def back_up(world: World, after_s: float) -> Backup:
     return Backup(world)
 
 
-async def befall(world: World, upheaval: Upheaval, backup: Backup, rng: Random, log: list[str]) -> None:
-    """Every node is down meanwhile. One that returns on an earlier disk ships its old facts again."""
+async def befall(world: World, upheaval: Upheaval, backup: Backup, rng: Random, log: list[str]) -> set[str]:
+    """Returns the requests whose verdicts the store has kept.
+
+    Every node is down meanwhile. One that returns on an earlier disk ships its old facts again.
+    """
     names = world.named("scheduler", "link", "controller", "decode")
     log.append(f"{world.clock.now_s:7.3f} s  kills every node, and {upheaval.value}")
     for name in names:
@@ -49,9 +53,12 @@ async def befall(world: World, upheaval: Upheaval, backup: Backup, rng: Random, 
         if upheaval is Upheaval.LOSE_DISKS or rng.random() < 0.3:
             files = world.disks[name].files = rng.choice((backup.files.get(name, {}), {}))
             log.append(f"{world.clock.now_s:7.3f} s  {name} has an {'earlier' if files else 'empty'} disk")
+    pages = (entries for (kind, _), entries in world.store.pages.items() if kind is Kind.VERDICTS)
+    kept = {verdict.id for entries in pages for entry in entries for verdict in decode_verdicts(entry.body)}
     await asyncio.sleep(rng.uniform(*_DOWN_S))
     await asyncio.gather(*map(world.restart, names))
     await asyncio.sleep(_HEALS_S)
+    return kept
 
 
 def _trim(world: World) -> None:
