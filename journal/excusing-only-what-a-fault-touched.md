@@ -78,6 +78,6 @@ The aim was 5,000 new seeds of each campaign on nearly final code. The machine w
 | Through the API | `09f626cd`, before the fixes | 2,000 from 200001000 | 77 |
 | The same | About `4667c3b0`, with the allowances that were taken back | 1,300 from 200010000 | One fault while trios changed, and two where the simulated socket misdated a deadline, which is mended |
 | The same | About `9ae9aacc`, with none | 624 from 210000000 | Two faults while trios changed, two stops on a bad disk, and [one new bug](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md) |
-| Of the cores | About `09f626cd` | 4,000 from 200000000 | Two of the returning client, one recovery that is now fixed, and [one open bug](bugs/bug-unheard-cell-hides-its-model.md) |
+| Of the cores | About `09f626cd` | 4,000 from 200000000 | Two of the returning client, one recovery that is now fixed, and [one bug in cells](bugs/bug-cut-between-schedulers-hides-a-cell.md) |
 | The same | About `babc0aa2`, with the client that avoided a scheduler | 1,500 from 200004000 | None |
 | The same | About `9ae9aacc` | 800 from 210000000 | None |

@@ -14,4 +14,4 @@
 
 **Cost.** Light tenants make more offers in an overload, and some are served a second late.
 
-**What is left.** Tenants whose long replies together fill the pods [still shut a light one out](bug-a-flood-keeps-its-streams.md). A38 also said that conversations which have lost their context are refused turn after turn in an overload. That is the documented choice of shedding, which drops the costliest requests first.
+**Since then** [room is kept](bug-a-flood-keeps-its-streams.md) from tenants whose long replies together fill the pods, too. A38 also said that conversations which have lost their context are refused turn after turn in an overload. That is the documented choice of shedding, which drops the costliest requests first.

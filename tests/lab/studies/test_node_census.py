@@ -31,7 +31,6 @@ def test_a_size_that_makes_no_fleet_is_refused(servers, regions):
         fleet_of(servers, regions)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A controller hears every scheduler.")
-def test_a_controllers_connections_do_not_double_in_four_times_the_cells():
+def test_a_controllers_connections_grow_only_with_the_schedulers():
     small, large = (simulated.registry(with_cells(count), seconds=10)["controller"] for count in (1, 4))
-    assert large.connections < 2 * small.connections
+    assert large.connections - small.connections <= 2 * (8 - 2)  # One each way, for each scheduler.

@@ -112,6 +112,8 @@ class Fairness:
             float, {t: n * _FAIRNESS_DECAY for t, n in self._asked_tokens.items() if n > 1}
         )
         self._all_asked_tokens = sum(self._asked_tokens.values())
+        if self._heaviest not in self._asked_tokens:
+            self._heaviest = ""
         self._mean_cold_tokens = {t: n for t, n in self._mean_cold_tokens.items() if t in self._asked_tokens}
         self._asked = self._refused = self._stranded = 0
 
