@@ -8,6 +8,7 @@ import time
 from contextlib import ExitStack, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import httpx2
 import pytest
@@ -177,7 +178,7 @@ def test_when_an_address_stands_in_for_its_name(dns, monkeypatch, is_slow, outco
 
     async def probe(outcome):
         request = httpx2.Request("GET", "http://a.test", extensions={"trace": lambda *_: asyncio.sleep(0)})
-        trace = slow_names.spared(request, is_probe=True).extensions["trace"]
+        trace = slow_names.spared(request).extensions["trace"]
         await trace("connection.connect_tcp.started", info := {"host": "a.test", "port": 80})
         await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
         step = (
@@ -203,3 +204,25 @@ def test_a_scheduler_whose_round_trip_is_over_a_second_is_found():
     transport = ResumingTransport(["http://a", "http://b"], inner=httpx2.MockTransport(far_away))
     with httpx2.Client(transport=transport) as http:
         http.post("http://a/v1/completions", json={})
+
+
+def test_an_unanswered_name_has_one_look_up_at_a_time_and_none_on_the_event_loop(port, monkeypatch):
+    async def ask():
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", on_loop)
+        async with connect_async([f"http://a.test:{port}"], "key") as client:
+            calls = [
+                client.chat.completions.create(**CALL, stream=True, extra_headers={"X-Deadline-Ms": "4000"})
+                for _ in range(5)
+            ]
+            await asyncio.gather(*calls, return_exceptions=True)
+        is_over.set()
+
+    def look_up(host, *_, **__):
+        asked.append(host)
+        is_over.wait(60)
+        raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+
+    on_loop, asked, is_over = AsyncMock(side_effect=socket.gaierror), [], threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    asyncio.run(ask())
+    assert (asked, on_loop.call_count) == (["a.test"], 0)  # uvloop runs only two at a time.

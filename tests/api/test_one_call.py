@@ -427,6 +427,15 @@ async def test_a_whole_reply_outwaits_a_proxy_that_passes_on_only_the_headers_un
     assert proxy.posts <= 2
 
 
+@pytest.mark.parametrize("stream", [True, False])
+@pytest.mark.parametrize("first_prompt", [ASK["prompt"], [4, 5]])
+async def test_a_retry_count_that_a_gateway_passes_on_resumes_no_earlier_call(site, stream, first_prompt):
+    ask = ASK | {"stream": stream}
+    first = await call_async([site.url], ask | {"prompt": first_prompt})
+    second = await call_async([site.url], ask | {"extra_headers": {"x-stainless-retry-count": "1"}})
+    assert text_of(second) == REPLY and second[0].id != first[0].id
+
+
 @pytest.mark.parametrize("headers", [{"X-May-Defer": "1"}, {"X-Deadline-Ms": "900000"}])
 def test_behind_a_proxy_a_stream_that_may_be_deferred_is_given_a_minute(headers):
     body, endpoints = {"stream": True, "service_tier": "flex"}, Endpoints.of(["http://a"], Random(0))

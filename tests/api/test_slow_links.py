@@ -131,6 +131,13 @@ def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, m
     assert len(uploads) == 1
 
 
+def test_so_it_is_though_it_takes_over_half_of_its_deadline(serve, monkeypatch):
+    monkeypatch.setattr(Wire, "sending", lambda self: None)
+    url = serve(reading(uploads := [], 36_000), DIRECT)
+    assert last_status(False, [url], post(url, stream=False, deadline_ms=10_000)) == 400
+    assert len(uploads) == 1
+
+
 def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(monkeypatch):
     def answer_probe(endpoint):
         endpoint.probed_s, endpoint.sends_early_heartbeats = now_s, True

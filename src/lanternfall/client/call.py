@@ -490,14 +490,14 @@ class Journey:
             self._raise_by_s += more_s
 
     def stream_of(self, events: httpx2.SyncByteStream | httpx2.AsyncByteStream) -> httpx2.Response:
+        self._call.fingerprint = None
         return httpx2.Response(200, headers=self._call.headers, stream=events)
 
     def whole_of(self, events: bytes) -> httpx2.Response:
         """The answer to a call that is not streamed. The last event with a status has it."""
-        fields = next(
-            (each for each in map(fields_of, events.split(b"\n\n")[::-1]) if ends_whole(each)), None
-        )
-        fields = fields or fields_of(refusal_event("it ended with no reply"))
+        endings = [each for each in map(fields_of, events.split(b"\n\n")) if ends_whole(each)]
+        fields = endings[-1] if endings else fields_of(refusal_event("it ended with no reply"))
+        self._call.fingerprint = None
         return json_answer(int(fields.get(b"status", 504)), fields[b"data"], self._call.headers)
 
     def leave_reads_untimed(self) -> None:

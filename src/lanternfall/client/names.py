@@ -100,17 +100,26 @@ def _look_up(host: str, port: int, wait_s: float) -> list[str]:
 
 @dataclass
 class _LookUp:
-    task: asyncio.Task[None] | None = None
+    task: asyncio.Task[list[str]] | None = None
     addresses: list[str] = field(default_factory=list)
     until_s: float = math.inf
 
-    def ask(self, name: tuple[str, int]) -> None:
+    def ask(self, name: tuple[str, int]) -> asyncio.Task[list[str]]:
         if not self.task or self.task.done():
             self.task = asyncio.create_task(_keep_if_slow(name, self))
+        return self.task
+
+    async def host_for(self, name: tuple[str, int], within_s: float | None) -> str:
+        """The library can be given only one address, so a name with several is left to it."""
+        task = self.ask(name)
+        await asyncio.wait([task], timeout=within_s)
+        if not task.done() or task.cancelled() or not (found := task.result()):
+            raise httpx2.ConnectTimeout(f"time ran out while {name[0]} was being looked up")
+        return found[0] if len(found) == 1 else name[0]
 
 
 class SlowNames:
-    """For asyncio. A probe also looks its name up apart, where the probe's timeout cannot cut that off.
+    """For asyncio. Connections to a name share one look-up, which their timeouts cannot cut off.
 
     If the answer is slow, and nothing has connected by that name meanwhile, connections go straight to its
     addresses for a while: to each in turn, until it fails. One that accepts and is then silent keeps a later turn.
@@ -119,7 +128,7 @@ class SlowNames:
     def __init__(self) -> None:
         self._look_ups: dict[tuple[str, int], _LookUp] = {}
 
-    def spared(self, request: httpx2.Request, *, is_probe: bool = False) -> httpx2.Request:
+    def spared(self, request: httpx2.Request) -> httpx2.Request:
         """For a request that has been tapped."""
         theirs, name, address = request.extensions["trace"], ("", 0), None
 
@@ -127,10 +136,16 @@ class SlowNames:
             nonlocal name, address
             if event.endswith("connect_tcp.started"):
                 name = info["host"], info["port"]
-                address = self._address_of(name, may_ask=is_probe)
-                info["host"] = address or info["host"]
+                if address := self._address_of(name):
+                    info["host"] = address
+                elif not is_address(name[0]):
+                    look_up = self._look_ups.setdefault(name, _LookUp())
+                    info["host"] = await look_up.host_for(name, info.get("timeout"))
+                    address = None if info["host"] == name[0] else info["host"]
+                    if wire := current_wire():
+                        info["timeout"] = wire.limit_s(info.get("timeout"))
             elif event.endswith("connect_tcp.complete") and not address:
-                self._forget(name)
+                self._look_ups.get(name, _LookUp()).addresses.clear()
             # At any step, since a frozen scheduler's kernel still accepts.
             elif event.endswith(".failed") and isinstance(info["exception"], Exception):
                 known = self._look_ups.get(name)
@@ -145,30 +160,27 @@ class SlowNames:
         return request
 
     def close(self) -> None:
-        for name in list(self._look_ups):
-            self._forget(name)
+        for known in self._look_ups.values():
+            if known.task:
+                known.task.cancel()
 
-    def _address_of(self, name: tuple[str, int], *, may_ask: bool) -> str | None:
+    def _address_of(self, name: tuple[str, int]) -> str | None:
         known = self._look_ups.get(name)
-        if known and known.addresses and monotonic() < known.until_s:
-            return known.addresses[0]
-        if may_ask and not is_address(name[0]):
-            self._look_ups.setdefault(name, _LookUp()).ask(name)
-        return None
-
-    def _forget(self, name: tuple[str, int]) -> None:
-        if (known := self._look_ups.pop(name, None)) and known.task:
-            known.task.cancel()
+        return known.addresses[0] if known and known.addresses and monotonic() < known.until_s else None
 
 
-async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> None:
-    began_s = monotonic()
-    with suppress(Exception):
-        found = await asyncio.get_running_loop().getaddrinfo(*name, type=socket.SOCK_STREAM)
-        kept = addresses_in(found) if monotonic() - began_s > _SLOW_LOOK_UP_S else []
+async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> list[str]:
+    """After a quick failure it returns the name, for the library to fail on, or to look up in its own way."""
+    began_s, found = monotonic(), []
+    with suppress(Exception):  # Not by the event loop, since uvloop runs only two look-ups at a time.
+        found = addresses_in(await asyncio.to_thread(socket.getaddrinfo, *name, type=socket.SOCK_STREAM))
+    is_slow = monotonic() - began_s > _SLOW_LOOK_UP_S
+    if found:
+        kept = found if is_slow else []
         tried = [address for address in look_up.addresses if address in kept]  # The last to fail is last.
         look_up.addresses = [address for address in kept if address not in tried] + tried
         look_up.until_s = monotonic() + _KEPT_S
+    return found if found or is_slow else [name[0]]
 
 
 def addresses_in(found: Sequence[tuple[Any, ...]]) -> list[str]:

@@ -23,6 +23,7 @@ class Call:
     """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
 
     began_s: float
+    fingerprint: int | None = None  # Of its request. None once the SDK has a reply, and so will not retry.
     key: str = field(default_factory=lambda: secrets.token_hex(16))
     retries: int = 0
     unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
@@ -39,11 +40,13 @@ _call: ContextVar[Call] = ContextVar("call")
 
 
 def call_of(request: httpx2.Request) -> Call:
-    call = _call.get(None)
-    if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
+    """The count alone proves nothing, since a gateway may pass on its own caller's."""
+    call, count = _call.get(None), request.headers.get("x-stainless-retry-count")
+    fingerprint = hash((request.url, request.content))
+    if call and call.fingerprint == fingerprint and count == str(call.retries + 1):
         call.retries += 1
     else:
-        _call.set(call := Call(monotonic()))
+        _call.set(call := Call(monotonic(), fingerprint))
     return call
 
 

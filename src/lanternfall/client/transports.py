@@ -255,7 +255,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
                 self._watch_for_pauses()
                 sent_s = monotonic()
                 try:
-                    request = self._names.spared(tapped_async(probe_request(endpoint)), is_probe=True)
+                    request = self._names.spared(tapped_async(probe_request(endpoint)))
                     response = await self._inner.handle_async_request(request)
                     await response.aread()
                     return note_probe(endpoint, response, sent_s)
