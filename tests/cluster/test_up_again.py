@@ -150,3 +150,13 @@ def test_a_command_goes_by_the_digest_that_an_earlier_release_gave_the_file():
     assert publishing._with_its_basis(msgspec.msgpack.encode(stored)).layout.basis == layout.settings_basis
     del (file := stored["layout"]["fleet"])["pod_doors"]
     assert publishing._with_its_basis(msgspec.msgpack.encode(stored)).layout.basis == digest(file)
+
+
+@pytest.mark.live
+def test_a_second_up_starts_its_pods_for_the_models_that_were_published(start_cluster):
+    cluster = start_cluster(FLEET)
+    (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(replace(FLEET, model="new")))
+    serve.publish(str(path), state=cluster.state)
+    cluster.stop()
+    books = (start_cluster(FLEET, cluster.state).state / "world/cloud.json").read_text()
+    assert '"new"' in books and '"lanternfall"' not in books

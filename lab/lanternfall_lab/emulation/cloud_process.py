@@ -11,6 +11,7 @@ from random import Random
 
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
 from lanternfall.cluster.local.layout import PodOrder, Setup
+from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.protocol.sizing import Drain, PodRole
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import read_if_present, write_if_room
@@ -33,7 +34,7 @@ class CloudProcess:
         books = setup.directory("world") / "cloud.json"
         saved = read_if_present(books)
         self._cloud = Cloud(
-            setup.layout.fleet,
+            fleet_in_force(setup),
             self,
             time.time,
             Random(),
