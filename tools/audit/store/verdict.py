@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -11,8 +11,13 @@ from typing import get_args
 
 from nats.errors import Error as NatsError
 
+from lanternfall.cluster.store.archive.parquet import read_messages
+from lanternfall.cluster.store.archive.shelf import FOLDER, Shelf
+from lanternfall.cluster.store.disk import store_id, streams_in
+from lanternfall.cluster.store.replicas import read_limits
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
+from lanternfall.runtime.archive import LiveLog, LogReader
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
@@ -21,7 +26,8 @@ from tools.audit.store.history import History, WriteKind, marks_in
 _BATCH, _IN_FLIGHT = 500, 30
 
 
-_STREAMS = [TABLE, USAGE_TABLE, *map(stream_name, range(PARTITIONS))]
+_LOGS = list(map(stream_name, range(PARTITIONS)))
+_STREAMS = [TABLE, USAGE_TABLE, *_LOGS]
 
 
 def stale_reads(history: History) -> list[str]:
@@ -73,12 +79,16 @@ async def _lost(connections: Sequence[StoreConnection], disks: Sequence[Path], h
     for node, (connection, disk) in enumerate(zip(connections, disks, strict=True)):
         try:
             served = await asyncio.gather(*(_read(connection, stream) for stream in _STREAMS))
+            restored = await asyncio.gather(*(_read_restored(connection, stream) for stream in _LOGS))
         except (StoreAway, NatsError, OSError):
             return [f"stuck: node {node} cannot be read"]
         # Any replica may answer a read, so its own files are searched too.
         stored = (marks_in(path.read_bytes()) for path in (disk / "jetstream/$G").rglob("*.blk"))
         try:
-            found = {"served by": set().union(*served), "stored at": set().union(*stored)}
+            found = {
+                "served by": set().union(*served, *restored),
+                "stored at": set().union(*stored, *_restored_at(disk)),
+            }
         except FileNotFoundError:
             return [f"stuck: node {node}'s files keep changing"]
         for place, numbers in found.items():
@@ -86,6 +96,23 @@ async def _lost(connections: Sequence[StoreConnection], disks: Sequence[Path], h
                 kinds = dict(Counter(history.writes[number].kind for number in missing))
                 complaints.append(f"lost: {kinds} not {place} node {node}, from write {min(missing)}")
     return complaints
+
+
+async def _read_restored(connection: StoreConnection, stream: str) -> set[int]:
+    """A store that has restored itself serves the messages from before that out of its archive."""
+    state = await LiveLog(connection, stream).state()
+    if state.origin >= (first := state.config["first_seq"]):
+        return set()
+    batch = await LogReader(connection, stream).read_all(through=first - 1)
+    return set().union(*(marks_in(each.subject.encode() + each.body) for each in batch.messages))
+
+
+def _restored_at(disk: Path) -> Iterator[set[int]]:
+    for stream in streams_in(disk):
+        shelf, first = Shelf(disk / FOLDER / store_id(disk) / stream.name), read_limits(stream).first_seq
+        for span in shelf.files if stream.name in _LOGS else ():
+            for each in read_messages(shelf.path(span)) if span.last < first else ():
+                yield marks_in(each.subject.encode() + each.body)
 
 
 async def _read(connection: StoreConnection, stream: str) -> set[int]:
