@@ -14,7 +14,8 @@ So a node does not stop for a model that was published with no knowledge of its 
 
 The same holds for another version of a later model. Each greeting carries a mark of what the node means by each name, and nodes that differ refuse each other.
 A greeting has room for 24 names, and those of earlier releases have none. A node that cannot rule out a peer of the other version therefore stops, as before.
-`tests/cluster/test_after_a_restore.py` shows it.
+A pod that had heard no publication since its start still stopped, which left its scheduler with `no_pods`. It cannot tell whether it was known, so it now waits too.
+`tests/cluster/test_after_a_restore.py` shows both.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it has the new store.
 

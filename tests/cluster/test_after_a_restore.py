@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import StoreAccess, retry_in_store
-from lanternfall.cluster.settings.order import marked_as_restored
+from lanternfall.cluster.settings.order import SETTINGS_KEY, marked_as_restored
 from lanternfall.config.loader import with_models
 from lanternfall.config.settings import Settings, digest
 from lanternfall.runtime.store import Table
@@ -39,11 +39,21 @@ async def test_a_publication_that_a_start_has_kept_outlasts_an_upgrade(tmp_path)
     assert (await following.start_up(tmp_path, table)).takes("guest")
 
 
+async def test_a_pod_that_has_only_its_bootstrap_outlives_another_model_that_nobody_serves(tmp_path):
+    table = following.FakeTable(following.settings(3, "first", history=(2,), model_digest="another"), 1)
+    await (pod := following.Follower(tmp_path, table, "pod", "decode", serial=2)).settings.catch_up()
+    assert pod.settings.status().refusal and not pod.is_outdated
+
+
 @pytest.mark.live
 @pytest.mark.parametrize("is_undone", [False, True])
 def test_a_node_outlives_another_second_model_and_never_speaks_to_a_node_that_has_it(bare, is_undone):
     def log_of(name):
         return (bare.folder / "logs" / f"{name}.log").read_text()
+
+    def history_in(store):
+        entry = asyncio.run(retry_in_store(store.connection(), lambda table: table.get(SETTINGS_KEY), 90))
+        return msgspec.msgpack.decode(entry.value, type=Settings).history
 
     first, second = (fleet := with_models(FLEET, 2)).models
     bare.publish(fleet)
@@ -62,9 +72,13 @@ def test_a_node_outlives_another_second_model_and_never_speaks_to_a_node_that_ha
     assert not bare.get(SCHEDULER, "/health").is_success and "stopping" not in log_of(SCHEDULER)
     bare.stop(POD)
     if is_undone:
-        store = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None).connection()
-        assert asyncio.run(retry_in_store(store, lambda _: Table(store, "members").keys(), 90))
+        store = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+        assert asyncio.run(
+            retry_in_store(store.connection(), lambda table: Table(table.connection, "members").keys(), 90)
+        )
+        replaced = history_in(store)[-1]
         assert "in force on 1 of 1" in bare.publish(fleet)
+        assert replaced in history_in(store)
         bare.node("decode", POD, "us-east")
         bare.until_healthy(SCHEDULER)
     else:

@@ -338,7 +338,9 @@ class SettingsFollower:
         is_apart = not models_agree(settings.model_digest, setup.config.model_digest)
         if redefined or is_apart:
             # Nothing could check it against this node, and its own nodes will never speak to this one.
-            if not is_unknown_to(settings, self._newest):
+            # A pod that has heard no publication since it started does not know which one it follows.
+            cannot_tell = settings.history and not (self._newest.history or setup.layout.nodes)
+            if not (cannot_tell or is_unknown_to(settings, self._newest)):
                 self._on_other_model()
             elif is_apart:
                 self._is_overtaken = partial(self._is_served, settings.model_digest)

@@ -197,6 +197,12 @@ class _Publisher:
         statuses = await statuses_of(members, self._access)
         settings = await self._successor(before, wanted, in_force, statuses, table, publication.removes_keys)
         publication.serial = settings.serial
+        if (
+            in_force != stored_settings.value
+        ):  # Or a node that has read the store's would take it for a rival.
+            replaced = _settings_in(stored_settings.value, before, self._access.secret).history[-1:]
+            *earlier, own = settings.history
+            settings = replace(settings, history=followed_by(own, earlier, *replaced))
         if not before.layout.nodes:
             bootstrap = replace(wanted, serial=settings.serial)
             if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
