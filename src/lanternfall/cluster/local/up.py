@@ -131,7 +131,6 @@ def up(
         raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
     layout = lay_out(fleet, hosts, ports.take, wire_machines)
-    layout = msgspec.structs.replace(layout, basis=layout.settings_basis)
     if api_port:
         layout = with_api_ports(layout, api_port)
         for spec in layout.nodes:
@@ -144,6 +143,9 @@ def up(
             require_capacity(state / "disks" / store.name, disk_bytes(live_bytes(fleet)))
     note_count(state, fleet.stores)
     unfinished_run = _begin_run(state, layout)
+    layout = msgspec.structs.replace(
+        layout, basis=layout.settings_basis
+    )  # Releases differ in it, but not runs.
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     launched_ms = time_ns() // 10**6 if len(hosts) == 1 else 0
