@@ -1,6 +1,6 @@
 # A23: Some of the store's traffic is not paced
 
-**Status:** partly fixed
+**Status:** fixed for answers and for large writes, and given up for small calls
 
 **Found by:** a model that read the manual
 
@@ -15,7 +15,11 @@ that takes under half of the least `rtt_ms` has crossed no link, and any other c
 A large answer can then take longer than a request's 2 s, and its repeats would never end. So after that time a client sends a ping, and waits for
 whatever is ahead of the pong, for as long as bytes keep coming.
 
-**What is left.** Calls to the store, other than records, are not paced.
+In the other direction, schedulers and commands write settings and tenants. The kernel holds each to its part of the link's spare quota.
+
+**What is left.** A process learns its quota from the store, so its first calls cannot keep to it, and any number of commands may run. Heartbeats, leases and
+a waiting store node's questions are unpaced too. All of these fit in the spare quota unless a twin is using it, which is [A24](bug-a24-more-pods-than-quotas.md).
+A client that cannot reach the pacer's port warns, and goes on unpaced, since a deployment of `4dbbd817` may have closed that port.
 
 **Test.** `tests/cluster/store/test_far_clients.py`, `test_pacer.py` and `test_earlier_lone_stores.py`.
 

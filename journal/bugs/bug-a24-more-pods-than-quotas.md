@@ -10,7 +10,7 @@
 
 **Fix.** A pod that lists more pods in its region than there are quotas shrinks its own in proportion. Refusing such pods at their registrar was rejected, since a dead pod's replacement would be refused too, and each registrar counts by itself.
 
-No fix is possible for nodes that cannot hear of each other, whether extra pods or a second pair with one name. Each sees what a lone node in a partition sees, and that one must go on sending. Nor can a process be kept from freezing between checking a credit and spending it.
+No fix is possible for nodes that cannot hear of each other, whether extra pods or a second pair with one name. Each sees what a lone node in a partition sees, and that one must go on sending. A place that each pod claimed in the store as it started would not help: a preempted pod and a cut-off one look alike, so either its place is given out twice, or no pod is ever replaced. Nor can a process be kept from freezing between checking a credit and spending it.
 
 **Test.** `tests/runtime/test_crowded_regions.py`, whose second case is expected to fail.
 

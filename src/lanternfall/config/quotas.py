@@ -86,7 +86,8 @@ class LinkQuotas:
     pods then share a part equally, and send a large message in pieces.
 
     The spare is for a node that runs twice under one name, as when a machine that was given up for dead is only cut
-    off. Nothing can tell that one to stop, and it must be free to send without the store.
+    off. Nothing can tell that one to stop, and it must be free to send without the store. It also carries calls
+    to a far store node.
     """
 
     def __init__(
@@ -117,6 +118,7 @@ class LinkQuotas:
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
         self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
         spare_quota = max(self._whole_quota_of(kind).bytes_per_s for kind in self._senders if kind != "guest")
+        self.spare_bytes_per_s = spare_quota
         self.leased_bytes_per_s = max(share - self.fixed_bytes_per_s - spare_quota, 0.0)
 
     def sender_quota(self, role: str) -> SenderQuota:
@@ -145,6 +147,19 @@ class LinkQuotas:
     def by_kind(self) -> list[tuple[float, int]]:
         """The rate and the number of each kind's quotas."""
         return [(self._quota_of(kind).bytes_per_s, count) for kind, count in self._senders.items()]
+
+
+def store_calls_bytes_per_s(fleet: Fleet) -> int:
+    """How fast one scheduler or command may write to a far store node, or 0 for no limit.
+
+    One more part of the spare quota is left for the other nodes' heartbeats and leases.
+    """
+
+    def on(link: Link) -> float:
+        region = fleet.region_named[link.source]
+        return LinkQuotas(fleet, link).spare_bytes_per_s / (region.schedulers + region.guests + 2)
+
+    return int(min(map(on, fleet.links), default=0))
 
 
 def can_be_mixed(fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]]) -> bool:

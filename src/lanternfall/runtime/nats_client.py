@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import socket
+import sys
 import time
 from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
@@ -12,15 +14,24 @@ from nats.aio.msg import Msg
 from nats.errors import TimeoutError as NatsTimeoutError
 
 _SILENCE_S, _POLL_S, _LONGEST_S = 2.0, 0.1, 120.0
+_SO_MAX_PACING_RATE = 47
 
 
 class NatsClient(Client):
     greeting = b""  # Only for a pacer.
     _heard_at_s = -math.inf  # Through a pacer: when any byte last came.
+    _calls_bytes_per_s, _sent_by_s = math.inf, -math.inf
 
     @property
     def server_name(self) -> str:
         return str(self._server_info.get("server_name", ""))
+
+    def pace_calls(self, bytes_per_s: int) -> None:
+        """Only Linux can. 0 is no limit."""
+        if bytes_per_s and sys.platform == "linux":
+            self._calls_bytes_per_s = rate = min(bytes_per_s, 2**31 - 1)
+            sock = self._transport._io_writer.get_extra_info("socket")  # type: ignore[union-attr]
+            sock.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
 
     async def request(
         self,
@@ -32,12 +43,14 @@ class NatsClient(Client):
     ) -> Msg:
         if not self.greeting:
             return await super().request(subject, payload, timeout, old_style, headers)
+        self._sent_by_s = max(self._sent_by_s, time.monotonic()) + len(payload) / self._calls_bytes_per_s
         return await self.await_answer(super().request(subject, payload, _LONGEST_S, False, headers), timeout)
 
     async def await_answer(self, waiting: Coroutine[Any, Any, Msg], within_s: float) -> Msg:
         """The time is the server's. What it has sent by then is waited for, so long as a pacer keeps sending."""
         if not self.greeting:
             return await asyncio.wait_for(waiting, within_s)
+        within_s += max(self._sent_by_s - time.monotonic(), 0)
         answer, pong = asyncio.create_task(waiting), asyncio.Future[Any]()
         try:
             if not (await asyncio.wait([answer], timeout=within_s))[0] and self._is_hearing():
@@ -79,6 +92,8 @@ class NatsClient(Client):
             return await super()._flush_pending(force_flush)
 
     async def _send_ping(self, future: asyncio.Future[Any] | None = None) -> None:
+        if time.monotonic() + _SILENCE_S < self._sent_by_s:  # It will wait behind a large call.
+            self._pings_outstanding = 0
         with _closed_as_os_error():
             await super()._send_ping(future)
 

@@ -27,6 +27,7 @@ class RelayNotice(msgspec.Struct):
 
     port: int = 0  # Of its pacer, or 0 if the fleet has no links.
     near_s: float = 0.0  # An answer that takes less has crossed none.
+    calls_bytes_per_s: int = 0
 
 
 def notice_subject(server_name: str) -> str:
@@ -37,6 +38,8 @@ def notice_subject(server_name: str) -> str:
 class Relays:
     known: Mapping[str, str] = field(default_factory=dict)  # By the address of a far store node: its pacer's.
     pace: int = _EVERY_PACE  # The one that leads to this client's region, if that is known.
+    calls_bytes_per_s: int = 0  # As in a `RelayNotice`, which replaces it.
+    writes_much: bool = True  # Only schedulers and commands write settings and tenants.
 
     @property
     def must_ask(self) -> bool:
@@ -47,18 +50,18 @@ class Relays:
         return key_for(PACER_KEY, secret).encode() + bytes([_FIRST_CLIENT_RANK + self.pace])
 
 
-async def ask_for_relay(client: NatsClient, address: str, within_s: float) -> str:
-    """Returns the address of that store node's pacer, or nothing if no link can lie between."""
+async def ask_for_relay(client: NatsClient, address: str, within_s: float) -> tuple[str, int]:
+    """Returns the address of that store node's pacer, or nothing if it is near, and the pace of calls."""
     asked_s = time.monotonic()
     try:
         reply = await client.request(notice_subject(client.server_name), b"", within_s)
     except NoRespondersError:
-        return ""
+        return "", 0
     notice = msgspec.json.decode(reply.data, type=RelayNotice)
     for pings_left in range(_PINGS, -1, -1):
         if not notice.port or time.monotonic() - asked_s < notice.near_s:
-            return ""
+            return "", 0
         if pings_left:
             asked_s = time.monotonic()
             await client.flush(round(within_s))
-    return f"{address.rpartition(':')[0]}:{notice.port}"
+    return f"{address.rpartition(':')[0]}:{notice.port}", notice.calls_bytes_per_s

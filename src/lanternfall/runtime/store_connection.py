@@ -71,6 +71,7 @@ class StoreConnection:
         self._refused_by: set[str] = set()
         self._relays, self._greeting = relays, relays.greeting(secret) if relays else b""
         self._relay = ""  # The pacer that the present connection goes through.
+        self._calls_bytes_per_s = relays.calls_bytes_per_s if relays else 0
         self._address, self._user = "", user
         self.replicas = replicas  # The fleet's count of stores. One of 0.2.0 may say fewer than there are.
         self._size = (0, 0)  # On which connection the store was asked, and how many nodes it had.
@@ -260,7 +261,7 @@ class StoreConnection:
     async def _review_relay(self, client: NatsClient) -> None:
         """The links may have changed, or a busy moment may have made a near store node seem far."""
         with suppress(OSError, NatsError):
-            relay = await ask_for_relay(client, self._address, TIMEOUT_S)
+            relay, self._calls_bytes_per_s = await ask_for_relay(client, self._address, TIMEOUT_S)
             if relay != self._relay and (other := await self._dial(self._address, relay)):
                 self._adopt(other, self._address, relay)
         stop_if_cancelled()
@@ -280,7 +281,8 @@ class StoreConnection:
         async with AsyncExitStack() as unwanted:
             unwanted.push_async_callback(_close, direct)
             with suppress(OSError, NatsError):
-                if relay := await ask_for_relay(direct, address, TIMEOUT_S):
+                relay, self._calls_bytes_per_s = await ask_for_relay(direct, address, TIMEOUT_S)
+                if relay:
                     if client := await self._dial(address, relay):
                         return client, relay
                     log.warning("the store's answers are not paced, since %s cannot be reached", relay)
@@ -318,6 +320,8 @@ class StoreConnection:
                     max_outstanding_pings=2,
                 )
             self._refused_by.discard(address)
+            if relay and self._relays and self._relays.writes_much:
+                client.pace_calls(self._calls_bytes_per_s)
             if not only_if or await only_if(client):
                 unwanted = None
         except (OSError, NatsError) as error:
@@ -338,7 +342,7 @@ class RelayedConnection(StoreConnection):
 
     def __init__(self, main: StoreConnection, secret: bytes, tls: Tls | None) -> None:
         super().__init__((), secret, main.replicas, tls, relays=main._relays)
-        self._main = main
+        self._main, self._calls_bytes_per_s = main, 0  # Records have a quota of their own.
         self.reached = main.reached
         self._main_count = 0
 

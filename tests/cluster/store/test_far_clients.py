@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import sys
 import time
 from contextlib import closing
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.cluster.store import pacer, quota
 from lanternfall.cluster.store.server import ROUTES_ABOVE
+from lanternfall.config.quotas import store_calls_bytes_per_s
 from lanternfall.runtime.relays import Relays
 from lanternfall.runtime.store import Table
 from tests.cluster.bare import SECRET, BareCluster
@@ -43,11 +45,17 @@ def test_clients_and_pacers_agree_on_the_ranks():
 
 
 @pytest.mark.live
-async def test_a_large_answer_and_a_backup_keep_to_the_quota_and_do_not_time_out(bare):
+async def test_a_large_write_its_reading_and_a_backup_keep_to_the_quota_and_do_not_time_out(bare):
     publish(bare, fleet := with_round_trip(FAR_MS))
     value = os.urandom(int(6 * quota.least_in(fleet)))  # It outlasts a request's time, and that of its pings.
     async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
-        await patiently((table := Table(connection, "control")).put, "large", value)
+        await patiently((table := Table(connection, "control")).get, "large")
+        asked_s = time.monotonic()
+        await patiently(table.put, "large", value, within_s=90)
+        assert (
+            time.monotonic() - asked_s > 0.8 * len(value) / store_calls_bytes_per_s(fleet)
+            or sys.platform != "linux"
+        )
         assert connection.client.connected_url.port == bare.port + ROUTES_ABOVE
         took_s = 0
         async with asyncio.timeout(90):

@@ -6,6 +6,7 @@ one for itself, and none has to be up for another to start.
 A node keeps its ports across restarts, so clients can keep its URL.
 """
 
+import dataclasses
 import fcntl
 import hashlib
 import ipaddress
@@ -32,6 +33,7 @@ from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.overrides import Overrides
+from lanternfall.config.quotas import store_calls_bytes_per_s
 from lanternfall.config.settings import Settings, digest, model_digest
 from lanternfall.protocol.node import (
     POD_ROLES,
@@ -235,7 +237,8 @@ class Layout(Struct, frozen=True, dict=True):
         route = partial(self.route_to_store, region)
         far = [store for store in self.stores if store.region != region]
         known = {route(store, store.port): route(store, store.route_port) for store in far}
-        return Relays(known, paced_regions(self.fleet).index(region)) if self.stores else Relays()
+        pace = paced_regions(self.fleet).index(region)
+        return Relays(known, pace, store_calls_bytes_per_s(self.fleet)) if self.stores else Relays()
 
     def machine_of_pod(self, name: str, region: str) -> int:
         if name in self._machine_of:
@@ -444,7 +447,7 @@ class Setup:
             self.is_dynamic,
             self.url_of(spec),
             0 if spec.relieves else self.incarnation,
-            layout.store_relays_from(region),
+            dataclasses.replace(layout.store_relays_from(region), writes_much=spec.role == "scheduler"),
         )
 
 

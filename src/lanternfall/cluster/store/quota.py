@@ -10,7 +10,7 @@ from typing import NoReturn
 from lanternfall.cluster.manifest import BOOTSTRAP_KEY, decode_bootstrap
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet, Link
-from lanternfall.config.quotas import LinkQuotas
+from lanternfall.config.quotas import LinkQuotas, store_calls_bytes_per_s
 from lanternfall.protocol.node import paced_regions, store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_if_room
@@ -63,7 +63,9 @@ def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
 
 def relay_notice(fleet: Fleet, port: int) -> RelayNotice:
     rtts_ms = [link.rtt_ms for link in fleet.links]
-    return RelayNotice(port, min(rtts_ms) / 2000) if rtts_ms else RelayNotice()
+    return (
+        RelayNotice(port, min(rtts_ms) / 2000, store_calls_bytes_per_s(fleet)) if rtts_ms else RelayNotice()
+    )
 
 
 async def follow_published(
