@@ -20,6 +20,6 @@ A trio that a new fleet file dissolves needs no such reserve. A node that leaves
 close without a vote, and list themselves without a peer. A node on a new disk finds its former trios in the log. It says only
 that it has nothing to ship, since its former machine may still be saving.
 
-It costs each orderly stop a read and an append in the store, within the second that a recorder had for stopping. A recorder
+It costs each orderly stop a read and an append in the store, for at most 2 s. A recorder
 that closed, and restarts while the store is away, leaves its trio with no spare. Beside two peers of an earlier release it
 gets no vote, and stays open.

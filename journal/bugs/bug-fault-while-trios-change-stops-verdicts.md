@@ -16,5 +16,6 @@ with faults changed its trios.
 **What is given up.** If one node comes back on an empty disk and another is removed without closing, the log is the same as
 if their machines were cut off together and still saving resumes. Only the operator can tell.
 
-**Test.** `test_a_trio_closes_when_its_region_loses_a_scheduler` in `tests/records/test_unseen_resumes.py`, and the last five
-tests in `tests/records/test_departures.py`, of which the last is expected to fail.
+**Test.** `test_a_trio_closes_when_its_region_loses_a_scheduler` in `tests/records/test_unseen_resumes.py`, and
+`test_a_trio_that_is_dissolved_during_two_faults_leaves_no_gap` in `tests/records/test_departures.py`. There,
+`test_a_trio_closes_though_one_node_lost_its_disk_and_another_was_killed_for_good` is expected to fail.

@@ -224,3 +224,10 @@ def test_a_trio_closes_though_one_node_lost_its_disk_and_another_was_killed_for_
         rig.start_all()
         rig.wait(15.0)
         assert is_covered_since(rig, rig.now_ms())
+
+
+def test_a_recorder_closes_though_its_peers_disks_are_slow():
+    with running(SMALL) as rig:
+        rig.platter(SCHEDULER).sync_s = rig.platter(GATE).sync_s = 0.8
+        stop(rig, POD)
+        assert [mark.recorder for mark in rig.coverage().marks if mark.is_closing] == [POD]

@@ -40,7 +40,7 @@ _HAND_OVER_MS = 2 * CLOCK_ERROR_MS
 MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
-_AWAIT_VOTE_S = 0.25
+_AWAIT_VOTE_S = 1.0
 _FRESH_BEAT_S = 3 * BEAT_EVERY_S
 
 Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
@@ -99,7 +99,7 @@ class Marker:
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
         self._never_listed: list[str] = []  # The peers that the log has no mark of.
         self._closures = Closures(disk)
-        self._vote: asyncio.Event | None = None  # Once it has asked to close.
+        self._asks_to_close = False
         self._is_dissolving = False  # A peer has left the trio.
         self._highest_mark_ms = 0
         self._newest_in_log_ms = 0  # Of any trio.
@@ -182,7 +182,7 @@ class Marker:
             self._remembers_from,
             tuple(sorted(self._closures.names)),
             min(self._clock.now_ms(), self._shipped_through_ms()),
-            bool(self._vote),
+            self._asks_to_close,
         )
         self._io.broadcast(self._peers, beat)
 
@@ -210,12 +210,10 @@ class Marker:
 
     def _note_closures(self, sender: str, beat: RecorderBeat) -> None:
         run = beat.runs[list(self._numbers).index(sender)]
-        if beat.asks_to_close and not self._vote:
+        if beat.asks_to_close and not self._asks_to_close:
             self._closures.ask(sender, run)
         elif sender in beat.listed and not beat.asks_to_close:
             self._closures.note_listed(sender, run)
-        if self._vote and self._io.me.name in beat.closed:
-            self._vote.set()
 
     async def keep_voting(self) -> None:
         await self._closures.keep_saving(self.beat)
@@ -264,11 +262,16 @@ class Marker:
     async def _may_close(self) -> bool:
         if self._is_dissolving or self._closures.names or not self._peer_times_ms():
             return self._is_dissolving
-        self._vote = asyncio.Event()
+        self._asks_to_close, asked_s = True, self._io.now_s()
         self.beat()
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._vote.wait(), _AWAIT_VOTE_S)
-        return self._vote.is_set()
+        while self._io.now_s() < asked_s + _AWAIT_VOTE_S:
+            await asyncio.sleep(_RETRY_S / 5)
+            answers = [beat for beat, heard_s in self._beats.values() if heard_s >= asked_s]
+            if any(self._io.me.name in beat.closed for beat in answers):
+                return True
+            if all(beat.asks_to_close or beat.closed for beat, _ in self._beats.values()):
+                break
+        return False
 
     async def leave(self) -> None:
         """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""

@@ -129,6 +129,7 @@ class Records:
 
     async def drain(self, within_s: float) -> None:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
+        until_s = self._node.io.now_s() + within_s
         await self.writer.flush(within_s / 2)
         try:
             async with asyncio.timeout(_LEAVE_S):
@@ -137,7 +138,7 @@ class Records:
             logger.exception("some facts could not be saved", extra={"facts": len(self.writer.unsaved())})
         if self.recorder:
             with suppress(TimeoutError):
-                async with asyncio.timeout(within_s / 2):
+                async with asyncio.timeout(max(until_s - self._node.io.now_s(), within_s / 2)):
                     await self.recorder.stop()
 
     async def _leave_unsaved_facts(self) -> None:
