@@ -447,4 +447,4 @@ Another model then read that reader's own changes.
 | `test_nginx.py` forgot earlier answers after a slow one, and had lost its dead scheduler with 30 s | Both are mended |
 | The check of upheavals compared no answer after a restore from a backup, and let any request expire after a trim | Mended: every verdict that the store kept must be answered as before |
 | [The steadier tests](tests-on-starved-cores.md) | **Looser, live:** a transport need only be chosen once, the steady clock can hide the emulator's own stall, two tests have 900 s, and no probe fetches an ending that is both new and nearly due |
-| `test_slow_links.py`, after the fix for its restored case | **Looser** than that case, since it checks a sum of waits and not an upload |
+| `test_slow_links.py`, after the fix for its restored case | It checked a sum of waits, and no upload. The upload is back beside it, and passes |

@@ -152,6 +152,14 @@ def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(monkeypatch
     assert 2.4 < now_s < 2.5
 
 
+@pytest.mark.usefixtures("steady_clock")
+def test_such_an_upload_is_made_once_and_answered_on_a_real_socket(serve, monkeypatch):
+    monkeypatch.setattr(Wire, "sending", lambda self: None)
+    url = serve(reading(uploads := [], 130_000), DIRECT)
+    assert last_status(False, [url], post(url, deadline_ms=2500)) == 400
+    assert len(uploads) == 1
+
+
 @both_clients
 @pytest.mark.parametrize("prompt_bytes", [200_000, 8_000_000])
 def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes, monkeypatch):
