@@ -10,6 +10,8 @@
 
 **Fix.** Each scheduler saves the buckets' levels every second and as it stops, and starts from the latest that were saved at its port. The processes at one port [share their counts](../limits-at-a-shared-port.md) of streams and requests.
 
+**What failed.** A model that tested the first version found three faults. It saved only the 400 levels that fit in a message. A successor that was already running never read its predecessor's last save. And a resume at `max_streams` waited for its own dead connection to the other process.
+
 **What is given up.** A scheduler that hears nothing from another sees the same whether or not that one has just spent the bucket. It must serve if it is cut off (P15), and must not refuse a tenant that has tokens (P114), so no design holds the limit in every case. Outside a partition, P114 allows the 3 s in which a burst gains, and the excess is a debt that now outlasts a restart. [Asking one owner before each request](../tokens-a-minute.md) would close those 3 s while that owner is in reach. It was not built.
 
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.

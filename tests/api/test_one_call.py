@@ -252,6 +252,17 @@ async def test_a_proxys_own_503_does_not_fail_a_call_with_a_short_deadline(proxy
     assert reply.choices[0].text == REPLY
 
 
+@pytest.mark.parametrize(("header", "posts"), [(b"Retry-After: 1", 2), (b"Server: any", 6)])
+async def test_a_proxy_that_sheds_load_is_not_asked_again_and_again(proxy, header, posts):
+    async def shed(head, far, near):
+        near.write(b"HTTP/1.1 503 Busy\r\n%b\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % header)
+
+    proxy.answer = shed
+    with pytest.raises(openai.InternalServerError):
+        await call_async([proxy.url], ASK, max_retries=1)
+    assert 2 <= proxy.posts <= posts
+
+
 @both_clients
 @pytest.mark.parametrize("wait", ["for a whole reply", "at admission", "for a scheduler"])
 async def test_the_timeout_of_the_sdk_ends_a_wait(rig, call, wait):

@@ -49,6 +49,14 @@ async def test_resumes_at_both_take_turns(rig, both):
     assert [(await each.until()).ending for each in streams] == ["length"] * 3
 
 
+async def test_a_resume_does_not_wait_for_its_own_connection_to_the_other(both):
+    heard = await begun(both[0], "narrow")
+    resume = await both[1].open(completion(), "narrow", last_event_id=heard.marks[-1][0])
+    await eventually(lambda: both[1].core.jobs)
+    finish(both[1])
+    assert (await resume.until()).ending == "length"
+
+
 async def test_a_process_that_stops_running_holds_no_place(rig, both, monkeypatch):
     heard = await begun(both[0], "narrow")
     monkeypatch.setattr(both[0].api_server.port_usage, "publish", lambda *_: None)

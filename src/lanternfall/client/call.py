@@ -43,6 +43,7 @@ from lanternfall.client.events import (
     ends_whole,
     error_body,
     fields_of,
+    has_proxy_lost_it,
     is_from_scheduler,
     is_unavailable,
     json_answer,
@@ -434,7 +435,7 @@ class Journey:
             return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
-        is_proxys = is_unavailable(response) and not is_from_scheduler(response)
+        is_proxys = has_proxy_lost_it(response, self._call.unanswered)
         self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
         if is_proxys and status != 504 and makes_reply(self._request):  # A timeout would only come again.
             self._has_proxy_failed = True

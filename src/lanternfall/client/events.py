@@ -11,6 +11,7 @@ DEADLINE_ERROR = {
     "code": "deadline_exceeded",
     "request_status": "unknown",
 }
+_MAX_PROXY_503S = 4
 TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
 
 
@@ -109,6 +110,13 @@ def is_unavailable(response: httpx2.Response) -> bool:
     """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
     status = response.status_code
     return status == 503 or (status in (502, 504) and not is_from_scheduler(response))
+
+
+def has_proxy_lost_it(response: httpx2.Response, failures: int) -> bool:
+    """Envoy says `503` for a dead scheduler, but so does a proxy that sheds load, which more tries would feed."""
+    may_be_shedding = "retry-after" in response.headers or failures > _MAX_PROXY_503S
+    is_proxys = is_unavailable(response) and not is_from_scheduler(response)
+    return is_proxys and not (response.status_code == 503 and may_be_shedding)
 
 
 class EventSieve:

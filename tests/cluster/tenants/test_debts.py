@@ -39,6 +39,15 @@ async def test_the_latest_process_at_a_port_has_the_last_word(tmp_path, wall):
     assert await used_s_after(tmp_path, "scheduler-0") == 199
 
 
+async def test_a_successor_that_already_runs_takes_every_debt_of_one_that_exits(tmp_path, wall):
+    old, new = TokenBuckets(lambda: 0.0), TokenBuckets(lambda: 0.0)
+    limits = [(f"tenant-{number}", "", 60) for number in range(600)]
+    async with debts.keeping_debts(new, tmp_path, "interim1-a"), debts.keeping_debts(old, tmp_path, "a"):
+        for limit in limits:
+            old.spend(limit, 500)
+    assert set(map(new.used_s, limits)) == set(new.take_unreported_s().values()) == {500}
+
+
 @pytest.mark.parametrize("content", [b"", b"\0" * 40, b"\x81\xa1\xff\x01"])
 async def test_a_damaged_file_or_a_missing_folder_stops_nothing(tmp_path, wall, content):
     (tmp_path / "scheduler-0.debts").write_bytes(content)

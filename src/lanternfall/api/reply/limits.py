@@ -91,17 +91,23 @@ class StreamLimits:
         if not request.resume:
             self._new[account][stream] = None
         is_within_limit = account.open_streams - len(self._waiting.get(account, ())) <= account.stream_limit
-        if is_within_limit or self._refuse_newest_unadmitted(account):
-            self._scheduler.submit(request)
+        # A resume must not wait for its own earlier connection, which another process at this port may have.
+        if is_within_limit or account.runs_elsewhere(request.id) or self._refuse_newest_unadmitted(account):
+            self._start(stream)
         else:
             self._waiting[account][stream] = None
             self._count(account)
+
+    def _start(self, stream: ResponseStream) -> None:
+        stream.parsed.account.note_request(stream.parsed.request.id, is_running=True)
+        self._scheduler.submit(stream.parsed.request)
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         self._waiting.get(account, {}).pop(stream, None)
         self._count(account, -1)
+        account.note_request(stream.parsed.request.id, is_running=False)
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
@@ -143,4 +149,4 @@ class StreamLimits:
             del waiting[stream]
             self._count(account)
             if not stream.is_over:
-                self._scheduler.submit(stream.parsed.request)
+                self._start(stream)

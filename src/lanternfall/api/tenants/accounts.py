@@ -79,6 +79,13 @@ class Account:
         self._waiting_streams = waiting
         self._publish()
 
+    def note_request(self, request_id: str, *, is_running: bool) -> None:
+        if self.tenant.max_streams:
+            self._port.publish(f" {request_id}", is_running, 0.0)  # No tenant's name has a space.
+
+    def runs_elsewhere(self, request_id: str) -> bool:
+        return self._port.streams_elsewhere(f" {request_id}") > 0
+
     def _publish(self) -> None:
         if self.tenant.max_streams or self.tenant.max_requests_per_s:
             self._port.publish(self.name, self.open_streams - self._waiting_streams, self._paid_until_s)

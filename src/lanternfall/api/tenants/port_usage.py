@@ -14,7 +14,7 @@ from contextlib import suppress
 from hashlib import blake2b
 
 _TABLES = 6
-_ROWS = 2**15  # Only a tenant that has a limit, and is using it, needs one.
+_ROWS = 2**17  # For the tenants that have a limit and are using it, and for their requests.
 _PROBES = 8
 _KEY, _STREAMS, _PAID_UNTIL_S, _COLUMNS = range(4)
 _SIZE_BYTES = 8 * _TABLES * (1 + _ROWS * _COLUMNS)  # Each table's mark, and then the tables, all in doubles.

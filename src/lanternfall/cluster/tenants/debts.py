@@ -24,16 +24,38 @@ _SAVE_EVERY_S = 1.0
 class _Levels(msgspec.Struct):
     saved_at: float  # Unix time.
     used_s: dict[TokenLimit, Seconds]
+    is_last: bool = False  # Its process then exited, so nobody else will hear of its latest spending.
+
+    def used_now_s(self) -> dict[TokenLimit, float]:
+        age_s = max(time.time() - self.saved_at, 0.0)
+        return {limit: used_s - age_s for limit, used_s in self.used_s.items()}
+
+
+class _Files:
+    """Those of the processes at one port."""
+
+    def __init__(self, folder: Path, scheduler: str) -> None:
+        self.own = folder / f"{scheduler}{_SUFFIX}"
+        self._read_ns: dict[Path, int] = {}
+
+    def read_changed(self, but: Path | None = None) -> list[_Levels]:
+        found = []
+        for path in self.own.parent.glob(f"*{_SUFFIX}"):
+            if path != but and port_owner(path.stem) == port_owner(self.own.stem):
+                with suppress(OSError, ValueError):  # Other schedulers know the levels too.
+                    if self._read_ns.get(path) != (changed_ns := path.stat().st_mtime_ns):
+                        self._read_ns[path] = changed_ns
+                        found.append(msgspec.msgpack.decode(path.read_bytes(), type=_Levels))
+        return found
 
 
 @asynccontextmanager
 async def keeping_debts(buckets: TokenBuckets, folder: Path, scheduler: str) -> AsyncIterator[None]:
     """Starts from the latest levels of any process at that scheduler's port, and saves them until it is left."""
-    if saved := await asyncio.to_thread(_latest, folder, port_owner(scheduler)):
-        age_s = max(time.time() - saved.saved_at, 0.0)
-        buckets.catch_up({limit: used_s - age_s for limit, used_s in saved.used_s.items()})
-    left = asyncio.Future[None]()
-    saving = asyncio.create_task(_keep_saving(buckets, folder / f"{scheduler}{_SUFFIX}", left))
+    files, left = _Files(folder, scheduler), asyncio.Future[None]()
+    if saved := await asyncio.to_thread(files.read_changed):
+        buckets.catch_up(max(saved, key=lambda levels: levels.saved_at).used_now_s())
+    saving = asyncio.create_task(_keep_saving(buckets, files, left))
     try:
         yield
         left.set_result(None)
@@ -42,21 +64,15 @@ async def keeping_debts(buckets: TokenBuckets, folder: Path, scheduler: str) -> 
         saving.cancel()
 
 
-def _latest(folder: Path, owner: str) -> _Levels | None:
-    found = []
-    for path in folder.glob(f"*{_SUFFIX}"):
-        if port_owner(path.stem) == owner:
-            with suppress(OSError, ValueError):  # Other schedulers know the levels too.
-                found.append(msgspec.msgpack.decode(path.read_bytes(), type=_Levels))
-    return max(found, key=lambda levels: levels.saved_at, default=None)
-
-
-async def _keep_saving(buckets: TokenBuckets, path: Path, left: asyncio.Future[None]) -> None:
+async def _keep_saving(buckets: TokenBuckets, files: _Files, left: asyncio.Future[None]) -> None:
     may_list_any, is_last = True, False
     while not is_last:
         is_last = bool((await asyncio.wait([left], timeout=_SAVE_EVERY_S))[0])
-        levels = _Levels(time.time(), buckets.emptiest())
-        if levels.used_s or may_list_any:
-            with suppress(OSError):
-                await asyncio.to_thread(write_atomically, path, msgspec.msgpack.encode(levels))
+        with suppress(OSError):
+            for other in await asyncio.to_thread(files.read_changed, files.own):
+                if other.is_last:
+                    buckets.catch_up(other.used_now_s(), is_to_report=True)
+            levels = _Levels(time.time(), buckets.levels(), is_last)
+            if levels.used_s or may_list_any:
+                await asyncio.to_thread(write_atomically, files.own, msgspec.msgpack.encode(levels))
                 may_list_any = bool(levels.used_s)

@@ -45,6 +45,10 @@ class TokenBuckets:
         largest = nlargest(_MAX_REPORTED, unreported_s, key=lambda limit: abs(unreported_s[limit]))
         return {limit: unreported_s.pop(limit) for limit in largest}
 
+    def levels(self) -> dict[TokenLimit, float]:
+        now_s = self._now_s()
+        return {limit: at_s - now_s for limit, at_s in self._whole_at_s.items() if at_s > now_s}
+
     def emptiest(self) -> dict[TokenLimit, float]:
         limits = nlargest(_MAX_REPORTED, self._whole_at_s, key=self._whole_at_s.__getitem__)
         return {limit: self.used_s(limit) for limit in limits}
@@ -57,10 +61,10 @@ class TokenBuckets:
         for limit, seconds in used_s.items():
             self._whole_at_s[limit] = now_s + seconds + sum(spent_s.get(limit, 0.0) for spent_s in later)
 
-    def catch_up(self, used_s: Mapping[TokenLimit, float]) -> None:
+    def catch_up(self, used_s: Mapping[TokenLimit, float], *, is_to_report: bool = False) -> None:
         """Takes another scheduler's figures where they are higher."""
         behind_s = {limit: max(seconds - self.used_s(limit), 0.0) for limit, seconds in used_s.items()}
-        self.add(behind_s, is_to_report=False)
+        self.add(behind_s, is_to_report=is_to_report)
 
     def forget_whole(self) -> None:
         since_s = self._now_s() - _KEPT_WHOLE_S
