@@ -19,7 +19,7 @@ it again: behind such a proxy that would interrupt every healthy call that takes
 key, each try would run and be billed anew. Nor is it enough to know that a proxy holds nothing back. A call that waits at
 admission is silent there too, and tries at a stream's pace [get calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md) for their tenant's rate.
 
-Our nginx file now asks `/live` before each request, through `auth_request`, and sends the request to the scheduler that answered. That serves stock clients too. Marking a scheduler as failed instead would let one tenant's request shut it out. A scheduler that freezes after that answer and before the `200` is left once, after 9.6 s or half of the time left, if an earlier unstreamed call has had its `200` long before its end. That outlasts a wait at admission, and calls that may be deferred are left alone. Until such a call has shown what the proxy does, nothing tells a freeze from a healthy reply that is held back.
+Our nginx file now asks `/live` before each request, through `auth_request`, and sends the request to the scheduler that answered. That serves stock clients too. Marking a scheduler as failed instead would let one tenant's request shut it out. A scheduler that freezes after that answer and before the `200` is left once, after 9.6 s, if the call has six times that long and an earlier unstreamed call has had its `200` long before its end. That outlasts a wait at admission, and calls that may be deferred are left alone. A first version also left at half of a short deadline, and a model that tested it saw a healthy call with a slow upload fail. Until such a call has shown what the proxy does, nothing tells a freeze from a healthy reply that is held back.
 
 **Test.** `tests/api/test_nginx.py::test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answered`. Also the last two tests of `tests/api/test_one_call.py`, of which the last is expected to fail.
 

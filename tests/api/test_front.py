@@ -259,9 +259,10 @@ def relay_to(schedulers, scheduler=None):
     return relay, upstream
 
 
+@pytest.mark.parametrize("size_bytes", [12_000, 48_000])
 @pytest.mark.parametrize(("others_advance", "borne_s"), [(True, 11), (False, 1)])
 async def test_a_stalled_upload_is_borne_while_slow_ones_show_that_the_link_is_full(
-    monkeypatch, others_advance, borne_s
+    monkeypatch, others_advance, borne_s, size_bytes
 ):
     def sending_of(sock):
         acked_bytes = after_s * others_advance * (sock is slow.transport.get_extra_info())
@@ -272,7 +273,7 @@ async def test_a_stalled_upload_is_borne_while_slow_ones_show_that_the_link_is_f
     monkeypatch.setattr("lanternfall.front.upstream.sending_of", sending_of)
     (relay, stalled), (_, slow), after_s = relay_to(schedulers), relay_to(schedulers), 0
     for upstream in (slow, stalled):
-        upstream.exchange(bytes(48_000), Mock())
+        upstream.exchange(bytes(size_bytes), Mock())
     while not stalled.transport.abort.called:
         after_s += 1
         slow.silent_s(stalled.heard_s + after_s)

@@ -461,8 +461,10 @@ def test_behind_a_proxy_a_stream_that_may_be_deferred_is_given_a_minute(headers)
 def test_a_whole_reply_is_sent_again_if_its_proxy_is_known_to_pass_on_a_status_at_once(
     monkeypatch, status_s, end_s, waits_s
 ):
-    def start():
-        return Journey(httpx2.Request("POST", "http://a/v1/completions", json={"prompt": "Hi"}), *shared)
+    def start(headers=None):
+        return Journey(
+            httpx2.Request("POST", "http://a/v1/completions", json={"prompt": "Hi"}, headers=headers), *shared
+        )
 
     now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
     for module in ("call", "state"):
@@ -479,6 +481,8 @@ def test_a_whole_reply_is_sent_again_if_its_proxy_is_known_to_pass_on_a_status_a
         assert journey.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(wait_s, abs=0.1)
         now_s += 10
         journey.move_on(httpx2.ReadTimeout("silent"))
+    hurried = start({"X-Deadline-Ms": "20000"})  # Its upload may be slow, and it has no time to lose.
+    assert hurried.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(20, abs=0.1)
 
 
 @pytest.mark.xfail(strict=True, raises=openai.APIStatusError, reason="This proxy may hold answers back")

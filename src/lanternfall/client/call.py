@@ -83,7 +83,7 @@ _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would hav
 _MAX_HELD_BACK_S = 3600.0
 _SHORT_TRIES = 4
 _DEFERRED_WAIT_S = 60.0
-_DOUBLINGS_PAST_ADMISSION = 4  # Behind a proxy, a wait at admission is silent.
+_PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are both silent.
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -299,12 +299,8 @@ class Journey:
             headers["Connection"] = ASK_FOR_HEARTBEATS
             if limit_s < math.inf:  # Each renews the read timeout.
                 headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
-        elif (
-            self._waits_for_reply
-            and endpoint.passes_status_on
-            and not (self._timeouts_seen or self._may_be_deferred)
-        ):
-            limits["read"] = self._timeouts.first_byte_s(_DOUBLINGS_PAST_ADMISSION, self.left_s)
+        elif self._waits_for_reply and endpoint.passes_status_on and self.left_s > 6 * _PROXIED_WAIT_S:
+            limits |= {} if self._timeouts_seen or self._may_be_deferred else {"read": _PROXIED_WAIT_S}
         if limit_s < math.inf:
             limits |= {
                 step: min(limits.get(step) or limit_s, limit_s) for step in ("connect", "read", "write")

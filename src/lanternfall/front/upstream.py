@@ -4,7 +4,6 @@ A reply is dozens of small reads, so they go from the socket to a callback, with
 """
 
 import asyncio
-import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -28,7 +27,7 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
 from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
-from lanternfall.client.wire import sending_of
+from lanternfall.client.wire import Sending, sending_of
 from lanternfall.front.names import Name
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
@@ -55,7 +54,7 @@ class Upstream(asyncio.Protocol):
         # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
         self.shortcut: Callable[[bytes], bool] | None = None
         self._is_between_chunks = False
-        self._acked_bytes = math.inf  # By the peer, or infinity if no upload is watched.
+        self._last_look: Sending | None = None  # At the upload, until it is answered.
         self._parser = httptools.HttpResponseParser(self)
         self._receiver: Receiver | None = None
         self._headers: dict[bytes, bytes] = {}
@@ -64,7 +63,7 @@ class Upstream(asyncio.Protocol):
     def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
         self.heard_s = self._sent_s = monotonic()
-        self._acked_bytes = 0 if len(request) > _FIRST_FLIGHT_BYTES else math.inf
+        self._last_look = self._sending()
         self.is_reusable = False
         self._receiver = receiver
         self._ended = asyncio.Future[bool]()
@@ -76,15 +75,20 @@ class Upstream(asyncio.Protocol):
 
     def silent_s(self, now_s: float) -> float:
         """An upload that advances is not silence."""
-        if self._acked_bytes < math.inf and not self.transport.is_closing():
-            sending = sending_of(self.transport.get_extra_info("socket"))
-            if sending and sending.acked_bytes > self._acked_bytes:
-                self._acked_bytes, self.heard_s = sending.acked_bytes, now_s
-                if now_s - self._sent_s > SLOW_UPLOAD_S and not (
-                    sending.is_all_acked or sending.is_peer_full
-                ):
+        if (before := self._last_look) and (sending := self._sending()):
+            self._last_look = sending
+            has_advanced = sending.acked_bytes > before.acked_bytes
+            is_sent_at_once = before.is_all_acked and sending.is_all_acked
+            if has_advanced and not (
+                is_sent_at_once and sending.acked_bytes - before.acked_bytes < _FIRST_FLIGHT_BYTES
+            ):
+                self.heard_s = now_s
+                if now_s - self._sent_s > SLOW_UPLOAD_S and not (is_sent_at_once or sending.is_peer_full):
                     self.endpoint.acked_s = now_s
         return now_s - self.heard_s
+
+    def _sending(self) -> Sending | None:
+        return None if self.transport.is_closing() else sending_of(self.transport.get_extra_info("socket"))
 
     def abandon(self) -> None:
         self._end(is_whole=False)
@@ -123,7 +127,7 @@ class Upstream(asyncio.Protocol):
         self._headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
-        headers, self._headers = self._headers, {}
+        headers, self._headers, self._last_look = self._headers, {}, None
         if self._receiver and (status := self._parser.get_status_code()) >= 200:
             self._receiver.on_head(status, headers)
 
