@@ -62,8 +62,9 @@ async def befall(world: World, upheaval: Upheaval, backup: Backup, rng: Random, 
 
 
 def _trim(world: World) -> None:
-    """Drops all that the settlers have released, as a full archive does."""
+    """Drops all that the settlers have released, and dates what is left, as a full archive does."""
     store = world.store
+    store.whole_since_ms = round(1000 * world.host(world.schedulers[0]).wall_s())
     for partition, entries in enumerate(store.partitions):
         if (last := store.released[partition] - 1) > 0:
             entries[:] = [Entry(last, Kind.GAP, partition, b""), *(e for e in entries if e.sequence > last)]
