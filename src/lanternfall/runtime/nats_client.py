@@ -26,6 +26,10 @@ class NatsClient(Client):
     def server_name(self) -> str:
         return str(self._server_info.get("server_name", ""))
 
+    @property
+    def server_id(self) -> str:
+        return str(self._server_info.get("server_id", ""))
+
     def pace_calls(self, bytes_per_s: int) -> None:
         """Only Linux can. 0 is no limit."""
         if bytes_per_s and sys.platform == "linux":

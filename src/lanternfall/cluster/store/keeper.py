@@ -23,7 +23,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
 from lanternfall.cluster.local.supervisor import die_with
-from lanternfall.cluster.store import disk, eras, leftovers, quota, tails
+from lanternfall.cluster.store import backlog, disk, eras, leftovers, quota, tails
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
@@ -145,6 +145,8 @@ class Keeper:
                 self._follow_published_quota,
             )
             jobs = [group.create_task(chore()) for chore in chores]
+            if self._site.pacer_pid:
+                jobs.append(group.create_task(backlog.keep_bounded(self._site, self._server_pid)))
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
             await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
             self._spoiled_at_start = self._reader.spoiled_files()

@@ -29,6 +29,7 @@ _MAX_DIALS = 16  # To one peer. The server needs one, and a few more while the p
 FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
 EVERY_PACE = 127  # For a client that does not know which link lies between them.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
+_CUT_OFF_S = 4.0  # After each SIGUSR1, which `backlog` sends every second.
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
@@ -75,8 +76,29 @@ class Pacer:
         self._paces = [Pace(quota) for quota in plan.quotas_bytes_per_s]
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
         self._tasks = asyncio.TaskGroup()
+        self._routes: set[asyncio.StreamWriter] = set()
+        self._cut_off_until_s = -math.inf
+
+    def cut_off(self) -> None:
+        if self._routes:
+            print("This store node's disk is far behind, so it leaves its peers for a while", file=sys.stderr)
+        self._cut_off_until_s = time.monotonic() + _CUT_OFF_S
+        for route in self._routes:
+            route.transport.abort()
+
+    async def _carry_route(self, inner: Connection, outer: Connection, paces: list[Pace]) -> None:
+        self._routes.add(outer[1])
+        try:
+            await _join(inner, outer, paces)
+        finally:
+            self._routes.remove(outer[1])
+
+    def _require_routes(self) -> None:
+        if time.monotonic() < self._cut_off_until_s:
+            raise ConnectionRefusedError
 
     async def serve(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self.cut_off)
         async with self._tasks:
             self._tasks.create_task(self._follow_published_quota())
             self._tasks.create_task(self._accept_peers(socket.socket(fileno=self._plan.outer_fd)))
@@ -118,6 +140,7 @@ class Pacer:
         plan = self._plan
         host, _, port = plan.route_addresses[rank].rpartition(":")
         with own, suppress(OSError, UnicodeError):
+            self._require_routes()
             async with asyncio.timeout(_CONNECT_S):
                 outer = await asyncio.open_connection(host, port)
             with closing(outer[1]):
@@ -130,7 +153,7 @@ class Pacer:
                     except ssl.SSLError as error:
                         print(f"TLS with the store node at {host}:{port} failed: {error}", file=sys.stderr)
                         raise
-                await _join(await asyncio.open_connection(sock=own), outer, [self._paces[rank]])
+                await self._carry_route(await asyncio.open_connection(sock=own), outer, [self._paces[rank]])
 
     async def _answer(self, caller: socket.socket) -> None:
         with caller, suppress(OSError):
@@ -140,6 +163,8 @@ class Pacer:
             finally:
                 self._strangers.pop(asyncio.current_task(), None)  # type: ignore[arg-type]
             is_client = rank >= FIRST_CLIENT_RANK
+            if not is_client:
+                self._require_routes()
             address = self._plan.client_address if is_client else f"127.0.0.1:{self._plan.inner_port}"
             host, _, port = address.rpartition(":")
             inner = await asyncio.open_connection(host, port)
@@ -151,7 +176,7 @@ class Pacer:
                     ssl=None if is_client else self._tls_context(ssl.PROTOCOL_TLS_SERVER),
                 )
                 outer = reader, asyncio.StreamWriter(transport, protocol, reader, loop)
-                await _join(inner, outer, self._paces_of(rank))
+                await (_join if is_client else self._carry_route)(inner, outer, self._paces_of(rank))
 
     def _paces_of(self, rank: int) -> list[Pace]:
         number = rank % FIRST_CLIENT_RANK

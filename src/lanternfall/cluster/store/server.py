@@ -77,6 +77,7 @@ class StoreSite:
     # How far its streams went when it was let in, and then its clock. Of two namesakes, the later has more.
     admitted_at: tuple[int, int] = (0, 0)
     archive: ArchiveOptions = field(default_factory=ArchiveOptions)
+    pacer_pid: int = 0
 
     @property
     def peers(self) -> list[str]:
@@ -171,7 +172,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
         with process.stdin:
             process.stdin.write(json.dumps(plan).encode())
         addresses = [f"{LOOPBACK}:{each.getsockname()[1]}" for each in dialling]
-    return replace(site, route_port=plan.inner_port, route_addresses=addresses)
+    return replace(site, route_port=plan.inner_port, route_addresses=addresses, pacer_pid=process.pid)
 
 
 @contextmanager
@@ -330,8 +331,8 @@ def _command(site: StoreSite, settings: dict[str, Any]) -> list[str]:
 
 
 def _open_settings(site: StoreSite) -> dict[str, Any]:
-    """Its keeper may hear Raft's messages, and answer a request for entries. See `tails`."""
-    allowed = {"subscribe": "$NRG.>", "publish": "$NRG.CR.*"}
+    """Its keeper has what `tails` and `backlog` need of NATS's own account."""
+    allowed = {"subscribe": ["$NRG.>", "_INBOX.>"], "publish": ["$NRG.CR.*", "$SYS.REQ.SERVER.*.IPQUEUESZ"]}
     user = {"user": KEEPER_USER, "password": key_for("store-client", site.secret), "permissions": allowed}
     return _settings(site) | ({"accounts": {"$SYS": {"users": [user]}}} if site.peers else {})
 
