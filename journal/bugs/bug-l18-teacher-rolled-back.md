@@ -21,5 +21,4 @@ earlier release, they wait as before.
 
 **Cost.** That script confirms 24 writes, of which about 19 are then on no disk. The store now goes on without those, as it does when the
 two other disks are empty. If an operator's backup has them, it can still be restored, but not merged with what the new store has taken
-since. That was the reason for waiting. A teacher that is killed in the moment between its own setting aside and its peers' exits, and says
-to start them on empty disks.
+since. That was the reason for waiting. The first version gave up if a peer restarted meanwhile, which a model that tested the fix found. It now tries five times.

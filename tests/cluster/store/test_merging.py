@@ -1,5 +1,8 @@
 """A store whose only whole disk was rolled back restores itself, with all that the half-made copies have."""
 
+import asyncio
+import signal
+
 import pytest
 from msgspec.structs import replace
 
@@ -45,17 +48,26 @@ def test_a_merge_that_was_stopped_counts_only_if_the_data_was_set_aside(tmp_path
     for folder in (data, "borrowed/0", "archive/merging"):
         (tmp_path / folder).mkdir(parents=True)
     seed.write(tmp_path, [], [])
-    merging.discard_unfinished(tmp_path)
+    assert merging.keep_if_done(tmp_path) == (data != "jetstream")
     assert seed.is_present(tmp_path) == (tmp_path / "archive/restoring").exists() == (data != "jetstream")
-    assert (tmp_path / data).exists() and not (tmp_path / "borrowed").exists()
+    assert (tmp_path / data).exists()
 
 
 @pytest.mark.live
-async def test_a_half_made_copy_and_a_rolled_back_teacher_need_no_operator(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "killed", [(), (0,), (2,)], ids=["undisturbed", "a lender is killed", "the teacher is"]
+)
+async def test_a_half_made_copy_and_a_rolled_back_teacher_need_no_operator(start_cluster, tmp_path, killed):
     store = Store(start_cluster(small_fleet(regions=1)))
     copied = await leave_a_half_made_copy(store, tmp_path, teacher_is_erased=False)
+    signs = ("borrowed", "damaged-*")[killed == (2,) :]
+    async with asyncio.timeout(120):
+        while killed and not any(any(store.disks[2].glob(sign)) for sign in signs):
+            await asyncio.sleep(0.005)
+    store.signal(signal.SIGKILL, *killed)
     async with store.at(2) as connection:  # Its first answer has what its own disk had lost.
         assert (await patiently(Table(connection, "vault").get, "promise", within_s=120)).value == b"<kept>"
         assert await patiently(Table(connection, "vault").put, "another", b"")
     assert await store.archived() >= set(copied)
-    assert await store.archived() == set(range(8)) or "no disk has numbers" in store.log_of(2)
+    if killed != (2,):  # Its log is written by a thread.
+        assert await store.archived() == set(range(8)) or "no disk has numbers" in store.log_of(2)

@@ -40,6 +40,7 @@ from lanternfall.runtime.tls import key_for
 log = logging.getLogger(__name__)
 
 _BORROWED = "borrowed"  # On the merging node's disk: a folder for each peer.
+_BROKEN_OFF = 3  # The child's exit status.
 _SILENCE_S, _GREETING_S = 30.0, 5.0
 _LAST = "."  # The last member of what a peer sends, since a tar stream that is cut short can pass for whole.
 
@@ -61,19 +62,27 @@ def _waits_blank(peer: PeerStatus) -> bool:
     return peer.disk_status == DiskStatus.BLANK and not peer.is_learning
 
 
-async def merge(site: StoreSite, me: PeerStatus, survey: Survey) -> None:
-    """If it succeeds, this disk has a seed, and every node has set its data aside."""
+async def merge(site: StoreSite, me: PeerStatus, survey: Survey) -> bool:
+    """Returns whether it is worth another try, since a peer broke off. If it succeeds, this disk has a seed."""
     log.error("half-made copies may have writes that this disk lacks, so the store is restored from them all")
     me.wait_for("all of the disks to be merged")
+    status = _BROKEN_OFF
     while must_merge(site.disk, me, peers := await survey.hear_all()):
         if all(peer.is_lending for peer in peers):
-            await _merge_in_a_child(site)
+            status = await _merge_in_a_child(site)
             break
         await rest(POLL_S)
-    discard_unfinished(site.disk)
-    me.has_seed = not disk.has_data(site.disk)
-    while me.has_seed and not all(_waits_blank(each) and not each.logs for each in await survey.hear_all()):
+    if status == 0:
+        disk.set_aside(site.disk, "damaged")
+    me.has_seed = me.is_merging = keep_if_done(site.disk)
+    return status == _BROKEN_OFF
+
+
+async def until_peers_make_way(root: Path, me: PeerStatus, survey: Survey) -> None:
+    me.wait_for("the other store nodes to set their data aside")
+    while not all(_waits_blank(each) and not each.logs for each in await survey.hear_all()):
         await rest(POLL_S)
+    shutil.rmtree(root / _BORROWED)
     me.is_merging = False
 
 
@@ -93,17 +102,17 @@ async def lend(site: StoreSite, me: PeerStatus, survey: Survey) -> bool:
     return False
 
 
-def discard_unfinished(root: Path) -> None:
-    """A node may have been stopped as it merged. Until its data is set aside, that is as if it had not begun."""
-    if (root / _BORROWED).exists():
-        if disk.has_data(root):
-            seed.discard(root)
-            for name in (shelf.MERGING, shelf.RESTORING):
-                shutil.rmtree(root / shelf.FOLDER / name, ignore_errors=True)
+def keep_if_done(root: Path) -> bool:
+    """Returns whether a merge has set this disk's data aside. One that stopped sooner is as if it had not begun."""
+    if (root / _BORROWED).exists() and disk.has_data(root):
+        seed.discard(root)
+        for name in (shelf.MERGING, shelf.RESTORING):
+            shutil.rmtree(root / shelf.FOLDER / name, ignore_errors=True)
         shutil.rmtree(root / _BORROWED)
+    return (root / _BORROWED).exists() and seed.is_present(root)
 
 
-async def _merge_in_a_child(site: StoreSite) -> None:
+async def _merge_in_a_child(site: StoreSite) -> int:
     """This process will fork its archiver, and a bucket's client that has been used does not survive a fork."""
     addresses = [address for n, address in enumerate(site.route_addresses) if n != site.rank]
     child = subprocess.Popen(
@@ -116,6 +125,7 @@ async def _merge_in_a_child(site: StoreSite) -> None:
     try:
         for line in (await asyncio.to_thread(child.communicate, order))[0].decode().splitlines():
             log.error(line)
+        return child.returncode
     finally:
         child.kill()
 
@@ -132,7 +142,6 @@ def _fetch_and_merge(order: _Order) -> None:
     for each in Merge(ours, folder, print).write_to(root):
         for first, last in each.gaps:
             print(f"no disk has numbers {first} to {last} of {each.stream}")
-    disk.set_aside(root, "damaged")
 
 
 def _sources(roots: Sequence[Path], bucket_url: str) -> list[Source]:
@@ -181,3 +190,4 @@ if __name__ == "__main__":
         _fetch_and_merge(msgspec.json.decode(sys.stdin.buffer.read(), type=_Order))
     except (OSError, InputError, Disagreement, tarfile.TarError) as error:
         print(f"the disks could not be merged: {error}")
+        sys.exit(_BROKEN_OFF if isinstance(error, ConnectionError | TimeoutError | tarfile.TarError) else 1)

@@ -68,7 +68,7 @@ class Admission:
     """One node's way from its start to its place in the store."""
 
     def __init__(self, site: StoreSite) -> None:
-        merging.discard_unfinished(site.disk)
+        has_merged = merging.keep_if_done(site.disk)
         self.site = site
         self.reader = Reader(site.disk)
         self.me = PeerStatus(
@@ -80,9 +80,10 @@ class Admission:
             name=site.name,
             era=disk.current_era(),
             can_lend=True,
+            is_merging=has_merged,
         )
         self.may_be_behind = False  # When it is let in.
-        self._may_merge = True  # Once in each start.
+        self._merges_left = 5
         self._survey = Survey(site, self.me)
         self._learner = Learner(site, self.me, self.reader, self._survey)
         self.comparison = Comparison(site, self.me, self.reader, self._survey)
@@ -172,8 +173,8 @@ class Admission:
                 await self._catch_up()
                 return
             if me.is_merging:
-                self._may_merge = False
-                await merging.merge(self.site, me, self._survey)
+                may_retry = await merging.merge(self.site, me, self._survey)
+                self._merges_left = (self._merges_left - 1) * may_retry
                 if me.has_seed:
                     self._become_blank()
                 continue
@@ -190,6 +191,8 @@ class Admission:
                 me.positions = await asyncio.to_thread(self._read_positions, self.comparison.replicas)
         if me.disk_status == DiskStatus.DAMAGED:
             self._become_blank()
+        if me.is_merging:
+            await merging.until_peers_make_way(self.site.disk, me, self._survey)
         await learner.run()
 
     async def _rejoin(self) -> bool:
@@ -214,7 +217,7 @@ class Admission:
                     me.wait_for_operator(f"{holder.name} may have the last copy of a write")
                     await rest(POLL_S)
                     continue
-                if self._may_merge and merging.must_merge(site.disk, me, peers):
+                if self._merges_left and merging.must_merge(site.disk, me, peers):
                     makes_way = me.is_merging = True
                     return
                 more, running = groups_to_join(me, peers, heard_of), sum(peer.runs for peer in peers)
