@@ -25,3 +25,4 @@ A client that cannot reach the pacer's port warns, and goes on unpaced, since a 
 
 **Cost.** A store that was started by hand gives all of a node's far clients together the narrowest link's quota, so far backups and far pods' starts are slower.
 Those clients need its route port, and about six more round trips to connect. The first version cut far nodes off from a lone node of an earlier release, which has no pacer.
+A model that tested the fix found [two more regressions](bug-far-nodes-that-start-together-all-exit.md).

@@ -228,7 +228,7 @@ async def retry_in_store(
 ) -> T | None:
     """Repeats `act` on the control table until it gives something true, or the time is up."""
     try:
-        async with connection.kept(), asyncio.timeout(within_s):
+        async with connection.kept(), connection.timeout(within_s):
             while True:
                 with suppress(StoreAway):
                     if answer := await act(Table(connection, CONTROL_TABLE)):

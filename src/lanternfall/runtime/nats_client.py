@@ -13,7 +13,7 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 from nats.errors import TimeoutError as NatsTimeoutError
 
-_SILENCE_S, _POLL_S, _LONGEST_S = 2.0, 0.1, 120.0
+_SILENCE_S, _POLL_S, _LONGEST_S = 2.0, 0.1, 3600.0
 _SO_MAX_PACING_RATE = 47
 
 
@@ -21,6 +21,7 @@ class NatsClient(Client):
     greeting = b""  # Only for a pacer.
     _heard_at_s = -math.inf  # Through a pacer: when any byte last came.
     _calls_bytes_per_s, _sent_by_s = math.inf, -math.inf
+    _late_answers = 0
 
     @property
     def server_name(self) -> str:
@@ -29,6 +30,11 @@ class NatsClient(Client):
     @property
     def server_id(self) -> str:
         return str(self._server_info.get("server_id", ""))
+
+    @property
+    def is_held_by_pace(self) -> bool:
+        """Whether a large call is still leaving, or an answer is late while bytes keep coming."""
+        return time.monotonic() < self._sent_by_s or self._late_answers > 0
 
     def pace_calls(self, bytes_per_s: int) -> None:
         """Only Linux can. 0 is no limit."""
@@ -55,20 +61,25 @@ class NatsClient(Client):
         if not self.greeting:
             return await asyncio.wait_for(waiting, within_s)
         within_s += max(self._sent_by_s - time.monotonic(), 0)
-        answer, pong = asyncio.create_task(waiting), asyncio.Future[Any]()
+        answer = asyncio.create_task(waiting)
         try:
             if not (await asyncio.wait([answer], timeout=within_s))[0] and self._is_hearing():
-                await self._send_ping(pong)
-                while not (answer.done() or pong.done()) and self._is_hearing():
-                    await asyncio.wait([answer, pong], timeout=_POLL_S, return_when=asyncio.FIRST_COMPLETED)
-                await asyncio.wait(
-                    [answer], timeout=_POLL_S
-                )  # It passes through a queue, which a pong does not.
+                await self._await_what_was_sent(answer)
             if not answer.done():
                 raise NatsTimeoutError
             return answer.result()
         finally:
             answer.cancel()
+
+    async def _await_what_was_sent(self, answer: asyncio.Task[Msg]) -> None:
+        self._late_answers += 1
+        try:
+            await self._send_ping(pong := asyncio.Future[Any]())
+            while not (answer.done() or pong.done()) and self._is_hearing():
+                await asyncio.wait([answer, pong], timeout=_POLL_S, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            self._late_answers -= 1
+        await asyncio.wait([answer], timeout=_POLL_S)  # It passes through a queue, which a pong does not.
 
     def _is_hearing(self) -> bool:
         return self.is_connected and time.monotonic() < self._heard_at_s + _SILENCE_S

@@ -5,9 +5,11 @@ has a command. But no answer can cross a link in under half of that link's round
 one so quickly takes itself to be far.
 """
 
+import asyncio
 import hashlib
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -19,7 +21,7 @@ from lanternfall.runtime.tls import key_for
 
 PACER_KEY: Final = "store-pacer"
 _FIRST_CLIENT_RANK, _EVERY_PACE = 128, 127  # As in the pacer, which can import nothing of ours.
-_PINGS = 2
+_PINGS, _ACCEPT_S = 2, 1.5
 
 
 class RelayNotice(msgspec.Struct):
@@ -48,6 +50,16 @@ class Relays:
     def greeting(self, secret: bytes) -> bytes:
         """Returns what a client must say first to a pacer."""
         return key_for(PACER_KEY, secret).encode() + bytes([_FIRST_CLIENT_RANK + self.pace])
+
+
+async def is_open(relay: str) -> bool:
+    """A firewall's silence is told from a busy pacer's, whose kernel accepts at once."""
+    host, _, port = relay.rpartition(":")
+    with suppress(OSError):
+        async with asyncio.timeout(_ACCEPT_S):
+            (await asyncio.open_connection(host, port))[1].close()
+            return True
+    return False
 
 
 async def ask_for_relay(client: NatsClient, address: str, within_s: float) -> tuple[str, int]:

@@ -19,7 +19,7 @@ from nats.errors import NoRespondersError
 
 from lanternfall.runtime.nats_client import NatsClient
 from lanternfall.runtime.process import rest, stop_if_cancelled
-from lanternfall.runtime.relays import Relays, ask_for_relay
+from lanternfall.runtime.relays import Relays, ask_for_relay, is_open
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -116,6 +116,23 @@ class StoreConnection:
         finally:
             keeping.cancel()
             await asyncio.wait([keeping])
+
+    @asynccontextmanager
+    async def timeout(self, within_s: float) -> AsyncIterator[None]:
+        """Does not count time that a pacer takes. Nodes that start together would otherwise all give up."""
+
+        async def keep_extending(limit: asyncio.Timeout) -> None:
+            while not limit.expired():
+                if self.is_up and self.client.is_held_by_pace:
+                    limit.reschedule((limit.when() or 0) + _RETRY_S)
+                await rest(_RETRY_S)
+
+        async with asyncio.timeout(within_s) as limit:
+            extending = asyncio.create_task(keep_extending(limit))
+            try:
+                yield
+            finally:
+                extending.cancel()
 
     async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
         """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
@@ -262,7 +279,8 @@ class StoreConnection:
         """The links may have changed, or a busy moment may have made a near store node seem far."""
         with suppress(OSError, NatsError):
             relay, self._calls_bytes_per_s = await ask_for_relay(client, self._address, TIMEOUT_S)
-            if relay != self._relay and (other := await self._dial(self._address, relay)):
+            is_better = relay != self._relay and (not relay or await is_open(relay))
+            if is_better and (other := await self._dial(self._address, relay)):
                 self._adopt(other, self._address, relay)
         stop_if_cancelled()
 
@@ -283,7 +301,7 @@ class StoreConnection:
             with suppress(OSError, NatsError):
                 relay, self._calls_bytes_per_s = await ask_for_relay(direct, address, TIMEOUT_S)
                 if relay:
-                    if client := await self._dial(address, relay):
+                    if await is_open(relay) and (client := await self._dial(address, relay)):
                         return client, relay
                     log.warning("the store's answers are not paced, since %s cannot be reached", relay)
             stop_if_cancelled()

@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.manifest import StoreAccess
+from lanternfall.cluster.manifest import StoreAccess, retry_in_store
 from lanternfall.cluster.store import pacer, quota
 from lanternfall.cluster.store.server import ROUTES_ABOVE
 from lanternfall.config.quotas import store_calls_bytes_per_s
@@ -63,6 +63,10 @@ async def test_a_large_write_its_reading_and_a_backup_keep_to_the_quota_and_do_n
                 asked_s = time.monotonic()
                 assert (await patiently(table.get, "large", within_s=60)).value == value
                 took_s = time.monotonic() - asked_s
+    starting = StoreAccess([bare.address], SECRET, None).connection()
+    async with asyncio.timeout(120):  # On a crowded machine, it may need its five seconds to connect.
+        while not await retry_in_store(starting, lambda table: table.get("large"), 5):
+            pass
     asked_s = time.monotonic()
     await asyncio.to_thread(bare.run, "store", "backup", str(bare.folder / "backup"))
     assert time.monotonic() - asked_s > 6

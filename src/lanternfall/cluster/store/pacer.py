@@ -33,6 +33,7 @@ _CUT_OFF_S = 4.0  # After each SIGUSR1, which `backlog` sends every second.
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
+_ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -57,12 +58,21 @@ class Pace:
         self.quota_bytes_per_s = quota_bytes_per_s
         self._paid_until_s = -math.inf
         self._turn = asyncio.Lock()
+        self._waiting = 0
 
     @property
     def chunk_bytes(self) -> int:
-        return max(1, int(min(_CHUNK_BYTES, self.quota_bytes_per_s * _CHUNK_S)))
+        chunk_s = min(_CHUNK_S, _ROUND_S / (self._waiting + 1))
+        return max(1, int(min(_CHUNK_BYTES, self.quota_bytes_per_s * chunk_s)))
 
     async def wait_to_send(self, size_bytes: int) -> None:
+        self._waiting += 1
+        try:
+            await self._pay(size_bytes)
+        finally:
+            self._waiting -= 1
+
+    async def _pay(self, size_bytes: int) -> None:
         async with self._turn:
             if (early_s := self._paid_until_s - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)

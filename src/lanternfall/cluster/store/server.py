@@ -360,6 +360,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         },
         "max_payload": MAX_MESSAGE_BYTES,
         "ping_interval": "20s",
+        "write_deadline": "1h",  # A far client's answer may wait long for the pacer.
         "jetstream": {
             "store_dir": str(site.disk),
             # By default NATS acknowledges a write up to two minutes before it syncs it.
@@ -381,6 +382,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "no_advertise": True,
         "pool_size": -1,
         "ping_interval": "2s",
+        "write_deadline": "10s",
     }
     if site.monitor_port:
         settings["http"] = f"{LOOPBACK}:{site.monitor_port}"
