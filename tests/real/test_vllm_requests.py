@@ -163,7 +163,8 @@ def test_a_cache_hit_is_the_engines_own_figure_or_unknown(engines, wrap):
         before = counted([list(engines)[number]], "vllm:prefix_cache_hits_total")
         replies = [ask(cluster.nodes("scheduler")[0].url, cluster.api_key, prompt, 4) for _ in range(2)]
         assert [(reply.cached_tokens, plan_of(cluster, reply)["transport"]) for reply in replies] == wanted
-        assert counted([list(engines)[number]], "vllm:prefix_cache_hits_total") - before == 896
+        calls = 1 if number else 2  # An engine that tells hits is asked for one before the reply.
+        assert counted([list(engines)[number]], "vllm:prefix_cache_hits_total") - before == calls * 896
 
 
 def health_of(cluster: Cluster, pod: str) -> httpx2.Response:
