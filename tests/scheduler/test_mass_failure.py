@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lanternfall.protocol.serving import Declined
 from lanternfall_lab.emulation.events import Partition, Pause, Slow
 from lanternfall_lab.fuzz import clients as strict
+from lanternfall_lab.fuzz.run import run_seed
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 from tests.scheduler.test_accepted_work_first import run_until
 
@@ -82,6 +83,11 @@ def test_so_does_one_whose_client_has_no_token_if_that_pod_stalls(stalled_s):
     rig.cluster.kill("r0-scheduler-0")
     rig.finish()
     assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("seed", [241_003_033, 241_003_076])
+def test_its_cache_hit_is_then_that_of_the_old_pods_attempt(seed):
+    assert run_seed(seed).breaches == []
 
 
 def decoding(rig, *args, **more):

@@ -145,7 +145,7 @@ class Replies:
         if len(replay.tokens) % TOKEN_BYTES:
             return
         if replay.cached_tokens is not None:
-            self.on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
+            self._take_replayed_hit(sender, replay, replay.cached_tokens)
         stream = self._sequencer.find(replay.attempt)
         is_awaited = stream and replay.is_last and stream.has_attempt(replay.attempt)
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
@@ -167,6 +167,14 @@ class Replies:
             stream.running.was_hung_up = True
             stream.running.yields_until_s = self._io.now_s() + RESUME_YIELDS_S
             self._replace_stopped_attempt(stream)
+
+    def _take_replayed_hit(self, sender: str, replay: Replay, cached_tokens: int) -> None:
+        """A resume's old pod may bring the request's first token after all, and the hit is then that attempt's."""
+        stream = self._sequencer.find(replay.attempt)
+        if stream and stream.live == replay.attempt and replay.tokens:
+            is_first = not (replay.position or stream.silent_until or self._sequencer.position(stream))
+            sender = stream.pods[0] if is_first else sender
+        self.on_cache_hit(sender, CacheHit(replay.attempt, cached_tokens))
 
     def _replace_stopped_attempt(self, stream: Stream) -> None:
         if stream.request.resume and not stream.running.was_granted:
