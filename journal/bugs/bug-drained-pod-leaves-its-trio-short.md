@@ -27,3 +27,7 @@ out if pods restarted while the store was away. `test_pods_that_restart_without_
 **A second attempt.** [Whichever recorder stops first now closes](../closing-a-recorder.md), with a vote that a peer keeps on
 its disk. That ended both the wait for the first pod and the case of the old disk. The test is
 `test_nor_does_one_after_the_first_of_two_such_pods_was`.
+
+On a busy machine, 3 of 10 such pods did not close, since the controller ended each as soon as it had no streams. It now lets a
+recorder's pod that has had notice stop by itself. `test_a_recorders_pod_that_has_had_notice_is_left_to_stop_by_itself` in
+`tests/controller/test_keeping_pods.py` shows that.

@@ -271,3 +271,14 @@ def test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot():
     rig.restart("controller-0")
     rig.run(300)
     assert "here-pod-9" in rig.pods and rig.pods["here-pod-9"].draining_s is not None
+
+
+def test_a_recorders_pod_that_has_had_notice_is_left_to_stop_by_itself():
+    rig = Rig("fixed", regions=tuple(replace(each, schedulers=1, gates=1) for each in Rig().fleet.regions))
+    rig.run(20)
+    names = "us-west-pod-0", "us-west-pod-1"
+    rig.cloud.preempt(list(names), 300)
+    for name in names:
+        rig.pods[name].draining_s = 0.0
+    rig.run(200)
+    assert [name in rig.pods for name in names] == [True, False]

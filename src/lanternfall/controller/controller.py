@@ -33,6 +33,7 @@ from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
+from lanternfall.records.trios import planned_trios
 
 _log = logging.getLogger(__name__)
 
@@ -79,6 +80,7 @@ class Leader:
         self._writing = False
         self._decided_s = self._io.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
+        self._recorders = {name for trio in planned_trios(self._fleet) for name in trio.recorders}
         self._doubts: list[str] = []
         self._lost_pods = 0  # Since the last decision.
         self._dealt_s = -math.inf
@@ -245,7 +247,8 @@ class Leader:
             if name in since_s and (scheduler := self._scheduler_of(now_s, name)):
                 role = None if pod.phase == "leaving" else intents.turn.get(name)
                 drains[scheduler][name] = Drain(term, max(DRAIN_S - drained_s, 0.0), role, model)
-            if not _may_be_ended(pod, drained_s):
+            # A recorder that is stopping by itself must have time to close, or verdicts would wait for it.
+            if not _may_be_ended(pod, drained_s) or (name in self._recorders and name not in since_s):
                 continue
             if pod.phase == "leaving":
                 self._provider.terminate(term, name)
