@@ -13,6 +13,9 @@ after a shipment that even a small fleet put off for a second.
 **Fix.** Beats say how far each recorder has shipped, so one mark speaks for its trio. A recorder that hears no peer holds up
 no call. A recorder with few pages ships every 0.25 s. [The decision](../choosing-the-billed-try.md) has the figures.
 
+**What failed.** At first a recorder that heard no peer overruled two that still marked, and a model that tested the fix had 4 of
+80 calls billed under the later try. Its word now counts only once they have missed a mark.
+
 **What is given up.** A region that has just been cut off may have completed an earlier try. Nothing outside it can tell, so
 either the verdict is late or the wrong try may be billed. We wait for 15 s.
 

@@ -15,3 +15,6 @@ then.
 **Test.** `test_retiring_a_trio_that_stopped_in_order_leaves_no_gap` in `tests/records/test_regrouping.py`.
 
 **Cost.** The operator's word now also says that such a trio never ran again while cut off.
+A model that tested the fix showed that a resume which it completed then, and lost with its disks, is `cancelled` with no doubt.
+The bill is the same as before, and the old fault came with every removal, so we kept the fix. The next test shows this, and is
+expected to fail.

@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from lanternfall.records.contests import SILENT_AFTER_MS
 from lanternfall.records.facts import Resumes, pack
+from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
+from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
 from lanternfall.records.settling import read_checkpoint
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
 from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
@@ -149,6 +151,20 @@ async def test_the_try_that_completed_first_is_the_one_that_is_billed(rig, outag
     await rig.ship(ended(REF, call=CALL))
     await rig.mark(NOON_MS + 5000 + outage_ms, FAR, FAR)
     await rig.settle(runner)
+    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+
+
+async def test_a_recorder_that_hears_no_peer_does_not_speak_for_two_that_still_mark(rig):
+    await rig.mark(NOON_MS, FAR, FAR)
+    await rig.log.append(
+        Kind.MARKS, 0, encode_mark(Mark("x+y+z", "z", 0, 0, 0, NOON_MS, shipped_ms=FOREVER_MS))
+    )
+    await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 1500))
+    await rig.mark(NOON_MS + 2000)
+    await rig.settle()
+    await rig.ship(ended(REF, call=CALL))
+    await rig.mark(NOON_MS + 2000, FAR, FAR)
+    await rig.settle()
     assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
 
 

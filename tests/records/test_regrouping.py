@@ -129,3 +129,18 @@ def test_retiring_a_trio_that_stopped_in_order_leaves_no_gap(last_stops_in_order
         rig.wait(70.0)
         retire_gate(rig)
         assert is_covered_since(rig, began_ms) == last_stops_in_order
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log is as if it had never run again.")
+def test_retiring_it_leaves_a_gap_if_it_had_run_again_while_cut_off():
+    with running() as rig:
+        stop(rig, FIRST, SECOND, GATE)
+        rig.cut_off = {FIRST, SECOND, GATE}
+        for name in FIRST, SECOND, GATE:
+            rig.start(name)
+        rig.wait(5.0)
+        is_saved = rig.save(FIRST, resume := rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+        rig.kill(FIRST, SECOND, GATE)
+        rig.wait(70.0)
+        retire_gate(rig)
+        assert not (is_saved and is_covered_since(rig, resume.request.arrived_ms))

@@ -16,6 +16,7 @@ from msgspec import Struct
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark
 
 SILENT_AFTER_MS = 15_000
+_MISSED_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
 _LONGEST_STEP_MS = SILENT_AFTER_MS // 3
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
@@ -102,4 +103,10 @@ class Contests:
                 self.close(claim.request_id)
 
     def _shipped_by_all_ms(self) -> int:
-        return min((max(words.values()).shipped_ms for words in self._words.values()), default=FOREVER_MS)
+        return min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)
+
+    def _shipped_by_trio_ms(self, words: dict[str, _Word]) -> int:
+        """A recorder that hears no peer says `FOREVER_MS`, which counts only once the others have missed a mark."""
+        since_ms = self._marked_ms - _MISSED_AFTER_MS
+        fresh = [each for each in words.values() if each.shipped_ms < FOREVER_MS and each.heard_ms > since_ms]
+        return max(fresh or words.values()).shipped_ms
