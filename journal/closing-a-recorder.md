@@ -10,7 +10,8 @@ showed the second.
 | Every pod closes | Built earlier. Two pods that restarted without the store failed streams |
 | Only a trio's last pod closes | Built earlier. Any other node that left was waited for |
 | A peer goes on marking for the stopped recorder | Not built. A peer's cut-off former machine would be a quorum by itself, and so could give wrong verdicts |
-| The first to stop closes, with a peer's vote | Chosen |
+| The first node to stop closes, with a peer's vote | Built and undone. [Every restart then risked resumes](bugs/bug-closed-scheduler-saves-no-resume.md) |
+| The first pod to stop closes, with a peer's vote | Chosen |
 
 A peer gives one vote at a time, so two recorders stay able to start without the store. The vote is on the voter's disk before
 the recorder closes. That also ended a known way to a wrong verdict, in which a closed pod returned on an old disk before its
@@ -20,6 +21,6 @@ A trio that a new fleet file dissolves needs no such reserve. A node that leaves
 close without a vote, and list themselves without a peer. A node on a new disk finds its former trios in the log. It says only
 that it has nothing to ship, since its former machine may still be saving.
 
-It costs each orderly stop a read and an append in the store, for at most 2 s. A recorder
+It costs a pod's orderly stop a read and an append in the store, for at most 2 s. A recorder
 that closed, and restarts while the store is away, leaves its trio with no spare. Beside two peers of an earlier release it
 gets no vote, and stays open.

@@ -24,7 +24,7 @@ disk](bug-a-retired-trio-was-only-cut-off.md).
 **What failed.** At first no pod caught up from its peers at all. A model that tested the fix showed that resumes then timed
 out if pods restarted while the store was away. `test_pods_that_restart_without_the_store_save_resumes` shows it.
 
-**A second attempt.** [Whichever recorder stops first now closes](../closing-a-recorder.md), with a vote that a peer keeps on
+**A second attempt.** [Whichever pod stops first now closes](../closing-a-recorder.md), with a vote that a peer keeps on
 its disk. That ended both the wait for the first pod and the case of the old disk. The test is
 `test_nor_does_one_after_the_first_of_two_such_pods_was`.
 

@@ -1,20 +1,19 @@
-# Removing a region in good order made other regions' hang-ups `unknown`
+# Removing a region in good order makes other regions' hang-ups `unknown`
 
-**Status:** fixed
+**Status:** given up
 
 **Found by:** a model that tested the operator's procedures.
 
 **How it showed.** A region was drained and its trio retired. Every hang-up whose deadline came after the drain was final as
 `unknown`.
 
-**Cause.** The log could not tell an orderly stop from a crash, so the time until the retirement was a gap.
+**Cause.** The time from a trio's last marks until its retirement is a gap.
 
-**Fix.** A recorder's last mark says that it stopped with everything shipped. If all of a trio did, its retirement counts from
-then.
+**What failed.** We had each recorder's last mark say that it had stopped in order, and counted such a trio's retirement from
+then. A model that tested this restarted the trio while it was cut off, had it complete resumes, and then destroyed it. Those
+requests were final as `cancelled`, with no doubt, so we undid the fix.
 
-**Test.** `test_retiring_a_trio_that_stopped_in_order_leaves_no_gap` in `tests/records/test_regrouping.py`.
+**Why it is given up.** The log is the same in both histories, as long as a trio that restarts while cut off must serve
+resumes. The record says that it is in doubt, and bills what it proves.
 
-**Cost.** The operator's word now also says that such a trio never ran again while cut off.
-A model that tested the fix showed that a resume which it completed then, and lost with its disks, is `cancelled` with no doubt.
-The bill is the same as before, and the old fault came with every removal, so we kept the fix. The next test shows this, and is
-expected to fail.
+**Test.** The last two tests in `tests/records/test_regrouping.py`, of which the first is expected to fail.

@@ -74,7 +74,14 @@ def test_pods_that_restart_without_the_store_save_resumes(how):
         assert rig.records[pods[0]].recorder.is_caught_up == (how != "stopped with the store")
 
 
-@pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE), (SCHEDULER, GATE)], ids="+".join)
+LEFT_ALONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="They look as if they were restarting."
+)
+
+
+@pytest.mark.parametrize(
+    "gone", [(SCHEDULER, POD), (POD, GATE), pytest.param((SCHEDULER, GATE), marks=LEFT_ALONE)], ids="+".join
+)
 def test_marks_go_on_while_two_nodes_are_rolled_back_to_a_release_without_their_trio(gone):
     with running(SMALL) as rig:
         since_ms = rig.now_ms()
@@ -89,7 +96,7 @@ def test_so_they_do_if_one_of_the_two_was_never_upgraded():
             rig.start(name)
         rig.wait(5.0)
         since_ms = rig.now_ms()
-        rig.kill(SCHEDULER)
+        stop(rig, SCHEDULER)
         assert is_covered_since(rig, since_ms)
         rig.start(POD)
         assert is_covered_since(rig, since_ms)
@@ -158,9 +165,9 @@ def test_a_scheduler_sees_to_the_records_of_its_interim(is_killed):
         assert rig.stored() == ([] if is_killed else [end])
 
 
-def test_of_recorders_that_stop_together_at_most_one_closes():
-    with running(SMALL) as rig:
-        for name in SCHEDULER, GATE:
+def test_of_two_pods_that_stop_together_one_closes():
+    with running(one_region(1, 0)) as rig:
+        for name in planned_trios(rig.fleet)[0].recorders[1:]:
             rig.spawn(name, rig.records[name].drain(2.0))
         rig.wait(2.0)
         assert sum(mark.is_closing for mark in rig.coverage().marks) == 1
@@ -230,4 +237,26 @@ def test_a_recorder_closes_though_its_peers_disks_are_slow():
     with running(SMALL) as rig:
         rig.platter(SCHEDULER).sync_s = rig.platter(GATE).sync_s = 0.8
         stop(rig, POD)
+        assert [mark.recorder for mark in rig.coverage().marks if mark.is_closing] == [POD]
+
+
+CLOSED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the log can open a closed recorder."
+)
+
+
+@pytest.mark.parametrize("name", [SCHEDULER, pytest.param(POD, marks=CLOSED)])
+def test_a_recorder_that_restarts_without_the_store_saves_resumes_with_one_peer(name):
+    with running(SMALL) as rig:
+        stop(rig, name)
+        rig.cut_off = {SCHEDULER, GATE, POD}
+        rig.start(name)
+        rig.wait(3.0)
+        rig.kill(GATE)
+        assert rig.save(SCHEDULER, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+def test_a_pod_that_leaves_while_another_recorder_restarts_closes():
+    with running(SMALL) as rig:
+        stop(rig, GATE, POD)
         assert [mark.recorder for mark in rig.coverage().marks if mark.is_closing] == [POD]

@@ -437,15 +437,3 @@ def test_ends_from_a_partition_leave_their_region_once_it_heals_though_the_store
         rig.cut_off = set()
         rig.wait(5.0)
         assert set(rig.stored()) == set(ends)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the log can open a closed recorder.")
-def test_a_recorder_that_closed_saves_resumes_after_a_restart_without_the_store():
-    with running() as rig:
-        rig.finish(SECOND, rig.records[SECOND].drain(2.0))
-        rig.kill(SECOND)
-        rig.cut_off = {FIRST, SECOND, GATE}
-        rig.start(SECOND)
-        rig.wait(3.0)
-        rig.kill(GATE)
-        assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))

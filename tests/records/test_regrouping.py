@@ -81,9 +81,9 @@ def test_a_trio_that_stopped_in_order_saves_resumes_without_the_store():
 
 def test_a_disk_that_goes_back_to_an_orderly_stop_hides_no_resume():
     with running() as rig:
-        rig.cut_off = {STORE}
         stop(rig, SECOND)
         snapshot = dict(rig.platter(SECOND).files)
+        rig.cut_off = {STORE}
         rig.start(SECOND)
         rig.wait(3.0)
         rig.cut_off = {FIRST, SECOND}
@@ -120,18 +120,16 @@ def test_a_retirement_that_reached_one_partition_can_be_finished():
         assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 2
 
 
-@pytest.mark.parametrize("last_stops_in_order", [True, False])
-def test_retiring_a_trio_that_stopped_in_order_leaves_no_gap(last_stops_in_order):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log is the same as in the next test.")
+def test_retiring_a_trio_that_stopped_in_order_leaves_no_gap():
     with running() as rig:
         began_ms = rig.now_ms()
-        stop(rig, FIRST, SECOND)
-        stop(rig, GATE) if last_stops_in_order else rig.kill(GATE)
+        stop(rig, FIRST, SECOND, GATE)
         rig.wait(70.0)
         retire_gate(rig)
-        assert is_covered_since(rig, began_ms) == last_stops_in_order
+        assert is_covered_since(rig, began_ms)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log is as if it had never run again.")
 def test_retiring_it_leaves_a_gap_if_it_had_run_again_while_cut_off():
     with running() as rig:
         stop(rig, FIRST, SECOND, GATE)
@@ -139,8 +137,8 @@ def test_retiring_it_leaves_a_gap_if_it_had_run_again_while_cut_off():
         for name in FIRST, SECOND, GATE:
             rig.start(name)
         rig.wait(5.0)
-        is_saved = rig.save(FIRST, resume := rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+        assert rig.save(FIRST, resume := rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
         rig.kill(FIRST, SECOND, GATE)
         rig.wait(70.0)
         retire_gate(rig)
-        assert not (is_saved and is_covered_since(rig, resume.request.arrived_ms))
+        assert not is_covered_since(rig, resume.request.arrived_ms)

@@ -33,7 +33,6 @@ from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
-from lanternfall.records.trios import planned_trios
 
 _log = logging.getLogger(__name__)
 
@@ -80,7 +79,6 @@ class Leader:
         self._writing = False
         self._decided_s = self._io.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
-        self._recorders = {name for trio in planned_trios(self._fleet) for name in trio.recorders}
         self._doubts: list[str] = []
         self._lost_pods = 0  # Since the last decision.
         self._dealt_s = -math.inf
@@ -248,7 +246,7 @@ class Leader:
                 role = None if pod.phase == "leaving" else intents.turn.get(name)
                 drains[scheduler][name] = Drain(term, max(DRAIN_S - drained_s, 0.0), role, model)
             # A recorder that is stopping by itself must have time to close, or verdicts would wait for it.
-            if not _may_be_ended(pod, drained_s) or (name in self._recorders and name not in since_s):
+            if not _may_be_ended(pod, drained_s) or (name not in since_s and _may_record(self._fleet, pod)):
                 continue
             if pod.phase == "leaving":
                 self._provider.terminate(term, name)
@@ -267,6 +265,11 @@ class Leader:
 def _chooses_models(fleet: Fleet) -> bool:
     """Engines that the fleet file lists by URL are started by the operator, with the operator's models."""
     return fleet.rents_engines or not fleet.has_real_engines
+
+
+def _may_record(fleet: Fleet, pod: Rented) -> bool:
+    """A region with one scheduler may have too few other nodes for a trio of recorders."""
+    return any(pod.order.name == f"{each.name}-pod-0" for each in fleet.regions if each.schedulers == 1)
 
 
 def _may_be_ended(pod: Rented, drained_s: float) -> bool:

@@ -1,6 +1,6 @@
 """Which recorders of a trio have closed, as one of them knows it, and its vote on whether another may.
 
-A recorder that stops in order may never come back, so it closes, and verdicts no longer wait for it. Only the log
+A pod that stops in order may never come back, so it closes, and verdicts no longer wait for it. Only the log
 can then open it again. If two had closed, their trio could save no resume after a restart without the store. So a
 recorder needs a peer's vote, and a peer gives none while it knows of a closed one.
 

@@ -10,7 +10,8 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-One recorder of a trio also closes as it stops (see `closures`).
+A pod may never come back, so it also closes as it stops (see `closures`). So does any node of a trio that a peer
+has left.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.node import POD_ROLES, NodeIO
 from lanternfall.protocol.records import RecorderBeat
 from lanternfall.records.closures import Closures
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
@@ -252,14 +253,13 @@ class Marker:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
-            if self._io.me.name in self._listed:
-                last = replace(self._run, through_ms=self._run.through_ms + 1, has_stopped=True)
-                last = replace(last, is_closing=last.from_ms < FOREVER_MS and await self._may_close())
-                await self._write(replace(self._kept, mark=last))
-                await self._shipper.mark(last)
+            may_leave = self._io.me.role in POD_ROLES or self._is_dissolving
+            if may_leave and self._run.from_ms < FOREVER_MS and await self._may_close():
+                await self._write(kept := replace(self._kept, mark=replace(self._run, is_closing=True)))
+                await self._shipper.mark(kept.mark)
 
     async def _may_close(self) -> bool:
+        self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
         if self._is_dissolving or self._closures.names or not self._peer_times_ms():
             return self._is_dissolving
         self._asks_to_close, asked_s = True, self._io.now_s()

@@ -53,7 +53,6 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
     shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
-    has_stopped: bool = False  # The run ended in order, with all shipped. The next may begin without the log.
     incarnation: int = 0  # Only in a scheduler's start mark.
 
     @property

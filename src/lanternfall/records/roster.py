@@ -4,7 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
-from lanternfall.records.marks import FOREVER_MS, OPERATOR, Coverage, Mark, quorum_of, recorders_of, trio_name
+from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, trio_name
 from lanternfall.records.shipping import Shipper
 
 _SILENT_FOR_MS = 60_000  # A trio whose marks are less far behind than this is taken to be running.
@@ -44,8 +44,7 @@ async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> 
     for coverage, trio in found:
         silent_since_ms = coverage.newest_ms - _SILENT_FOR_MS
         if coverage.reached_ms(trio) < silent_since_ms:
-            stopped_ms = _stopped_ms(trio, [mark for each in coverages for mark in each.marks_of(trio)])
-            marks[trio] = replace(retirement(trio, at_ms), from_ms=min(stopped_ms, at_ms))
+            marks[trio] = retirement(trio, at_ms)
         elif coverage.awaited_since_ms(trio).get(recorder, at_ms) < silent_since_ms:
             marks.setdefault(trio, replace(retirement(trio, at_ms), recorder=recorder))
     if not marks:
@@ -54,15 +53,6 @@ async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> 
         )
     for mark in marks.values():
         await shipper.mark(mark)
-
-
-def _stopped_ms(trio: str, marks: list[Mark]) -> int:
-    """Returns the time since which the log has all that the trio saved, if its recorders all stopped in order."""
-    last = {mark.recorder: mark for mark in sorted(marks, key=lambda mark: (mark.key, mark.through_ms))}
-    stops = [last[name] for name in recorders_of(trio) if name in last]
-    starts_ms = sorted(mark.from_ms for mark in stops if mark.from_ms < FOREVER_MS)
-    has_stopped = all(mark.has_stopped or mark.is_closing for mark in stops)
-    return starts_ms[quorum_of(trio) - 1] if has_stopped and len(starts_ms) >= quorum_of(trio) else FOREVER_MS
 
 
 def _behind_ms(coverage: Coverage, trio: str) -> int:
