@@ -1,6 +1,6 @@
 # A flood of long replies keeps the streams that it has begun
 
-**Status:** open
+**Status:** given up
 
 **Found by:** the simulation of floods (K15)
 
@@ -8,12 +8,16 @@
 
 **Cause.** A tenant's share was limited only while another was active, and an accepted stream cannot be taken back.
 
-**Fix.** That case is fixed. Among several tenants, a pod grants one of them no more than 88% of its memory and decode time, by its own account. Servers of a decode pool are packed on purpose, so there the scheduler stops at 80% of the region.
+**Fix.** Floods of replies whose length is known or usual are fixed. A tenant's new stream must leave as much free as that tenant holds already, up to 12% of a pod's memory and decode time. Servers of a decode pool are packed on purpose, so there the scheduler applies the rule to the region, up to 20%. Live, beside two flooding tenants, a light one now got 38 of 38 requests, where it had got 7 of 35.
 
-**What is left.** Replies of unknown length can grow into that room. To reserve all of `max_tokens` would leave pods nearly empty, since most replies end long before it. To take memory back would end accepted streams on engines that cannot repeat them. That part is given up. Two tenants that flood together still take all the room: live, a light one then got 7 of 35 requests, where beside one it got all. A model that tested the fix found that. Keeping the room for tenants that hold little has not been tried.
+Two more things shut it out beside ten or twenty. Throttling counted only prompts, so the light tenant looked as heavy as the floods. It now counts replies too, and spares any tenant that asks for under a fifth of the mean. And a rack's kept room was less than the one lane that a prefill needs, so that lane is now kept too.
 
-**Test.** `tests/scheduler/test_floods.py`, whose last two tests are expected to fail.
+**Why the rest is given up.** Replies that turn out far longer than their tenant's earlier ones can grow into that room. Reserving all of `max_tokens` was tried. It passes that test, but two idle racks then accepted 18 of 200 ordinary chats that allowed 32,000 tokens, where they accept all. That refuses far more than the bug does. To take memory back would end accepted streams on engines that cannot repeat them.
 
-**Cost.** A lone busy tenant among several loses 7% of a pod's memory and 12% of its decode time, or a fifth of a region's servers. `peak` on 108 simulated servers was 99.4% good, and 99.0% before. `Reply` has a new last field.
+A tester also saw a light tenant refused after two of three flooded pods died. That was not traced, but waiting recoveries go before every new request, as promised.
 
-**What failed.** A limit from usage that is sampled each second refused short requests on an idle pod. Applying the pods' limit to servers once their region was nearly full kept room on only the last of four.
+**Test.** `tests/scheduler/test_floods.py`. The one about replies that turn out longer is expected to fail.
+
+**Cost.** Among several tenants, a busy one stops at 83% of a pod's memory and 88% of its decode time, or 80% of a region's servers. `sim --fleet servers --scale 0.0125 --seed 11 --warmup 30 --seconds 30 --workload peak` was 92.2% good, and 92.4% before the rule covered several tenants. Racks were not measured. `Reply` has a new last field.
+
+**What failed.** A fixed limit of 88% for each tenant let two fill the pod together. A limit from usage that is sampled each second refused short requests on an idle pod. Applying the pods' limit to servers once their region was nearly full kept room on only the last of four.

@@ -1,6 +1,6 @@
 # A24: Accepted streams ran out of time when most overloaded servers were lost
 
-**Status:** partly fixed
+**Status:** given up
 
 **Found by:** the outside review of 0.2.0
 
@@ -41,7 +41,7 @@ take longer than is left. Only copying every stream's tokens to another region a
 A later search for a miss to trace found none. The same faults were simulated with one tenant and the campaign's clients, half of whose resumes send
 no text back: none of 56,000 accepted requests missed in 35 seeds, and none of 18,000 in 12 more that killed six servers a second time.
 
-**Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
+**Test.** `tests/scheduler/test_mass_failure.py`, one of whose tests is expected to fail. `overloaded_servers_miss_deadline` is a matter of
 chance, and exited with 0: none of 1,639 timed out. Two live checks of the promises had none of 1,752 and none of 1,350, where they had had 3 of 1,549 and 6 of 1,366.
 
 **Cost.** Running streams with time to spare slow to a third or a half of their speed while their server recovers others (a server that really is slow may then be ejected later), and it refuses new
@@ -73,5 +73,9 @@ That is read from their records. The servers' queues were not recorded, so it is
 
 **After a starvation.** An independent tester of the core starved overloaded pods for about 30 s, among other faults. Of 355 accepted requests with 25 s to spare, 5 missed their deadlines.
 They were not traced, the run was not repeated, and they have no test of their own. [A later fix](bug-new-stalls-were-waited-out-after-they-ended.md) shortens a wait after starvation, but is not shown to be their cure.
+
+**A last attempt (K27).** [Putting last the recoveries that must miss](bug-short-recovery-is-overtaken.md) was the fix that was left. With deadlines cut to 30 s, ten simulated seeds had 5 misses of 9,752 before, and 9 of 9,866 after.
+Further seeds, run for the same time with and without that order and the new backoff, had 14 and 15. So it makes no measurable difference. Of four misses that were traced, three had lost a pod and then their scheduler, and one a pod just after a prefill of 13 s.
+Each had 250 tokens to make, on servers that were full of other recoveries. The capacity is gone, and the error is explicit.
 
 **Known issue.** When most of an overloaded fleet is lost, a stream with a long context can still miss a deadline of under a minute (at 40 s with four tenants, 4 of 1,263 in one live run before the last fixes, and about 1 in 2,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again. In one live run, 5 of 355 also missed after overloaded pods had been starved of CPU for about 30 s.

@@ -10,4 +10,6 @@
 
 **What failed.** Refusing it takes one line, and was tried together with [holding every promised step](bug-a11-admission-overbooks-long-replies.md). An idle fleet then answers `429` to a program that asks for as many tokens as fit in a deadline, which the manual has allowed. The fault tests of the deadline's error are such programs, and over 40 of about 2,000 tests failed with both changes. So a fix is possible, but only by breaking that use, and the trial was undone.
 
+It was then tried alone. An idle fleet refused such replies, and 11 of 59 tests of deadlines failed because they rely on that use. `429` tells a client to retry what can never succeed, and `400` would rest on an estimate of the engine's speed. The manual of `4dbbd817` says that such a reply is accepted, so this was not kept either.
+
 **Test.** `tests/scheduler/test_what_can_finish.py::test_a_reply_that_is_too_long_for_its_deadline_is_not_accepted` is expected to fail.

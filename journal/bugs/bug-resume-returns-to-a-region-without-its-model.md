@@ -1,6 +1,6 @@
 # A resume kept returning to a cut-off region that lacked its model
 
-**Status:** fixed
+**Status:** given up
 
 **Found by:** the campaign, at seed 230002107 and about one seed in 150
 
@@ -10,8 +10,8 @@
 
 **Fix.** Before it breaks off a resume, the scheduler sends it `move-to` with a region that is out of its sight. The campaign's client now takes that hint, as the shipped client and the front do.
 
-**What was rejected.** Failing `/health` would also move a client that knows only one balancer's URL. But a scheduler cannot tell a cut from the loss of the other region. The last living region would then leave its balancer, with all its models, for the sake of one stream. So such a client needs a URL for each region.
+**Why the rest is given up.** Failing `/health` would also move a client that knows only one balancer's URL. But a scheduler cannot tell a cut from the loss of the other region. The last living region would then leave its balancer, with all its models, for the sake of one stream. So such a client needs a URL for each region.
 
-**Test.** `tests/scheduler/test_open_refusals.py::test_it_tells_a_stream_of_another_model_which_region_to_try`.
+**Test.** `tests/scheduler/test_open_refusals.py::test_it_tells_a_stream_of_another_model_which_region_to_try`. Its case of a client that takes no hint is expected to fail.
 
 **Cost.** A client may probe a region that is really gone.

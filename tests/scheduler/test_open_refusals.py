@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from lanternfall_lab.emulation.events import Partition
+from lanternfall_lab.fuzz.clients import StrictApiServer
 from tests.scheduler.rig import Rig, pod_of
 
 
@@ -25,8 +26,15 @@ def test_a_region_that_is_cut_off_serves_its_own_pods_models_and_says_that_it_ha
     assert [client.outcome for client in clients] == ["length", outcome]
 
 
-@pytest.mark.parametrize("regions", [2, 3])
-def test_it_tells_a_stream_of_another_model_which_region_to_try(regions):
+ONE_URL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Other models keep `/health` passing")
+
+
+@pytest.mark.parametrize(
+    ("regions", "takes_hints"), [(2, True), (3, True), pytest.param(2, False, marks=ONE_URL)]
+)
+def test_it_tells_a_stream_of_another_model_which_region_to_try(monkeypatch, regions, takes_hints):
+    if not takes_hints:
+        monkeypatch.delattr(StrictApiServer, "hint")
     rig = Rig(regions=regions, decode=1, schedulers=2, models=regions)
     model = list(rig.cluster.config.fleet.model_named.values())[1]
     client = rig.ask(50, 400, model=model, deadline_s=100)

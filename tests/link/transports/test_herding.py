@@ -62,3 +62,15 @@ def test_requests_that_share_the_prefix_of_one_that_is_being_recomputed_are_on_t
 def test_at_three_times_the_load_later_requests_are_on_time_or_refused():
     _, findings = watch_simulated(Options(workload="herding", load=3, seed=2))
     assert not findings.later_neither_good_nor_refused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An idle pod takes it as late work")
+def test_a_cold_prompt_that_comes_after_the_fall_is_on_time_or_refused():
+    stage = Stage(fleet := herding_fleet(4), Cores(), 0)
+    tenant = fleet.tenants[0].name
+    stage.run_for(12)
+    stage.faults.apply(SetLink(at_s=0, source=SENDER, target=RECEIVER, gbps=SLOW_GBPS))
+    stage.run_for(12)
+    client = stage.clients.send(Ask(0.0, RECEIVER, tenant, text(6040), 60, deadline_s=600))
+    stage.run_for(15)
+    assert client.outcome == "busy" or client.deliveries_s[0] - client.sent_s <= fleet.ttft_s(tenant, 6040)
