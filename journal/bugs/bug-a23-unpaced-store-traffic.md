@@ -1,6 +1,6 @@
 # A23: Some of the store's traffic is not paced
 
-**Status:** fixed for answers and for large writes, and given up for small calls
+**Status:** fixed for answers and for large writes, given up for the opening of a connection, and open for heartbeats, leases and a closed port
 
 **Found by:** a model that read the manual
 

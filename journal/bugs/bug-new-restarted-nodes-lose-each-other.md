@@ -1,6 +1,6 @@
 # New: Two nodes that restarted while the store was away never found each other
 
-**Status:** fixed for a new port, and given up for two new addresses, since no message of either node can then reach the other
+**Status:** fixed for a new port, given up for two new addresses with no other node, and open where a third node could introduce them
 
 **Found by:** an independent tester of the core
 

@@ -5,6 +5,7 @@ import os
 import sys
 import time
 from contextlib import closing
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -78,3 +79,15 @@ async def test_a_near_client_is_answered_directly(bare):
     async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
         await patiently(Table(connection, "control").put, "key", b"")
         assert connection.client.connected_url.port == bare.port
+
+
+@pytest.mark.live
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A firewall of an earlier release may close it."
+)
+async def test_a_far_client_that_cannot_reach_the_pacer_is_not_answered_unpaced(bare, monkeypatch):
+    monkeypatch.setattr("lanternfall.runtime.store_connection.is_open", AsyncMock(return_value=False))
+    publish(bare, with_round_trip(FAR_MS))
+    async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
+        await patiently(Table(connection, "control").put, "key", b"")
+        assert connection.client.connected_url.port != bare.port

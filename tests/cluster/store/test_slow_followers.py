@@ -48,6 +48,10 @@ async def test_the_server_shows_its_backlog_and_rejoins_after_a_cut(start_cluste
             lambda: connection.ask(f"$SYS.REQ.SERVER.{connection.client.server_id}.IPQUEUESZ", question)
         )
     assert any(name.endswith("appendEntry") and "pending" in queue for name, queue in reply["data"].items())
+    reader, writer = await asyncio.open_connection(*addresses[2].split(":"))
+    writer.write(b"CONNECT {}\r\nPING\r\n")  # With such a user, some versions of NATS let anyone else in.
+    assert b"Authorization Violation" in await asyncio.wait_for(reader.read(), 60)
+    writer.close()
     server = psutil.Process(named(cluster, store.names[2]).pid)
     (pacer,) = (each for each in server.children() if "pacer.py" in " ".join(each.cmdline()))
     pacer.send_signal(signal.SIGUSR1)
