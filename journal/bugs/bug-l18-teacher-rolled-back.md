@@ -20,5 +20,5 @@ earlier release, they wait as before.
 **Test.** `tests/cluster/store/test_merging.py`. `teacher_rolled_back_stops_store` exits with 0.
 
 **Cost.** That script confirms 24 writes, of which about 19 are then on no disk. The store now goes on without those, as it does when the
-two other disks are empty. If an operator's backup has them, it can still be restored, but not merged with what the new store has taken
-since. That was the reason for waiting. The first version gave up if a peer restarted meanwhile, which a model that tested the fix found. It now tries five times.
+two other disks are empty. A backup may have them, and could not be merged into the new store, so `store backup` leaves a key, and a store that has
+it, or cannot tell, still waits for its operator. A backup by an earlier release's command leaves none. It can still be restored, but only in place of the new store. The first version gave up if a peer restarted meanwhile, which a model that tested the fix found. It now tries five times.

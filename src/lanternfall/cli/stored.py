@@ -26,7 +26,7 @@ def backup(
 
     from lanternfall.cluster.store.archive.places import open_place
     from lanternfall.cluster.store.archive.shelf import Kind
-    from lanternfall.cluster.store.backup import Incomplete, back_up
+    from lanternfall.cluster.store.backup import Incomplete, back_up, note_backups
 
     found = find_cluster(state, store, secret_file, tls)
     connection = (store_of(found, secret_file) if isinstance(found, Path) else found).connection()
@@ -34,6 +34,7 @@ def backup(
     async def run() -> "Backup":
         place = open_place(url)
         async with connection.kept():
+            await note_backups(connection)
             return await back_up(connection, place)
 
     try:

@@ -6,11 +6,12 @@ import signal
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cli.stored import backup
 from lanternfall.cluster.store import merging, seed
 from lanternfall.cluster.store.disk import LogPosition, read_positions
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
 from lanternfall.runtime.store import Table
-from tests.cluster.live import small_fleet
+from tests.cluster.live import eventually, small_fleet
 from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_entries
@@ -51,6 +52,17 @@ def test_a_merge_that_was_stopped_counts_only_if_the_data_was_set_aside(tmp_path
     assert merging.keep_if_done(tmp_path) == (data != "jetstream")
     assert seed.is_present(tmp_path) == (tmp_path / "archive/restoring").exists() == (data != "jetstream")
     assert (tmp_path / data).exists()
+
+
+@pytest.mark.live
+async def test_a_store_that_has_been_backed_up_waits_for_that_backup(start_cluster, tmp_path):
+    store = Store(cluster := start_cluster(small_fleet(regions=1)))
+    await store.append(range(1))
+    await asyncio.to_thread(backup, str(tmp_path / "place"), cluster.state)
+    await leave_a_half_made_copy(store, tmp_path, teacher_is_erased=False)
+    eventually(lambda: "a backup may have more" in store.log_of(2), within_s=120)
+    store.until_it_asks_for_a_restore(0, "store-0 may have the last copy")
+    assert not seed.is_present(store.disks[2])
 
 
 @pytest.mark.live

@@ -3,7 +3,8 @@
 NATS cannot lead from a half-made copy, and to go on from the whole disk would deny those writes. So that disk's
 node fetches all that its peers have, and merges it with its own data and its bucket, as `store restore` does. The
 peers set their data aside only once the result is on its disk, and a new store is founded on that. If the sources
-disagree, or one cannot be read, nothing is changed, and the nodes wait for an operator.
+disagree, or one cannot be read, nothing is changed, and the nodes wait for an operator. So they do if the store
+has ever been backed up, since only the operator knows where.
 
 No server runs meanwhile, so the files take the routes' way, where they are paced and have TLS.
 """
@@ -28,6 +29,7 @@ from lanternfall.cluster.local.layout import LOOPBACK
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.backup import BACKED_UP_KEY
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, has_last_copy
 from lanternfall.cluster.store.restore import Disagreement, Merge
 from lanternfall.cluster.store.server import StoreSite
@@ -35,6 +37,7 @@ from lanternfall.cluster.store.sources import DiskSource, Source, find_archives
 from lanternfall.cluster.store.survey import POLL_S, Survey
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import FOUNDING_TABLE
 from lanternfall.runtime.tls import key_for
 
 log = logging.getLogger(__name__)
@@ -139,7 +142,13 @@ def _fetch_and_merge(order: _Order) -> None:
     sources = _sources([root, *copies.values()], order.bucket_url)
     ours = [each for each in sources if each.store_id in ("", disk.store_id(root))]
     (folder := root / shelf.FOLDER / shelf.MERGING).mkdir(parents=True)
-    for each in Merge(ours, folder, print).write_to(root):
+    merged = Merge(ours, folder, print)
+    results = {each.stream: each for each in merged.write_to(root)}
+    borrowed = (each for each in ours if each.url.startswith(str(root / _BORROWED)))
+    can_tell = not results[FOUNDING_TABLE].gaps and any(each.config(FOUNDING_TABLE) for each in borrowed)
+    if not can_tell or merged.has_key(FOUNDING_TABLE, BACKED_UP_KEY):
+        raise InputError("a backup may have more, and could not be merged in later")
+    for each in results.values():
         for first, last in each.gaps:
             print(f"no disk has numbers {first} to {last} of {each.stream}")
 

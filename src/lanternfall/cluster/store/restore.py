@@ -159,6 +159,9 @@ class Merge:
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 
+    def has_key(self, table: str, key: str) -> bool:
+        return f"{table}.{key}" in self._keys
+
     def _config(self, stream: str) -> Config:
         found = [(source, config) for source in self._sources if (config := source.config(stream))]
         if not found:
