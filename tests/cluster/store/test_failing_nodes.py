@@ -97,6 +97,25 @@ async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch)
     watching.cancel()
 
 
+async def test_one_that_cannot_step_down_is_cut_off_from_its_peers(tmp_path, monkeypatch):
+    is_cut_off = threading.Event()
+    write(tmp_path, span(1, 3), ROOMY)
+    site = StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret", pacer_pid=os.getpid())
+    node = keeper.Keeper(site, Reader(tmp_path), 0)
+    node._connection = AsyncMock(ask=AsyncMock(side_effect=StoreAway))
+    monkeypatch.setattr(os, "fsync", lambda _: is_cut_off.wait(60))
+    monkeypatch.setattr(os, "kill", lambda *_: is_cut_off.set())
+    for name in ("_BEHIND_S", "_STALLED_S", "_LONG_STALL_S"):
+        monkeypatch.setattr(keeper, name, 0.01)
+    before = asyncio.all_tasks()
+    watching = asyncio.create_task(node._step_down_if_stalled())
+    try:
+        assert await asyncio.to_thread(is_cut_off.wait, 60)
+    finally:
+        for task in {watching, *asyncio.all_tasks()} - before:
+            task.cancel()
+
+
 @pytest.mark.live
 async def test_the_metrics_of_a_frozen_node_say_that_it_is_down(store):
     def says(value):

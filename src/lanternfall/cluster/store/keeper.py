@@ -42,6 +42,7 @@ _CPU_SHARE = 0.1
 _ARCHIVING_S = 10.0
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
 _BEHIND_S = _STALLED_S = 3.0
+_LONG_STALL_S = 12.0
 _FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
 _ASKING_S, _TWIN_LOOKS = 5.0, 30
 _EVERY_KEEPER = "replicas.all"
@@ -290,9 +291,18 @@ class Keeper:
         while True:
             await rest(_BEHIND_S)
             syncing = asyncio.create_task(asyncio.to_thread(_sync, self._site.disk))
+            leaving = asyncio.create_task(self._leave_peers_after(_LONG_STALL_S))
+            syncing.add_done_callback(leaving.cancel)
             while not (await asyncio.wait([syncing], timeout=_STALLED_S))[0]:
                 steps = (step_down_if_mute(self._connection, name, self._site.name) for name in self._good)
                 await asyncio.gather(*steps, return_exceptions=True)
+
+    async def _leave_peers_after(self, wait_s: float) -> None:
+        """A leader that is stuck in a write may answer no call to step down, and yet send heartbeats."""
+        await rest(wait_s)
+        while self._site.pacer_pid:
+            os.kill(self._site.pacer_pid, signal.SIGUSR1)
+            await rest(_LOOK_S)
 
     async def _keep_every_stream_on_every_node(self) -> None:
         """0.2.0 made as many copies as the fleet said, and `rejoin` counts on one at every node."""

@@ -29,7 +29,7 @@ _MAX_DIALS = 16  # To one peer. The server needs one, and a few more while the p
 FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
 EVERY_PACE = 127  # For a client that does not know which link lies between them.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
-_CUT_OFF_S = 4.0  # After each SIGUSR1, which `backlog` sends every second.
+_CUT_OFF_S = 4.0  # After each SIGUSR1, which the keeper sends every second.
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
