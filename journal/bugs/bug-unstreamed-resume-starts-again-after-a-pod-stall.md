@@ -10,6 +10,8 @@
 
 **Fix.** Such a resume asks each second until that pod has answered. The same call now completes after 33 s. On real engines two attempts may differ, so there the one that delivers first still keeps the reply.
 
+The campaign then found that the core kept the new attempt's cache hit, though the old pod had brought the first token. It now reports the old attempt's hit, or that it is unknown.
+
 **Test.** `tests/scheduler/test_mass_failure.py::test_so_does_one_whose_client_has_no_token_if_that_pod_stalls`.
 
 **Cost.** One small message a second for each such resume.

@@ -85,7 +85,7 @@ def test_so_does_one_whose_client_has_no_token_if_that_pod_stalls(stalled_s):
     assert client.outcome == "length"
 
 
-@pytest.mark.parametrize("seed", [241_003_033, 241_003_076])
+@pytest.mark.parametrize("seed", [241_003_033, 241_003_076, 241_004_167])
 def test_its_cache_hit_is_then_that_of_the_old_pods_attempt(seed):
     assert run_seed(seed).breaches == []
 

@@ -270,7 +270,7 @@ class StrictApiServer(ApiServerInterface):
                 client.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
                 client.is_hit_planned = placement.is_hit_known
 
-    def measured(self, request: Request, cached_tokens: int) -> None:
+    def measured(self, request: Request, cached_tokens: int | None) -> None:
         if (client := self._listener(request)) and (client.is_first_prefill or client.cached_tokens is None):
             self._clients.seen["hits corrected"] += cached_tokens != client.cached_tokens
             client.cached_tokens, client.is_hit_planned = cached_tokens, False

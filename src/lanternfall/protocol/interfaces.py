@@ -58,8 +58,11 @@ class ApiServerInterface(Protocol):
         """The engine has made the first token of a reply that is not streamed."""
         return
 
-    def measured(self, request: Request, cached_tokens: int) -> None:
-        """How much of the context was really cached, if its placement did not know or was wrong."""
+    def measured(self, request: Request, cached_tokens: int | None) -> None:
+        """How much of the context was really cached, if its placement did not know or was wrong.
+
+        It is None if a resume's first token came from an earlier attempt, whose pod does not know.
+        """
         return
 
     def recomputed(self, request: Request) -> None:

@@ -353,8 +353,9 @@ class OutputProcessor:
         if (stream := request.client) and not stream.outcome.first_token_s:
             self._first_token(stream, time.monotonic())
 
-    def measured(self, request: Request, cached_tokens: int) -> None:
-        if stream := request.client:
+    def measured(self, request: Request, cached_tokens: int | None) -> None:
+        """An unknown hit changes nothing, since a resume's usage never takes the hit of its own placement."""
+        if (stream := request.client) and cached_tokens is not None:
             stream.outcome.note_cache_hit(cached_tokens)
             stream.renew_id()
             if stream.outcome.first_token_s and stream.accepted:

@@ -144,8 +144,7 @@ class Replies:
             return
         if len(replay.tokens) % TOKEN_BYTES:
             return
-        if replay.cached_tokens is not None:
-            self._take_replayed_hit(sender, replay, replay.cached_tokens)
+        self._take_replayed_hit(sender, replay)
         stream = self._sequencer.find(replay.attempt)
         is_awaited = stream and replay.is_last and stream.has_attempt(replay.attempt)
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
@@ -168,13 +167,16 @@ class Replies:
             stream.running.yields_until_s = self._io.now_s() + RESUME_YIELDS_S
             self._replace_stopped_attempt(stream)
 
-    def _take_replayed_hit(self, sender: str, replay: Replay, cached_tokens: int) -> None:
+    def _take_replayed_hit(self, sender: str, replay: Replay) -> None:
         """A resume's old pod may bring the request's first token after all, and the hit is then that attempt's."""
         stream = self._sequencer.find(replay.attempt)
-        if stream and stream.live == replay.attempt and replay.tokens:
-            is_first = not (replay.position or stream.silent_until or self._sequencer.position(stream))
-            sender = stream.pods[0] if is_first else sender
-        self.on_cache_hit(sender, CacheHit(replay.attempt, cached_tokens))
+        if stream and stream.live == replay.attempt and replay.tokens and sender != stream.pods[0]:
+            if not (replay.position or stream.silent_until or self._sequencer.position(stream)):
+                if stream.hedge:  # These tokens end the race, whose winner's plan would bring its own hit.
+                    self._lifecycle.drop_hedge(stream, stream.hedge)
+                self._sequencer.api_server.measured(stream.request, replay.cached_tokens)
+        elif replay.cached_tokens is not None:
+            self.on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
 
     def _replace_stopped_attempt(self, stream: Stream) -> None:
         if stream.request.resume and not stream.running.was_granted:
