@@ -10,7 +10,7 @@
 
 **Fix.** Each scheduler saves the buckets' levels every second and as it stops, and starts from the latest that were saved at its port. The processes at one port [share their counts](../limits-at-a-shared-port.md) of streams and requests.
 
-**What failed.** A model that tested the first version found three faults. It saved only the 400 levels that fit in a message. A successor that was already running never read its predecessor's last save. And a resume at `max_streams` waited for its own dead connection to the other process.
+**What failed.** A model that tested the first version found three faults. It saved only the 400 levels that fit in a message. A successor that was already running never read its predecessor's last save. And a resume at `max_streams` waited for its own dead connection to the other process. The successor then reported what it read as new spending, which charged it twice, so now the process that exits sends a last report itself.
 
 **What is given up.** A scheduler that hears nothing from another sees the same whether or not that one has just spent the bucket. It must serve if it is cut off (P15), and must not refuse a tenant that has tokens (P114), so no design holds the limit in every case. Outside a partition, P114 allows the 3 s in which a burst gains, and the excess is a debt that now outlasts a restart. [Asking one owner before each request](../tokens-a-minute.md) would close those 3 s while that owner is in reach. It was not built.
 

@@ -4,7 +4,7 @@
 
 **Found by:** a model that tested the clients
 
-**How it showed.** Half of 25 waiting calls got `503` at the second drain, though the first scheduler was back.
+**How it showed.** Half of 25 waiting calls got `503` at the second drain, though the first scheduler was back. A later run showed it in our client too.
 
 **Cause.** A call with no `200` had one round of the schedulers for its whole life.
 

@@ -8,7 +8,7 @@
 
 **Cause.** As [at the front](bug-one-unanswered-name-stops-the-front.md), each probe of the lost name took one of the loop's two threads for look-ups.
 
-**Fix.** Connections to a name first share one look-up, on an ordinary thread. The loop sees only a name that has just been answered, and only if it has several addresses.
+**Fix.** Connections to a name first share one look-up, on a thread of its own. A first version used the loop's pool, and a model that tested it saw an application's backlog there fail calls. The loop sees only a name that has just been answered, and only if it has several addresses.
 
 **Test.** The last of `tests/api/test_client_names.py`.
 

@@ -5,6 +5,7 @@ import socket
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
@@ -209,13 +210,17 @@ def test_a_scheduler_whose_round_trip_is_over_a_second_is_found():
 def test_an_unanswered_name_has_one_look_up_at_a_time_and_none_on_the_event_loop(port, monkeypatch):
     async def ask():
         monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", on_loop)
+        asyncio.get_running_loop().set_default_executor(busy := ThreadPoolExecutor(1))
+        busy.submit(is_over.wait, 60)
         async with connect_async([f"http://a.test:{port}"], "key") as client:
             calls = [
                 client.chat.completions.create(**CALL, stream=True, extra_headers={"X-Deadline-Ms": "4000"})
                 for _ in range(5)
             ]
             await asyncio.gather(*calls, return_exceptions=True)
+        seen = asked.copy()
         is_over.set()
+        return seen
 
     def look_up(host, *_, **__):
         asked.append(host)
@@ -224,5 +229,4 @@ def test_an_unanswered_name_has_one_look_up_at_a_time_and_none_on_the_event_loop
 
     on_loop, asked, is_over = AsyncMock(side_effect=socket.gaierror), [], threading.Event()
     monkeypatch.setattr(socket, "getaddrinfo", look_up)
-    asyncio.run(ask())
-    assert (asked, on_loop.call_count) == (["a.test"], 0)  # uvloop runs only two at a time.
+    assert (asyncio.run(ask()), on_loop.call_count) == (["a.test"], 0)  # uvloop runs only two at a time.

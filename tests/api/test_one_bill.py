@@ -84,7 +84,10 @@ async def test_the_client_keeps_its_callers_call_key(rig, site, call):
     assert await waivers_of(rig, site, request_ids) == {False: 1, True: 1}
 
 
-DRAINING = b'HTTP/1.1 503 Bye\r\nConnection: close\r\nContent-Length: 20\r\n\r\n"scheduler_draining"'
+DRAINING = (
+    b"HTTP/1.1 503 Bye\r\nX-Request-Id: a\r\nContent-Type: application/json\r\nConnection: close\r\n"
+    b'Content-Length: 20\r\n\r\n"scheduler_draining"'
+)
 
 
 @pytest.mark.parametrize("last_words", [b"", DRAINING], ids=["killed", "drained"])

@@ -7,7 +7,7 @@ import pytest
 
 from lanternfall.api.tenants import port_usage
 from lanternfall.api.tenants.port_usage import PortUsage
-from tests.api.rig import completion, eventually
+from tests.api.rig import completion, eventually, tenant
 from tests.api.test_quotas import begun, finish
 
 
@@ -49,8 +49,15 @@ async def test_resumes_at_both_take_turns(rig, both):
     assert [(await each.until()).ending for each in streams] == ["length"] * 3
 
 
-async def test_a_resume_does_not_wait_for_its_own_connection_to_the_other(both):
-    heard = await begun(both[0], "narrow")
+@pytest.mark.parametrize("was_resumed", [False, True])
+async def test_a_resume_does_not_wait_for_its_own_connection_to_the_other(both, was_resumed):
+    heard = first = await begun(both[0], "narrow")
+    if was_resumed:
+        await both[0].publish(tenants=(tenant("narrow", max_streams=2),))
+        heard = await begun(both[0], "narrow", last_event_id=first.marks[-1][0])
+        await eventually(lambda: both[0].core.last.resume)
+        await first.response.aclose()
+        await eventually(lambda: len(both[0].api_server.streams.open) == 1)
     resume = await both[1].open(completion(), "narrow", last_event_id=heard.marks[-1][0])
     await eventually(lambda: both[1].core.jobs)
     finish(both[1])

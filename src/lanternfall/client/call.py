@@ -44,6 +44,7 @@ from lanternfall.client.events import (
     error_body,
     fields_of,
     has_proxy_lost_it,
+    is_draining,
     is_from_scheduler,
     is_unavailable,
     json_answer,
@@ -80,9 +81,8 @@ _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
 _NEARLY_DUE_S = 3.0
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
-_MAX_HELD_BACK_S = 3600.0
+_DEFERRED_WAIT_S, _MAX_HELD_BACK_S = 60.0, 3600.0
 _SHORT_TRIES = 4
-_DEFERRED_WAIT_S = 60.0
 _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are both silent.
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
@@ -438,7 +438,7 @@ class Journey:
             self._start_afresh()
         if is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
             return False
-        if is_proxys and self._may_ask_proxy_again:
+        if (is_proxys and self._may_ask_proxy_again) or (is_draining(response) and self._start_afresh()):
             return False
         if status >= 400 and self.left_s < MAX_SDK_BACKOFF_S:
             retry_after_s = seconds_in(response.headers.get("retry-after-ms")) or (

@@ -12,6 +12,7 @@ DEADLINE_ERROR = {
     "request_status": "unknown",
 }
 _MAX_PROXY_503S = 4
+DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
 
 
@@ -112,6 +113,15 @@ def is_unavailable(response: httpx2.Response) -> bool:
     return status == 503 or (status in (502, 504) and not is_from_scheduler(response))
 
 
+def is_draining(response: httpx2.Response) -> bool:
+    body = response.stream
+    return (
+        response.status_code == 503
+        and isinstance(body, httpx2.ByteStream)
+        and DRAINING_CODE in b"".join(body)
+    )
+
+
 def has_proxy_lost_it(response: httpx2.Response, failures: int) -> bool:
     """Envoy says `503` for a dead scheduler, but so does a proxy that sheds load, which more tries would feed."""
     may_be_shedding = "retry-after" in response.headers or failures > _MAX_PROXY_503S
@@ -152,7 +162,7 @@ class EventSieve:
             fields = fields_of(event)
             said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
             failed = is_error(said)
-            if failed and b'"scheduler_draining"' in said and not self.is_last_try:
+            if failed and DRAINING_CODE in said and not self.is_last_try:
                 break  # The response ends here, and so looks like any other that was cut short.
             self.is_last_try |= self._is_batch and bool(said)
             if self._resumed_from and said and not failed:

@@ -12,6 +12,7 @@ import socket
 import sys
 import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
@@ -103,6 +104,8 @@ class _LookUp:
     task: asyncio.Task[list[str]] | None = None
     addresses: list[str] = field(default_factory=list)
     until_s: float = math.inf
+    # The application may fill the loop's own pool, and uvloop runs only two look-ups at a time.
+    thread: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1))
 
     def ask(self, name: tuple[str, int]) -> asyncio.Task[list[str]]:
         if not self.task or self.task.done():
@@ -172,8 +175,9 @@ class SlowNames:
 async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> list[str]:
     """After a quick failure it returns the name, for the library to fail on, or to look up in its own way."""
     began_s, found = monotonic(), []
-    with suppress(Exception):  # Not by the event loop, since uvloop runs only two look-ups at a time.
-        found = addresses_in(await asyncio.to_thread(socket.getaddrinfo, *name, type=socket.SOCK_STREAM))
+    with suppress(Exception):
+        ask = look_up.thread.submit(socket.getaddrinfo, *name, type=socket.SOCK_STREAM)
+        found = addresses_in(await asyncio.wrap_future(ask))
     is_slow = monotonic() - began_s > _SLOW_LOOK_UP_S
     if found:
         kept = found if is_slow else []

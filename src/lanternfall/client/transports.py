@@ -471,7 +471,7 @@ def _until_it_breaks(journey: Journey) -> Iterator[None]:
 
 
 def _is_whole_answer(response: httpx2.Response) -> bool:
-    return response.status_code == 200 and "json" in response.headers.get("content-type", "")
+    return response.status_code in (200, 503) and "json" in response.headers.get("content-type", "")
 
 
 def _with_body(response: httpx2.Response) -> httpx2.Response:

@@ -352,6 +352,7 @@ async def _run_scheduler(
                 stopping.on_order = server.shorten_drain
                 log.info("draining", extra={"within_s": stopping.within_s, "has_successor": has_successor})
                 await server.drain(stopping.within_s, has_successor=has_successor)
+                scheduler.admission.exchange.exchange({})  # Its last second's spending.
                 pipe.report("cut", str(server.lost_to_drain.result()))
 
 

@@ -19,7 +19,7 @@ from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.api.options.body import read_fields
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
-from lanternfall.client.events import ends_whole, fields_of
+from lanternfall.client.events import DRAINING_CODE, ends_whole, fields_of
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
@@ -238,9 +238,7 @@ class Relay:
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""
         status = self._status
-        is_lost = not (is_whole or self._fell_silent) or (
-            status == 503 and b'"scheduler_draining"' in self._body
-        )
+        is_lost = not (is_whole or self._fell_silent) or (status == 503 and DRAINING_CODE in self._body)
         if is_lost and not self._is_accepted and self._fresh_starts.take(self._sent_s):
             self._round_began, self._refusals = self._failures + 1, 0
         if self._mode is Mode.VERBATIM and self._is_accepted:

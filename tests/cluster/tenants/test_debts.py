@@ -45,7 +45,8 @@ async def test_a_successor_that_already_runs_takes_every_debt_of_one_that_exits(
     async with debts.keeping_debts(new, tmp_path, "interim1-a"), debts.keeping_debts(old, tmp_path, "a"):
         for limit in limits:
             old.spend(limit, 500)
-    assert set(map(new.used_s, limits)) == set(new.take_unreported_s().values()) == {500}
+    assert set(map(new.used_s, limits)) == {500}
+    assert not new.take_unreported_s()  # The other has reported them.
 
 
 @pytest.mark.parametrize("content", [b"", b"\0" * 40, b"\x81\xa1\xff\x01"])

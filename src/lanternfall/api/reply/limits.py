@@ -28,6 +28,7 @@ class StreamLimits:
     def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits) -> None:
         self.tokens = tokens
         self._scheduler = scheduler
+        self._latest: dict[str, ResponseStream] = {}  # The last of each request's connections to start.
         self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
             dict
         )  # Resumes, oldest first.
@@ -99,6 +100,7 @@ class StreamLimits:
             self._count(account)
 
     def _start(self, stream: ResponseStream) -> None:
+        self._latest[stream.parsed.request.id] = stream
         stream.parsed.account.note_request(stream.parsed.request.id, is_running=True)
         self._scheduler.submit(stream.parsed.request)
 
@@ -107,7 +109,9 @@ class StreamLimits:
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         self._waiting.get(account, {}).pop(stream, None)
         self._count(account, -1)
-        account.note_request(stream.parsed.request.id, is_running=False)
+        if self._latest.get(request_id := stream.parsed.request.id) is stream:
+            del self._latest[request_id]
+            account.note_request(request_id, is_running=False)
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)

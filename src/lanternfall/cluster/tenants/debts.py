@@ -24,7 +24,7 @@ _SAVE_EVERY_S = 1.0
 class _Levels(msgspec.Struct):
     saved_at: float  # Unix time.
     used_s: dict[TokenLimit, Seconds]
-    is_last: bool = False  # Its process then exited, so nobody else will hear of its latest spending.
+    is_last: bool = False  # Its process then exited, and its last report may not have arrived.
 
     def used_now_s(self) -> dict[TokenLimit, float]:
         age_s = max(time.time() - self.saved_at, 0.0)
@@ -71,7 +71,7 @@ async def _keep_saving(buckets: TokenBuckets, files: _Files, left: asyncio.Futur
         with suppress(OSError):
             for other in await asyncio.to_thread(files.read_changed, files.own):
                 if other.is_last:
-                    buckets.catch_up(other.used_now_s(), is_to_report=True)
+                    buckets.catch_up(other.used_now_s())
             levels = _Levels(time.time(), buckets.levels(), is_last)
             if levels.used_s or may_list_any:
                 await asyncio.to_thread(write_atomically, files.own, msgspec.msgpack.encode(levels))

@@ -61,10 +61,10 @@ class TokenBuckets:
         for limit, seconds in used_s.items():
             self._whole_at_s[limit] = now_s + seconds + sum(spent_s.get(limit, 0.0) for spent_s in later)
 
-    def catch_up(self, used_s: Mapping[TokenLimit, float], *, is_to_report: bool = False) -> None:
+    def catch_up(self, used_s: Mapping[TokenLimit, float]) -> None:
         """Takes another scheduler's figures where they are higher."""
         behind_s = {limit: max(seconds - self.used_s(limit), 0.0) for limit, seconds in used_s.items()}
-        self.add(behind_s, is_to_report=is_to_report)
+        self.add(behind_s, is_to_report=False)
 
     def forget_whole(self) -> None:
         since_s = self._now_s() - _KEPT_WHOLE_S
