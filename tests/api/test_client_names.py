@@ -14,7 +14,7 @@ from unittest.mock import AsyncMock
 import httpx2
 import pytest
 
-from lanternfall.client import ResumingTransport, connect, connect_async, names
+from lanternfall.client import AsyncResumingTransport, ResumingTransport, connect, connect_async, names
 
 CALL = {"model": "any", "messages": []}
 
@@ -212,11 +212,12 @@ def test_an_unanswered_name_has_one_look_up_at_a_time_and_none_on_the_event_loop
         monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", on_loop)
         asyncio.get_running_loop().set_default_executor(busy := ThreadPoolExecutor(1))
         busy.submit(is_over.wait, 60)
-        async with connect_async([f"http://a.test:{port}"], "key") as client:
-            calls = [
-                client.chat.completions.create(**CALL, stream=True, extra_headers={"X-Deadline-Ms": "4000"})
-                for _ in range(5)
-            ]
+        url, options = (
+            f"http://a.test:{port}",
+            {"json": {"stream": True}, "headers": {"X-Deadline-Ms": "4000"}},
+        )
+        async with httpx2.AsyncClient(transport=AsyncResumingTransport([url])) as http:
+            calls = [http.post(f"{url}/v1/completions", **options) for _ in range(5)]
             await asyncio.gather(*calls, return_exceptions=True)
         seen = asked.copy()
         is_over.set()

@@ -79,10 +79,9 @@ _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
-_NEARLY_DUE_S = 3.0
+_NEARLY_DUE_S, _SHORT_TRIES = 3.0, 4
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _DEFERRED_WAIT_S, _MAX_HELD_BACK_S = 60.0, 3600.0
-_SHORT_TRIES = 4
 _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are both silent.
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
@@ -511,13 +510,14 @@ class Journey:
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:
             self._failures, self._heard_if_open_s = 0, math.inf
-        is_afresh = isinstance(error, httpx2.ReadError | httpx2.RemoteProtocolError) and self._start_afresh()
-        if not self._failures:
+        if isinstance(error, httpx2.ReadError | httpx2.RemoteProtocolError):
+            self._start_afresh()
+        if self._failures <= 0:
             self._failing_since_s = self._client.quiet_s
         failing_s = self._client.quiet_s - self._failing_since_s
         is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
         hope = None if self.endpoint else self._endpoints.last_hope()
-        gets_another_round = hope or is_afresh or is_crowded_out or self._may_ask_proxy_again
+        gets_another_round = hope or is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         if isinstance(error, httpx2.TimeoutException):
@@ -553,7 +553,7 @@ class Journey:
 
     def _start_afresh(self) -> bool:
         if is_afresh := not self.begun and self._call.fresh_starts.take(self._sent_s):
-            self._failures, self._began_s = 0, self._client.quiet_s
+            self._failures, self._began_s = -1, self._client.quiet_s  # `move_on` has yet to count this try.
         return is_afresh
 
     def _note_timeout(self) -> None:
