@@ -94,7 +94,10 @@ async def measure(clock: Skipping, options: argparse.Namespace) -> None:
         began_s, at_ms = time.thread_time(), START_MS + 1000 * second
         running.append(traffic.opens(rate, second, at_ms) if second < options.seconds else [])
         ending = running.popleft()
-        left = [replace(each, step=1, ending="cancelled") for each in ending[: rate // 200]]
+        left = [
+            replace(each, step=1, ending="cancelled", reason="client_disconnected")
+            for each in ending[: rate // 200]
+        ]
         ends = [traffic.end_of(each, at_ms) for each in ending[rate // 200 :]]
         completed += len(ends)
         for fact in left:  # These are billed at their deadlines.
