@@ -194,7 +194,7 @@ class FakeVllm:
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
         self.times_calls = False  # Its metrics show how long it has spent on each method.
-        self.spent_s = {"GET": 1.0, "PATCH": 0.0, "PUT": 0.0}
+        self.spent_s = {"GET": 1.0, "PATCH": 0.0, "PUT": 0.0, "DELETE": 0.0}
         self.prefilled_tokens = 0
         self.scorings = 0  # The calls of examinations.
         self.can_fetch = self.has_adapter = True
@@ -217,7 +217,9 @@ class FakeVllm:
                 web.post("/v1/completions/render", self._show_defaults),
             ]
         )
-        app.add_routes([web.route(method, "/{page:.*}", self._no_route) for method in ("PATCH", "PUT")])
+        app.add_routes(
+            [web.route(method, "/{page:.*}", self._no_route) for method in ("PATCH", "PUT", "DELETE")]
+        )
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()

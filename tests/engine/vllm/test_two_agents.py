@@ -145,6 +145,7 @@ def test_an_agent_that_is_cut_off_from_the_store_keeps_its_claim_until_it_is_gon
 @pytest.mark.parametrize("reads_the_store", [True, False])
 def test_an_agent_that_wakes_promises_nothing_from_a_claim_that_has_lapsed(reads_the_store):
     site = Site(2)
+    site.world.engines[0].times_calls = True
 
     async def story(world: World) -> None:
         far, near = world.pods
@@ -163,19 +164,23 @@ def test_an_agent_that_wakes_promises_nothing_from_a_claim_that_has_lapsed(reads
         assert site.shares() == [0, 100]
         site.read(10)
         await asyncio.sleep(10)
+        assert sum(site.shares()) <= 100
 
     site.run(story)
     assert BLOCKS / 2 < site.most_blocks <= BLOCKS
 
 
-def test_an_agent_that_wakes_with_its_claim_intact_serves_again():
+@pytest.mark.parametrize("is_store_away", [False, True])
+def test_an_agent_that_wakes_with_its_claim_intact_serves_again(is_store_away):
     site = Site(1)
+    site.world.engines[0].times_calls = True
 
     async def story(world: World) -> None:
+        world.cluster.store.down = set(world.cluster.store.regions) if is_store_away else set()
         world.host(world.pods[0]).pause()
         await asyncio.sleep(12)
         world.host(world.pods[0]).wake()
-        await asyncio.sleep(2)
+        await asyncio.sleep(5 if is_store_away else 2)
         assert site.shares() == [100]
 
     site.run(story)

@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from math import inf
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, ClassVar, Literal, NamedTuple
 
 import aiohttp
 
@@ -31,6 +31,8 @@ _ABORT_S = 1.0  # By then an engine that is running has noticed that a request's
 _TCP_PROBES = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 60}
 _CHECK_S = 5.0
 _MAX_ERROR_BYTES = 16_384
+
+Wave = Literal["cut off", "took a claim"]  # What agents tell each other through their engine: see `shares`.
 
 
 class Stats(NamedTuple):
@@ -180,11 +182,11 @@ class EngineClient(ABC):
         """Has the engine compile and cache a request's grammar."""
         raise NotImplementedError
 
-    async def wave(self) -> None:
+    async def wave(self, kind: Wave) -> None:
         """Makes a call that changes `waves`, and nothing else."""
         return
 
-    async def waves(self) -> float:
+    async def waves(self, kind: Wave) -> float:
         """Returns a figure that changes whenever any client has waved, and that no other server has."""
         return 0.0
 

@@ -6,7 +6,8 @@ that up. So the new agent serves before the old one stops, and while the store i
 
 An agent that is cut off from the store looks dead there, though a scheduler may still give it work. It can use its
 share only if it reaches the engine, so the engine is the witness: such an agent waves to it, and no claim lapses
-while the engine counts waves. One that is frozen cannot wave, so it claims afresh when it wakes.
+while the engine counts waves. One that is frozen cannot wave, so it claims afresh when it wakes. If it then
+cannot reach the store, it keeps its share only if nobody has told the engine of taking a claim.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from math import ceil
 import msgspec
 from msgspec import Struct
 
-from lanternfall.engine.remote.client import EngineClient
+from lanternfall.engine.remote.client import EngineClient, Wave
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.protocol.node import NodeIO, StoreEntry
@@ -59,15 +60,20 @@ class MemoryShare:
         self._others: dict[str, Claim] = {}  # By agent. They outlast a store that loses the record.
         self._unlisted_polls = Counter[str]()
         self._was_drained = False  # At the last read.
-        self._has_woken = False  # Since the last read.
+        self._lapses: float | None = None  # The engine's figure for waves of those who took a claim.
+        # Its share, and whether it was alone, if it has been frozen since the last read.
+        self._before_freeze: tuple[int, bool] | None = None
         memory.share_percent = 0
 
     def start(self) -> None:
         self._poll_by(self._io.now_s())
 
     def on_waking(self) -> None:
-        """Its claim may have lapsed, so it has no share until it has written a new one."""
-        self._memory.share_percent, self._client.is_alone, self._has_woken = 0, False, True
+        """Its claim may have lapsed, so it has no share until the store or the engine shows otherwise."""
+        self._before_freeze = self._before_freeze or (self._memory.share_percent, self._client.is_alone)
+        self._memory.share_percent, self._client.is_alone = 0, False
+        if self._calling:
+            self._calling.cancel()  # Its answer may be from before the freeze.
 
     def _poll_later(self) -> None:
         self._poll_by(self._io.now_s() + _POLL_S * self._io.rng.uniform(0.8, 1.2))
@@ -83,11 +89,11 @@ class MemoryShare:
 
     def _on_read(self, entry: StoreEntry | None) -> None:
         if entry is None:
-            self._call_engine(self._client.wave)
+            self._call_engine(lambda: self._wave("cut off"))
             self._poll_later()
             return
         memory, stored = self._memory, self._claims_in(entry)
-        self._has_woken = False
+        self._before_freeze = None
         self._note_others(stored)
         self._client.is_alone = not any(claim.percent or claim.takes_work for claim in self._others.values())
         share_percent = self._due_percent()
@@ -100,7 +106,7 @@ class MemoryShare:
             return
 
         def on_written(revision: int | None) -> None:
-            if revision and not self._has_woken:
+            if revision and not self._before_freeze:
                 memory.share_percent = share_percent
             self._poll_later()
 
@@ -118,17 +124,36 @@ class MemoryShare:
         known = {name: claim for name, claim in (self._others | stored).items() if name != self._io.me.name}
         unlisted = [name for name in known if not self._is_member(name)]
         self._unlisted_polls = Counter({name: self._unlisted_polls[name] for name in unlisted})
-        if unlisted:
-            self._call_engine(self._count_waves)
         self._others = {n: claim for n, claim in known.items() if self._unlisted_polls[n] < _UNLISTED_POLLS}
+        if self._others != known:
+            self._call_engine(lambda: self._wave("took a claim"))
+        elif unlisted:
+            self._call_engine(self._count_waves)
+        elif self._lapses is None:
+            self._call_engine(self._count_lapses)
 
     def _call_engine(self, call: Callable[[], Coroutine[None, None, None]]) -> None:
         if not self._calling or self._calling.done():
             self._calling = asyncio.create_task(call())
 
+    async def _wave(self, kind: Wave) -> None:
+        await self._client.wave(kind)
+        await self._count_lapses()
+
+    async def _count_lapses(self) -> None:
+        with suppress(EngineError):
+            lapses = await self._client.waves("took a claim")
+            if not self._before_freeze:
+                self._lapses = lapses
+            elif lapses == self._lapses:
+                (self._memory.share_percent, self._client.is_alone), self._before_freeze = (
+                    self._before_freeze,
+                    None,
+                )
+
     async def _count_waves(self) -> None:
         with suppress(EngineError):
-            before, self._waves = self._waves, await self._client.waves()
+            before, self._waves = self._waves, await self._client.waves("cut off")
             for name, polls in self._unlisted_polls.items():
                 self._unlisted_polls[name] = polls + 1 if self._waves == before else 0
 

@@ -30,12 +30,13 @@ from lanternfall.engine.remote.client import (
     Output,
     PrefillResult,
     Stats,
+    Wave,
 )
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter
-from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHOD, Metrics
+from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHODS, Metrics
 from lanternfall.engine.vllm.wire import (
     CHAT_COMPLETIONS,
     COMPLETIONS,
@@ -172,11 +173,11 @@ class VllmClient(EngineClient):
         """Makes the call whose duration becomes `Metrics.mark`."""
         await self._call_no_route(MARK_METHOD)
 
-    async def wave(self) -> None:
-        await self._call_no_route(WAVE_METHOD)
+    async def wave(self, kind: Wave) -> None:
+        await self._call_no_route(WAVE_METHODS[kind])
 
-    async def waves(self) -> float:
-        return (await self.some_metrics(HTTP_SECONDS)).seconds_on(WAVE_METHOD)
+    async def waves(self, kind: Wave) -> float:
+        return (await self.some_metrics(HTTP_SECONDS)).seconds_on(WAVE_METHODS[kind])
 
     async def _call_no_route(self, method: str) -> None:
         """It gets `404`, and the server's metrics show how long that took."""

@@ -19,7 +19,8 @@ _WAITING = "vllm:num_requests_waiting"
 _ADAPTERS = "vllm:lora_requests_info"
 _HTTP_REQUESTS = "http_requests_total"
 HTTP_SECONDS = "http_request_duration_seconds_sum"
-MARK_METHOD, WAVE_METHOD = "PATCH", "PUT"  # No route of vLLM's takes these, so no other client sends them.
+# None of vLLM's usual routes takes these, so no other client sends them.
+MARK_METHOD, WAVE_METHODS = "PATCH", {"cut off": "PUT", "took a claim": "DELETE"}
 _DRAFTS = "vllm:spec_decode_num_drafts_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
