@@ -13,8 +13,8 @@ scheduler would print it.
 **Fix.** It is signed over the prompt's tokens, salt and adapter. If the template reads the clock, a resume also tries
 each time zone in which it would print something else. The template is given that zone's clock itself, since ours may be about to skip
 the hour in which it would read the same. A real engine prints its own clock, at the moment that it renders,
-and does not say what that read. So with real engines a resume also tries from 2 s before to 30 s after, in every zone,
-since a pod waits that long for a prompt. At first it tried 10 s in two zones, and 1 s in the rest. A template
+and does not say what that read. So with real engines a resume also tries a second later in every zone, and from 2 s
+before to 10 s after in its own and in UTC. Beyond that the search would cost more than it could be allowed. A template
 can print the time in any form, so it cannot be read back from the prompt either.
 
 An event id also covers what the engine said beside the prompt: its limit, and whether it parses reasoning. A tester found
@@ -31,6 +31,6 @@ For real engines, `test_what_else_an_engine_said_of_a_prompt_does_not_stop_a_res
 
 **Cost.** One more SHA-256 of each prompt. Event ids of 0.2.0 are refused. A bad event id costs its tenant up to three
 renderings if the template prints the date, and 40 if it prints the time. So with such a template a resume goes to its
-tenant's thread from about 100 KB, or 7 KB. With real engines it is twice that, and 1,320 if it prints seconds, which took 0.11 s for a chat of 10 KB.
+tenant's thread from about 100 KB, or 7 KB. With real engines it is twice that, and about 200 if it prints seconds.
 
-**Given up.** No search helps if the scheduler lacks the engine's template, and none can cover any delay. To refuse such templates would stop every request of a fleet that works, to spare a rare resume an explicit error.
+**Given up.** A search of 30 s in every zone was built and undone. It takes 1,320 renderings, and a model that tested it on vLLM saw 11 of 12 resumes of long chats time out, which the narrower search serves in 2 s. With the likeliest zones first, the others would still take that long. No search helps if the scheduler lacks the engine's template. To refuse such templates would stop every request of a fleet that works, to spare a rare resume an explicit error.

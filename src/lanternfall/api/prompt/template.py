@@ -38,7 +38,7 @@ from lanternfall.protocol.request import EFFORTS, TemplateHabits, least_effort_o
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
 _CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
 _ZONES_H = (*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75)
-_ENGINE_LAGS_S = (*range(31), -1, -2)  # A pod waits this long for its engine to make a prompt.
+_ENGINE_LAGS_S = (*range(11), -1, -2)
 _EPOCH = datetime(1970, 1, 1)
 _NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
 
@@ -191,10 +191,11 @@ class ModelTemplate:
             return []
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
         clocks = [utc + timedelta(hours=hours) for hours in _ZONES_H]
-        if self._has_real_engines:  # One reads its own clock, a little later.
-            clocks = [
-                each + timedelta(seconds=lag_s) for lag_s in _ENGINE_LAGS_S for each in (here, utc, *clocks)
-            ]
+        if (
+            self._has_real_engines
+        ):  # One reads its own clock, a little later. Its zone is most likely one of two.
+            likeliest = [each + timedelta(seconds=lag_s) for lag_s in _ENGINE_LAGS_S for each in (here, utc)]
+            clocks = [*likeliest, *clocks, *(each + timedelta(seconds=1) for each in clocks)]
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}
         by_print.pop(here.strftime(self._clock_format), None)
         return list(by_print.values())
