@@ -162,7 +162,7 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
             tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()
             await _check_tokenizer(client, tokenizer)
             hands_off = await client.probe(ask_for_handoff=True)
-            await client.wave()
+            await client.wave("cut off")
         except EngineError as error:
             hint = (
                 f". Set ${client.key_variable} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
@@ -175,7 +175,7 @@ async def _server_at(url: str) -> float | str:
     """Is the same for every address of one server, once that has been waved to."""
     async with aclosing(client_for(url)) as client:
         with suppress(EngineError):
-            return await client.waves() or client.url
+            return await client.waves("cut off") or client.url
         return client.url
 
 

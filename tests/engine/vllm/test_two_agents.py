@@ -112,6 +112,23 @@ def test_prompts_of_two_agents_kill_no_cpu_engine(options):
     site.run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It had no seed, so it cannot be made again.")
+def test_a_sampled_passthrough_on_a_cpu_engine_outlives_one_of_two_agents():
+    site = Site(2)
+    engine = site.world.engines[0]
+    engine.repeats_itself = True
+    engine.reply_to = lambda body: reply_to({"seed": len(engine.calls)} | body)
+
+    async def story(world: World) -> None:
+        (reader,) = site.read(1, {"presence_penalty": 0.5})
+        await asyncio.sleep(2)
+        world.kill(busiest(world))
+        await reader.task
+        assert reader.ending == "length"
+
+    site.run(story)
+
+
 def test_without_the_store_each_agent_keeps_its_share():
     site = Site(2)
 
