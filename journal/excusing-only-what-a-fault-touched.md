@@ -81,3 +81,18 @@ The aim was 5,000 new seeds of each campaign on nearly final code. The machine w
 | Of the cores | About `09f626cd` | 4,000 from 200000000 | Two of the returning client, one recovery that is now fixed, and [one bug in cells](bugs/bug-cut-between-schedulers-hides-a-cell.md) |
 | The same | About `babc0aa2`, with the client that avoided a scheduler | 1,500 from 200004000 | None |
 | The same | About `9ae9aacc` | 800 from 210000000 | None |
+
+From `e4f938ee` on, batches of 150 to 300 new seeds followed the fixes as they came. **No one commit has had 5,000.**
+
+| Campaign | Code | Seeds | Failures |
+|---|---|---|---|
+| Through the API | `e4f938ee` to `edb6f008` | 1,680 | Eight. Seven are fixed, among them a reply that was received whole and settled as `unknown` |
+| The same, with upheavals | `795d68e6` and `99571980` | 720 | Thirteen, after a trim or a restore. The eight that were run again pass since the fixes |
+| The same | `f8e848fd` to `75740096` | 960 | Two. In one, the campaign's own store gave a trimmed log no date, which is mended |
+| The same | `80d1eafb` to `2c4038c2` | 1,300 | None |
+| Of the cores | `e4f938ee` to `99571980` | 1,350 | Six, which pass since a stranded resume is told which region to try |
+| The same | `f8e848fd` to `dce2aea4` | 1,800 | Eleven false cache hits, which `e81a54fc` had caused. All are fixed |
+| The same | `c02e8749` to `9efb3413` | 1,200 | [One open bug](bugs/bug-resume-stays-on-a-crawling-prefill-pod.md) |
+
+Two seeds through the API still fail, since we added no excuse for them. In 230006027 a completed reply's copies are gone, its resume gets a mismatch, and its record is in doubt though no fact was lost.
+In 241006051 a client goes back behind its latest event, with no fault.
