@@ -105,6 +105,7 @@ def test_prompts_of_two_agents_kill_no_cpu_engine(options):
         readers = [Reader(world, options | {"prompt": each, "max_tokens": 5}) for each in prompts]
         await asyncio.wait([reader.task for reader in readers], timeout=10)
         assert not world.engines[0].is_dead
+        assert options or [reader.ending for reader in readers] == ["length"] * 4
         await world.stop_pod(world.pods[0], 60)
         await asyncio.wait([reader.task for reader in readers], timeout=30)
         assert [reader.ending for reader in readers] == ["length"] * 4
@@ -117,7 +118,7 @@ def test_a_sampled_passthrough_on_a_cpu_engine_outlives_one_of_two_agents():
     site = Site(2)
     engine = site.world.engines[0]
     engine.repeats_itself = True
-    engine.reply_to = lambda body: reply_to({"seed": len(engine.calls)} | body)
+    engine.reply_to = lambda body, quirk: reply_to({"seed": len(engine.calls)} | body, quirk)
 
     async def story(world: World) -> None:
         (reader,) = site.read(1, {"presence_penalty": 0.5})
@@ -198,6 +199,23 @@ def test_an_agent_that_wakes_with_its_claim_intact_serves_again(is_store_away):
         await asyncio.sleep(12)
         world.host(world.pods[0]).wake()
         await asyncio.sleep(5 if is_store_away else 2)
+        assert site.shares() == [100]
+
+    site.run(story)
+
+
+def test_so_does_one_that_first_reads_an_answer_from_before_the_store_went():
+    site = Site(1)
+
+    async def story(world: World) -> None:
+        (pod,), entries = world.pods, []
+        share = world.nodes[pod]._share
+        share._io.store.read(share._key, entries.append)
+        await asyncio.sleep(1)
+        world.cluster.store.down = set(world.cluster.store.regions)
+        share.on_waking()
+        share._on_read(*entries)
+        await asyncio.sleep(10)
         assert site.shares() == [100]
 
     site.run(story)

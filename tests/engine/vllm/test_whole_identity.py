@@ -19,7 +19,7 @@ from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.world import engine_url
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import QUESTION, added_up
-from tests.engine.vllm.test_deployments import world_of
+from tests.engine.vllm.test_deployments import ask, world_of
 from tests.engine.vllm.test_identity import CHANGES, GREEDY, digest_of, write_model
 from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_real_engine_paths import SERVER
@@ -66,6 +66,9 @@ def test_so_is_one_that_its_pod_slept_through(weights):
         world.engines[0].weights = weights
         await asyncio.sleep(20)
         world.host(pod).wake()
+        if weights:
+            with pytest.raises(AssertionError, match="no_pods"):
+                await ask(world, [1, 2], 5)
         await asyncio.sleep(10)
         return world.nodes[pod].engine.fault
 

@@ -61,7 +61,8 @@ class MemoryShare:
         self._unlisted_polls = Counter[str]()
         self._was_drained = False  # At the last read.
         self._lapses: float | None = None  # The engine's figure for waves of those who took a claim.
-        # Its share, and whether it was alone, if it has been frozen since the last read.
+        self._freezes = 0
+        # Its share, and whether it was alone, if it has been frozen since it last wrote its claim.
         self._before_freeze: tuple[int, bool] | None = None
         memory.share_percent = 0
 
@@ -72,6 +73,7 @@ class MemoryShare:
         """Its claim may have lapsed, so it has no share until the store or the engine shows otherwise."""
         self._before_freeze = self._before_freeze or (self._memory.share_percent, self._client.is_alone)
         self._memory.share_percent, self._client.is_alone = 0, False
+        self._freezes += 1
         if self._calling:
             self._calling.cancel()  # Its answer may be from before the freeze.
 
@@ -93,10 +95,11 @@ class MemoryShare:
             self._poll_later()
             return
         memory, stored = self._memory, self._claims_in(entry)
-        self._before_freeze = None
         self._note_others(stored)
         self._client.is_alone = not any(claim.percent or claim.takes_work for claim in self._others.values())
-        share_percent = self._due_percent()
+        share_percent, freezes = self._due_percent(), self._freezes
+        if self._before_freeze:
+            self._before_freeze = min(self._before_freeze[0], share_percent), self._client.is_alone
         memory.share_percent = min(memory.share_percent, share_percent)
         held_percent = ceil(100 * memory.reserved_blocks / memory.capacity_blocks)
         own = Claim(max(share_percent, held_percent), self._takes_work())
@@ -106,8 +109,8 @@ class MemoryShare:
             return
 
         def on_written(revision: int | None) -> None:
-            if revision and not self._before_freeze:
-                memory.share_percent = share_percent
+            if revision and freezes == self._freezes:
+                memory.share_percent, self._before_freeze = share_percent, None
             self._poll_later()
 
         self._io.store.swap(self._key, msgspec.json.encode(claims), entry.revision, on_written)
