@@ -263,7 +263,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L15: A second store process opened a live disk](bugs/bug-l15-second-store-process.md)
 - [L16: A store node's port was closed while it read its disk](bugs/bug-l16-port-closed-while-reading.md)
 - [L17: One vanished snapshot stopped the store](bugs/bug-l17-lost-snapshot.md)
-- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md) (**given up**)
+- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md)
 - [L19: An old store node opened its port before it had caught up](bugs/bug-l19-answers-before-catching-up.md)
 - [L20: A stream that one node had never seen needed an operator](bugs/bug-l20-stream-that-a-node-never-saw.md)
 
@@ -315,10 +315,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A21: A recovery crawled on a full server, beside an idle one](bugs/bug-a21-recovery-crawls-beside-an-idle-server.md)
 - [A22: New requests took the memory that a recovery waited for](bugs/bug-a22-new-requests-starve-a-recovery.md)
 - [A23: An idle pod declined a recovery for ever](bugs/bug-a23-idle-pod-declines-a-recovery.md)
-- [A24: Accepted streams ran out of time when most overloaded servers were lost](bugs/bug-a24-overloaded-servers-miss-deadlines.md) (**partly fixed**)
+- [A24: Accepted streams ran out of time when most overloaded servers were lost](bugs/bug-a24-overloaded-servers-miss-deadlines.md) (**given up**)
 - [A25: A request was accepted with no time for a token](bugs/bug-a25-accepted-with-no-time-for-a-token.md)
 - [A26: A request that no pod could hold was accepted, or told to try again](bugs/bug-a26-reply-larger-than-any-pod.md)
-- [A27: Resumes got `400` after a change of cache domain, or in another time zone](bugs/bug-a27-new-cache-domain-breaks-resumes.md) (**partly fixed**)
+- [A27: Resumes got `400` after a change of cache domain, or in another time zone](bugs/bug-a27-new-cache-domain-breaks-resumes.md) (**given up in part**)
 - [A28: Behind our Envoy, a request began again with its whole deadline](bugs/bug-a28-envoy-restarts-deadline.md)
 - [A29: A token beyond the tokenizer ended its reply](bugs/bug-a29-token-beyond-the-tokenizer.md)
 - [A30: A first token waited out a slowdown that had ended](bugs/bug-a30-first-token-waits-out-a-slowdown.md)
@@ -522,7 +522,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that had stalled left an attempt running that nobody could resume](bugs/bug-new-a-stalled-scheduler-left-an-attempt-running.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bugs/bug-new-envoy-gave-up-a-slow-resume.md)
 - [A request hung after a power cut that no health check saw](bugs/bug-new-a-power-cut-that-no-health-check-saw.md)
-- [With one engine, a stream whose connection was lost between health checks was never tried again](bugs/bug-new-a-lost-stream-was-never-tried-again.md) (**partly fixed**)
+- [With one engine, a stream whose connection was lost between health checks was never tried again](bugs/bug-new-a-lost-stream-was-never-tried-again.md) (**given up in part**)
 - [After an adapter was replaced, a CPU engine applied it to the base model's replies](bugs/bug-new-an-unloaded-adapter-kept-its-slot.md)
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bugs/bug-new-a-hand-off-that-cannot-be-fetched.md)
 - [A caller with no key stalled the shipped Envoy](bugs/bug-new-json-stalled-envoy.md)
@@ -554,7 +554,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An unstreamed call raised after its deadline](bugs/bug-new-a-whole-reply-raised-after-its-deadline.md)
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bugs/bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bugs/bug-new-stalls-were-waited-out-after-they-ended.md)
-- [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md)
+- [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md) (**open**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bugs/bug-new-an-edit-at-the-upgrade-revives-a-key.md)
 - [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bugs/bug-new-a-new-store-took-another-number-of-shards.md)
 - [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bugs/bug-new-publish-stopped-every-scheduler.md)
@@ -579,7 +579,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A garbage collection during one scrape got the next refused](bugs/bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bugs/bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
-- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
+- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**given up in part**)
 - [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md)
@@ -615,25 +615,33 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A checked resume times out while the store or a trio is away](bugs/bug-a-checked-resume-needs-every-trio.md) (**given up**)
 - [The error for a deadline can come late](bugs/bug-a-deadlines-error-comes-late.md) (**given up**)
 - [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
-- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**open**)
+- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up**)
+- [A retry count that a gateway passed on made our client resume its previous call](bugs/bug-a-forwarded-retry-count-resumes-the-last-call.md)
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
-- [A metric of requests fell short of the clients' count](bugs/bug-a-metric-falls-short.md) (**not reproduced**)
+- [A metric of requests fell short of the clients' count](bugs/bug-a-metric-falls-short.md) (**no bug**)
+- [A record seemed to name a decode pod that was down](bugs/bug-a-named-pod-was-down.md) (**no bug**)
 - [A reply on a path with long gaps was resumed for ever](bugs/bug-a-path-with-gaps-is-resumed-for-ever.md)
 - [Metrics count a reply twice if it is fetched again after a restart](bugs/bug-a-refetched-reply-is-counted-twice.md) (**given up**)
+- [A page that was reloaded before its verdicts were appended was decided twice](bugs/bug-a-reloaded-page-is-decided-twice.md)
 - [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
+- [A look-up got `503` though the store was sound](bugs/bug-a-slow-store-gives-503.md) (**given up for a store that answers no read in time**)
 - [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**given up for what is left**)
+- [Beside a flood, a light tenant was refused for want of CPU time](bugs/bug-a-stall-gets-a-light-tenant-refused.md)
+- [A scheduler's start ended a request that it was still serving](bugs/bug-a-start-mark-ends-its-own-legs.md)
 - [A stream with several prompts broke with its scheduler (A31)](bugs/bug-a-stream-with-several-prompts-breaks.md) (**given up**)
+- [A request whose client was told of a timeout was on record as `cancelled` or `unknown`](bugs/bug-a-timeout-is-on-record-as-cancelled.md) (**given up for a resume that comes after the verdict**)
 - [A13: The store went on from two disks that were rolled back together](bugs/bug-a13-two-rolled-back-disks-and-a-third.md)
 - [A18: No metric showed a failed upload](bugs/bug-a18-no-metric-shows-a-failed-upload.md)
 - [A21: One secret authenticates everything](bugs/bug-a21-one-secret-for-everything.md) (**no bug**)
-- [A23: Some of the store's traffic is not paced](bugs/bug-a23-unpaced-store-traffic.md) (**partly fixed**)
+- [A23: Some of the store's traffic is not paced](bugs/bug-a23-unpaced-store-traffic.md)
 - [A24: More rented pods than `max_pods` exceeded a link's share](bugs/bug-a24-more-pods-than-quotas.md)
 - [A39: A release that cannot adopt the nodes stops the machine](bugs/bug-a39-the-trial-adopts-no-node.md)
-- [A44: A burst at several schedulers takes several buckets](bugs/bug-a44-a-burst-takes-several-buckets.md) (**open**)
+- [A44: A tenant could get more than its limits](bugs/bug-a44-a-burst-takes-several-buckets.md)
 - [A45: A stream can outlast its scheduler's drain](bugs/bug-a45-a-stream-outlasts-a-drain.md) (**given up**)
-- [A6: A flood of bad input was said to restart a store node](bugs/bug-a6-bad-input-starves-the-store.md) (**open**)
+- [A5: A store node could pass the chart's memory limit](bugs/bug-a5-a-slow-disk-fills-a-store-nodes-memory.md)
+- [A6: A flood of bad input was said to restart a store node](bugs/bug-a6-bad-input-starves-the-store.md)
 - [Abandoned calls escaped the limit on tokens](bugs/bug-abandoned-calls-escape-the-token-limit.md)
 - [A tool call that its engine aborted passed as whole](bugs/bug-aborted-tool-call-passes-as-whole.md)
 - [A20: A new tenant inherited a dropped one's bill, records and cache](bugs/bug-added-tenant-inherits-a-dropped-one.md)
@@ -644,6 +652,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A completion's ending was sent though its record was only in memory](bugs/bug-an-unsaved-completion-was-sent.md)
 - [Anthropic's SDK lost the token ids of a stop sequence](bugs/bug-anthropic-sdk-skips-token-ids.md)
 - [The archive believed one witness, in three places](bugs/bug-archive-believed-one-witness.md)
+- [Asking for a hit first computed a prompt's last block twice](bugs/bug-asking-for-a-hit-computes-a-block-twice.md)
 - [A backup after a rollback of every disk lacked the new writes](bugs/bug-backup-after-rollback-lacks-writes.md)
 - [A backup hung on one node's stalled disk](bugs/bug-backup-hangs-on-one-stalled-disk.md)
 - [A backup lacked what one archive had dropped](bugs/bug-backup-omits-what-one-archive-dropped.md)
@@ -657,20 +666,25 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`cache_domain=null` named a shared cache](bugs/bug-cache-domain-of-no-value-is-shared.md)
 - [The chart could not start data-parallel engines](bugs/bug-chart-cannot-start-data-parallel-engines.md)
 - [The chart failed obscurely on about 2,500 tenants](bugs/bug-chart-fails-on-many-tenants.md)
+- [A checked resume times out after two recorders of a trio restart on bad disks](bugs/bug-checked-resume-times-out-after-two-bad-disks.md) (**given up**)
 - [A chmod of the weights stopped a pod](bugs/bug-chmod-of-the-weights-stops-serving.md)
 - [Several choices shared one window](bugs/bug-choices-share-one-window.md)
 - [Our client cut a long call with several prompts at 600 s](bugs/bug-client-cuts-a-long-batch-at-600-s.md)
 - [Our client dropped a stream with several prompts at a short pause](bugs/bug-client-drops-a-batch-at-a-short-pause.md)
+- [Our client's own tries got a stream with `X-May-Defer` refused](bugs/bug-client-ignores-the-callers-may-defer.md)
 - [`client_metadata` was refused](bugs/bug-client-metadata-is-refused.md)
 - [Our client replaced its caller's call key](bugs/bug-client-replaces-the-callers-call-key.md)
 - [The client waited at a frozen scheduler for a call with no heartbeats](bugs/bug-client-waits-at-a-frozen-scheduler.md)
+- [A recorder that closed saves no resume until it reaches the store](bugs/bug-closed-scheduler-saves-no-resume.md) (**open for a pod**)
 - [A19: A scheduler that nobody reaches takes a revoked key](bugs/bug-commands-overlook-a-silent-scheduler.md) (**given up for that scheduler itself**)
 - [`usage` and `explain` tried only one region](bugs/bug-commands-try-only-one-region.md)
+- [A controller's connections grow with the number of schedulers](bugs/bug-controller-hears-every-scheduler.md) (**no bug**)
 - [A crash while a restored store was founded stopped it](bugs/bug-crash-while-founding-stops-store.md)
+- [An unstreamed call with several prompts failed at a crash](bugs/bug-crashes-far-apart-fail-several-prompts.md)
 - [A stream looked dead while a custom tool's input was made](bugs/bug-custom-tool-input-is-not-streamed.md)
 - [A backup that was cut short restored short bills](bugs/bug-cut-backup-restores-short-bills.md)
-- [A cut between schedulers hides a cell's pods](bugs/bug-cut-between-schedulers-hides-a-cell.md) (**open**)
-- [Two agents promised more KV cache than their engine had](bugs/bug-cut-off-agent-loses-its-claim.md) (**partly fixed**)
+- [A cut between schedulers hid a cell's pods](bugs/bug-cut-between-schedulers-hides-a-cell.md)
+- [Two agents promised more KV cache than their engine had](bugs/bug-cut-off-agent-loses-its-claim.md)
 - [A cut-off region refuses the models that it does not run](bugs/bug-cut-off-region-lacks-a-model.md) (**no bug**)
 - [A19: `revoke` overlooked a scheduler that was cut off](bugs/bug-cut-off-scheduler-is-not-named.md)
 - [A tool call that the limit cut passed as complete](bugs/bug-cut-tool-call-passes-as-complete.md)
@@ -694,18 +708,24 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`drain` called a running pod stopped](bugs/bug-drain-calls-a-running-pod-stopped.md)
 - [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
-- [A recorder that left in good order was still waited for](bugs/bug-drained-pod-leaves-its-trio-short.md) (**given up for the first of two pods in a trio**)
+- [A recorder that left in good order was still waited for](bugs/bug-drained-pod-leaves-its-trio-short.md)
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
-- [After a stall, a stream that was left before its first token could not be resumed](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md) (**open**)
+- [After a stall, a stream that was left before its first token could not be resumed](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md)
 - [A resume from before the first token reported no cache hit](bugs/bug-early-resume-reports-a-null-hit.md)
+- [A truncated prompt of ids was echoed in part](bugs/bug-echo-differs-from-the-engines.md)
 - [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)
 - [An engine with another chat template served](bugs/bug-engine-with-another-template-serves.md)
 - [Engines with different parsers served one model](bugs/bug-engine-with-other-parsers-serves.md) (**partly fixed**)
+- [Envoy never passed on a resume that took over 0.4 s to send](bugs/bug-envoy-never-passes-a-long-resume.md)
+- [Behind Envoy, a scheduler's death failed our client's calls with short deadlines](bugs/bug-envoys-503-fails-our-clients-call.md)
 - [Many equal tenants got a light one refused](bugs/bug-equal-tenants-get-a-light-one-refused.md)
+- [An old disk made an expired request `unknown` for good](bugs/bug-expired-request-is-reopened.md)
 - [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)
 - [A failed response had no `response.failed`](bugs/bug-failed-response-never-says-failed.md)
-- [A fault while trios change holds up verdicts until the old trio is retired](bugs/bug-fault-while-trios-change-stops-verdicts.md) (**open**)
+- [Pacing made far nodes and commands run out of time](bugs/bug-far-nodes-that-start-together-all-exit.md)
+- [Nodes that start on a large fleet file stop the store's writes](bugs/bug-far-readers-starve-the-stores-writes.md) (**open**)
+- [A fault while trios changed held up verdicts until the old trio was retired](bugs/bug-fault-while-trios-change-stops-verdicts.md) (**given up for a lost disk together with a removed node that did not close**)
 - [Running one scheduler fewer blocked verdicts](bugs/bug-fewer-schedulers-block-verdicts.md)
 - [The fleet file merged its tenant with one that `add` had made](bugs/bug-file-merges-its-tenant-with-an-added-one.md)
 - [A final answer stopped being final](bugs/bug-final-answer-stops-being-final.md)
@@ -722,8 +742,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The front gave up on a slow upload](bugs/bug-front-gives-up-on-a-slow-upload.md)
 - [The front had a call with several prompts billed twice](bugs/bug-front-has-a-batch-billed-twice.md)
 - [The front was silent while it looked for a scheduler](bugs/bug-front-is-silent-while-it-looks-for-a-scheduler.md)
+- [The front ended streams late while it connected to a silent machine](bugs/bug-front-overruns-deadlines-while-it-connects.md)
 - [Frozen schedulers elsewhere broke sound streams](bugs/bug-frozen-cell-breaks-sound-streams.md)
 - [A full archive never uploaded after a restart](bugs/bug-full-archive-never-uploads-after-a-restart.md)
+- [On a full uplink, the front failed calls that completed without it](bugs/bug-full-uplink-fails-calls-at-the-front.md)
 - [A trio that was half retired blocked verdicts](bugs/bug-half-retired-trio-blocks-verdicts.md)
 - [Hang-ups from before a restore waited six hours](bugs/bug-hang-ups-before-a-restore-wait-unseen.md)
 - [Alerts paged for what the fleet does not have](bugs/bug-healthy-fleet-pages-for-a-controller.md)
@@ -734,6 +756,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An idle fleet refused a large call however often it was sent](bugs/bug-idle-fleet-refuses-a-batch-for-ever.md)
 - [A JSON fleet file lost the first of two equal keys](bugs/bug-json-fleet-repeated-key-is-dropped.md)
 - [K16: A revoked key worked for a moment during a hand-over](bugs/bug-k16-revoked-key-during-a-hand-over.md)
+- [Calls with a key were final later than promised](bugs/bug-keyed-calls-are-final-late.md) (**given up for the first**)
 - [Nobody saw to an interim scheduler's records](bugs/bug-killed-interim-leaves-requests-unbilled.md)
 - [Idle pods often refused a call of 128 prompts](bugs/bug-large-call-is-often-refused-by-idle-servers.md)
 - [One tenant's large prompts held up others in the late queue](bugs/bug-large-prompts-block-the-late-queue.md)
@@ -747,9 +770,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A conversation over the window could not be counted](bugs/bug-long-conversation-cannot-be-counted.md)
 - [A long overload gave few good replies](bugs/bug-long-overload-leaves-no-bad-state.md) (**no bug**)
 - [A long prompt killed CPU engines that had no prefix cache](bugs/bug-long-prompt-kills-engines-without-a-cache.md)
+- [A long recovery waited for a link behind new requests](bugs/bug-long-recovery-waits-behind-new-offers.md)
 - [A long reply could not fail over a narrow link](bugs/bug-long-reply-cannot-fail-over-a-narrow-link.md)
 - [Look-ups expired while two archives had the records](bugs/bug-lookups-expire-while-two-archives-have-them.md)
 - [Loosely typed values were refused](bugs/bug-loosely-typed-values-are-refused.md)
+- [A restore that lacked a day's key hid that day's totals](bugs/bug-lost-day-hides-its-totals.md)
 - [A machine could not rejoin once the first model's tokenizer was gone](bugs/bug-machine-cannot-rejoin-with-another-tokenizer.md)
 - [A machine could not return after a rollout](bugs/bug-machine-cannot-return-after-a-rollout.md) (**partly fixed**)
 - [Messages dropped `is_error`, `input_examples` and `allowed_callers`](bugs/bug-messages-ignores-is-error.md)
@@ -761,9 +786,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A name or a hash could end with a line break](bugs/bug-name-with-a-newline-cannot-be-removed.md)
 - [New: A node could read half of a new pair of certificate files](bugs/bug-new-certificates-read-in-two-halves.md)
 - [A new folder in the chart ended a model's only engine](bugs/bug-new-folder-in-the-chart-stops-serving.md)
+- [A new volume in the chart ended a model's only engine](bugs/bug-new-volume-in-the-chart-stops-serving.md)
+- [Our nginx file served `/metrics` and `/admin` to the public](bugs/bug-nginx-serves-metrics-and-admin.md)
 - [Behind nginx or the front, flex work was not deferred](bugs/bug-nginx-stops-flex-work-from-waiting.md)
 - [R6: A node on an IPv6 address crashed](bugs/bug-node-on-ipv6-crashes.md)
 - [Null counts broke typed clients of Responses](bugs/bug-null-cached-tokens-break-responses.md)
+- [An old gap in the log waived new requests at an upgrade](bugs/bug-old-gap-waives-bills-at-an-upgrade.md)
 - [One bad file stopped every backup of a lone store](bugs/bug-one-bad-file-stops-backups-of-a-lone-store.md)
 - [One call key bought many samples](bugs/bug-one-call-key-buys-free-samples.md) (**given up**)
 - [One crash of a data-parallel server failed a stream](bugs/bug-one-crash-of-two-ranks-fails-a-stream.md)
@@ -774,6 +802,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`s3:/bucket` was taken for a directory](bugs/bug-one-slash-makes-a-bucket-a-directory.md)
 - [One tenant filled the queue of a model with no pod](bugs/bug-one-tenant-fills-a-cold-models-queue.md)
 - [One tenant's grammars could take an engine's whole compiler](bugs/bug-one-tenants-grammars-take-the-compiler.md)
+- [One scheduler's unanswered name kept the front from the others](bugs/bug-one-unanswered-name-stops-the-front.md)
 - [One unanswered upload stopped all others for an hour](bugs/bug-one-unanswered-upload-stops-all-for-an-hour.md)
 - [An open stream got no pod for its model](bugs/bug-open-stream-gets-no-pod-for-its-model.md)
 - [The operator was told that a request did not exist](bugs/bug-operator-is-told-a-request-does-not-exist.md)
@@ -784,12 +813,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A pause failed a stream that had tools and hidden reasoning](bugs/bug-pause-fails-a-stream-with-hidden-reasoning.md)
 - [A paused or lost aggregator refilled token buckets](bugs/bug-paused-scheduler-refills-token-limits.md)
 - [A settler that woke counted verdicts twice in its metrics](bugs/bug-paused-settler-counts-verdicts-twice.md)
-- [A chat with no tools skips the engine's tool parser](bugs/bug-plain-chat-skips-the-tool-parser.md) (**open**)
+- [A sampled passthrough on a CPU engine dies with one of its two agents](bugs/bug-plain-chat-dies-with-one-of-two-agents.md) (**given up**)
+- [A chat with no tools skipped the engine's tool parser](bugs/bug-plain-chat-skips-the-tool-parser.md)
 - [Pods took keys that a command had revoked](bugs/bug-pod-doors-take-revoked-keys.md)
 - [Streams timed out after a preemption on crowded cores](bugs/bug-preempted-streams-time-out-on-crowded-cores.md)
 - [A rise in spot prices retired a model's last pod](bugs/bug-price-change-retires-a-models-last-pod.md)
 - [A prompt that no pod read was billed](bugs/bug-prompt-that-no-pod-read-is-billed.md)
 - [A prompt that none of its model's pods could hold got 429 for ever](bugs/bug-prompt-too-large-for-its-models-pods.md)
+- [A publication by another release's command was dropped at the next `up`](bugs/bug-publication-by-the-other-release-is-dropped.md)
 - [`publish` forgot the options of `up`](bugs/bug-publish-turns-shedding-back-on.md)
 - [Pods ignored a published limit on their memory](bugs/bug-published-memory-limit-is-ignored.md)
 - [Quick replies missed their deadlines from 17 streams on](bugs/bug-quick-replies-miss-deadlines-from-17-streams.md)
@@ -805,9 +836,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Going back to an earlier trio made outcomes unknown](bugs/bug-regrouping-back-makes-outcomes-unknown.md)
 - [A rejected request was quoted in a pod's log](bugs/bug-rejected-request-is-quoted-in-the-log.md)
 - [The chart did not give a removed model its hour](bugs/bug-removed-model-is-not-given-its-hour.md)
+- [Removing a drained region made `publish` exit with 1](bugs/bug-removing-a-region-fails-its-publish.md)
+- [Removing a region in good order makes other regions' hang-ups `unknown`](bugs/bug-removing-a-region-makes-outcomes-unknown.md) (**given up**)
 - [A repeated backup crawled after four weeks](bugs/bug-repeated-backup-crawls-after-weeks.md)
 - [A repeated call was billed twice in a partition](bugs/bug-repeated-call-billed-twice-in-partition.md)
 - [Replacing the store's disks in turn destroyed the archive](bugs/bug-replacing-disks-in-turn-loses-archive.md)
+- [Many replays at once overflowed a link's queue](bugs/bug-replays-overflow-a-link.md)
 - [A reply that is too long for its deadline is accepted](bugs/bug-reply-too-long-for-its-deadline-is-accepted.md) (**given up**)
 - [A call that its engine rejected was billed](bugs/bug-request-that-got-400-is-billed.md)
 - [Requests after a restore onto a small disk were not billed](bugs/bug-requests-after-restore-are-not-billed.md)
@@ -819,11 +853,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An engine's restart hid behind its folder of metrics](bugs/bug-restart-hides-behind-a-metrics-folder.md)
 - [A restore can give a new tenant an old one's id](bugs/bug-restore-gives-a-new-tenant-the-old-ones-id.md)
 - [A restore hid the keys that a disk had lost](bugs/bug-restore-hides-keys-that-a-disk-lost.md)
+- [A restore from before a change of trios stopped verdicts](bugs/bug-restore-reopens-a-former-trio.md)
 - [A restore skipped an archive behind a link](bugs/bug-restore-skips-a-linked-archive.md)
 - [`up` did not migrate old disks that were restored](bugs/bug-restored-old-disks-are-not-migrated.md)
 - [A resume without its call key had the call billed twice](bugs/bug-resume-forgets-its-call-key.md)
 - [The resume of a removed model's stream never ended](bugs/bug-resume-of-a-removed-model-never-ends.md)
+- [A resume kept returning to a cut-off region that lacked its model](bugs/bug-resume-returns-to-a-region-without-its-model.md) (**open**)
 - [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
+- [A resume stays on a crawling prefill pod until its deadline](bugs/bug-resume-stays-on-a-crawling-prefill-pod.md) (**open**)
 - [A request whose resume had failed stayed unknown](bugs/bug-resumed-and-failed-request-stays-unknown.md)
 - [A reply that was resumed before its first token lost its cache hit](bugs/bug-resumed-reply-loses-its-cache-hit.md)
 - [A removed model's files were needed for ever](bugs/bug-retired-models-files-block-roll.md)
@@ -835,7 +872,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
-- [A rollback forgot carried requests](bugs/bug-rollback-forgets-carried-requests.md)
+- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**given up**)
 - [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**given up if only**)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
@@ -844,25 +881,33 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restarted scheduler could not resume a removed model's stream](bugs/bug-scheduler-restart-ends-stream-of-removed-model.md)
 - [A schema that refers to itself was refused](bugs/bug-schema-that-refers-to-itself-is-refused.md)
 - [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)
+- [Draining two schedulers in turn failed deferred calls at the front](bugs/bug-second-drain-fails-a-deferred-call.md)
 - [A second upgrade overlooked a killed scheduler](bugs/bug-second-migrate-overlooks-a-killed-scheduler.md)
 - [A second `roll` ended every node](bugs/bug-second-roll-kills-the-cluster.md)
 - [A second stop without the store lost unsaved facts](bugs/bug-second-stop-loses-unsaved-facts.md)
+- [A second `up` started pods for a model that had been replaced](bugs/bug-second-up-after-a-rollout-rejects-inputs.md)
 - [A second `up` gave the cluster's key to another tenant](bugs/bug-second-up-gives-first-key-to-another-tenant.md)
 - [A second upgrade was not migrated](bugs/bug-second-upgrade-is-not-migrated.md)
 - [`set` gave a key that outlived its tenant](bugs/bug-set-gives-a-key-that-outlives-its-tenant.md)
 - [Nobody settled when a settler and its stand-in lost the store](bugs/bug-settler-and-its-stand-in-lose-the-store.md)
 - [A short pause failed our client's several prompts at the front](bugs/bug-short-pause-fails-several-prompts-at-the-front.md)
-- [A resume got no token for seconds beyond its plan](bugs/bug-short-recovery-is-overtaken.md) (**open**)
+- [A resume got no token for seconds beyond its plan](bugs/bug-short-recovery-is-overtaken.md)
+- [With a slow name server, the front answered `503` to every call](bugs/bug-slow-name-server-stops-the-front.md)
 - [A failover to a smaller window cut a reply short](bugs/bug-smaller-window-cuts-a-reply-short.md)
 - [A stalled archive reported fresh uploads](bugs/bug-stalled-archive-reports-fresh-uploads.md)
 - [A leader whose disk stalled stopped billing](bugs/bug-stalled-leader-stops-usage.md)
+- [`status` gave no reason for a booting pod that was refused](bugs/bug-status-hides-why-a-booting-pod-was-refused.md)
+- [An orderly stop on a full or stalled disk lost facts](bugs/bug-stop-on-a-bad-disk-loses-facts.md)
 - [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md) (**given up in part**)
 - [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md)
 - [Stopping every node at once lost the last scheduler's records](bugs/bug-stopping-every-node-loses-completions.md)
 - [Killing the store crashed a scheduler](bugs/bug-store-kill-crashes-a-scheduler.md)
 - [A scheduler waited for ever for a frozen one's port](bugs/bug-successor-waits-for-a-frozen-holder.md)
 - [Text after a tool call was held back until the reply ended](bugs/bug-text-after-a-tool-call-is-not-streamed.md)
+- [The audit of SDKs saw calls end after their deadlines](bugs/bug-the-audit-of-sdks-saw-late-endings.md) (**no bug beyond**)
+- [The audits of tenants and doors fail on a crowded machine](bugs/bug-the-audits-of-tenants-and-doors-fail.md) (**open**)
 - [The client could give up before a scheduler would (A37)](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)
+- [Behind a TCP balancer, the front stayed at a frozen scheduler](bugs/bug-the-front-waits-behind-a-balancer.md)
 - [A limit of `90.000` was 90](bugs/bug-thousands-point-cuts-tenants-limit.md)
 - [Tokens were billed to a client that had hung up during a pause](bugs/bug-tokens-after-a-hang-up-in-a-pause-are-billed.md)
 - [Clients did not recognise our error for a long prompt](bugs/bug-too-long-prompt-is-not-recognised.md)
@@ -872,12 +917,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`truncate_prompt_tokens: -1` cut a prompt that fitted](bugs/bug-truncation-cuts-a-prompt-that-fits.md)
 - [Two agents of one CPU engine killed it](bugs/bug-two-agents-kill-a-cpu-engine.md)
 - [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**given up**)
+- [Under uvloop, one unanswered name held up our client's other calls](bugs/bug-unanswered-name-stops-our-client-on-uvloop.md)
 - [Tries that never complete are each billed](bugs/bug-unfinished-tries-are-each-billed.md) (**not a bug**)
-- [A scheduler that hears no scheduler of another cell refuses that cell's model](bugs/bug-unheard-cell-hides-its-model.md) (**open**)
 - [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)
+- [An unstreamed resume started again when its pod stalled](bugs/bug-unstreamed-resume-starts-again-after-a-pod-stall.md)
 - [An upgrade beside a dead store node stopped the store](bugs/bug-upgrade-beside-a-dead-store-node-stops-writes.md)
 - [An upgrade refused engines that spelled a default out](bugs/bug-upgrade-refuses-engines-with-a-default-flag.md)
+- [An upgrade removed the mark of a restored publication](bugs/bug-upgrade-vouches-for-restored-tenants.md)
 - [An upgraded settler waived a call's only try](bugs/bug-upgraded-settler-waives-a-sole-try.md)
+- [The first `up` after an upgrade dropped a publication](bugs/bug-upgraded-up-drops-published-tenants.md)
 - [`lanternfall usage` did not say how far it had counted](bugs/bug-usage-command-omits-counted-through.md)
 - [`usage` left a short CSV](bugs/bug-usage-csv-stops-at-a-name.md)
 - [A verdict made in a partition omitted the first plan](bugs/bug-verdict-in-a-partition-omits-the-first-plan.md)

@@ -12,12 +12,12 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | X3 | fixed | Every accepted request must be on record; a mismatch on a completed record passes only if its last kept copy was lost or its client went back uncounted, which is A35 ([journal](excusing-only-what-a-fault-touched.md)). |
 | X4 | fixed | A missing ending needs its own scheduler stopped, and a timeout must follow a fault on that scheduler's paths by under 8.5 s plus the reply's time ([journal](excusing-only-what-a-fault-touched.md)). |
 | X5 | fixed | A liar's tokens may change only from where it lied, `429` needs that tenant's own flood, and `503` a scheduler that cannot reach the store ([journal](excusing-only-what-a-fault-touched.md)). |
-| X6 | open | The campaign now changes trios, but still has no restore, trimming, duplicate name, two wiped disks, front or discovery ([journal](excusing-only-what-a-fault-touched.md)). |
+| X6 | open | It is narrowed: the campaign changes trios, and ends some seeds with a trimmed log, a restore that may lose writes, or the loss of every disk; none of those meets an open request, and it has no duplicate name, front or discovery ([journal](excusing-only-what-a-fault-touched.md)). |
 | X7 | fixed | An unknown outcome must become final once its scheduler is back, and hold what its other connections delivered; the last 1.5 s need trouble at its own schedulers or the store ([journal](excusing-only-what-a-fault-touched.md)). |
-| X8 | open | No resume may report another hit than its bill, and a probe needs a repeated prompt to hit, but from outside one request's hit that is too low still passes ([journal](excusing-only-what-a-fault-touched.md)). |
+| X8 | given up | It is narrowed: on the calm cluster each repeated prompt must have its exact hit, and an only resume may lack its hit only near a fault, a stall or its deadline; under load, evictions cannot be seen from outside, so only the core campaign catches a low hit ([journal](excusing-only-what-a-fault-touched.md)). |
 | X9 | fixed | A late or missing ending needs its own scheduler hindered at that time; a stock call whose record names no scheduler may still wait for any frozen one, until it wakes ([journal](excusing-only-what-a-fault-touched.md)). |
 | X10 | fixed | A short deadline that is ample must be met, unless a fault other than of the store or a controller overlaps it ([journal](excusing-only-what-a-fault-touched.md)). |
-| X11 | open | An emulated link must show its meter, and without the store a short deadline excuses only `429`; live memory is still each pod's word, and leaks are sought only in 600 s ([journal](excusing-only-what-a-fault-touched.md)). |
+| X11 | fixed | CI now looks for leaks in virtual time, and an emulated link must show its meter; a simulated pod's memory exists only inside it, where the campaign recounts it ([journal](excusing-only-what-a-fault-touched.md)). |
 | X12 | fixed | The store's audit writes, reads and searches the `usage` table too ([journal](excusing-only-what-a-fault-touched.md)). |
 | X13 | fixed | In the audit the slack must be the exact prompts of unanswered requests, and in the drill a stream that was read to its error has none; the drill still compares sums for its other unfinished requests ([journal](excusing-only-what-a-fault-touched.md)). |
 | X14 | fixed | The margin is 1.7 s, the sum of the documented ones, and no ending was excused unless the client's own probes also went unanswered ([journal](excusing-only-what-a-fault-touched.md)). |
@@ -27,13 +27,13 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 
 | Row | Outcome | Why |
 |---|---|---|
-| T1 | open | The run that was cut off at 100% was not reproduced or traced ([journal](excusing-only-what-a-fault-touched.md)). |
+| T1 | given up | It was not reproduced. It was cut off at 560 s, and later whole runs took 567 and 581 s, so it was most likely only slow; a hang at the exit would now print its stacks ([journal](tests-on-starved-cores.md)). |
 | T2 | cost | The six tests keep [the clock that hides the machine's stalls](changed-tests-checked.md), with their limits unchanged; the death of nine workers was not traced. |
 | T3 | cost | CI keeps fixed examples, so that it repeats; one run of the 30 Hypothesis tests with new examples passed ([journal](excusing-only-what-a-fault-touched.md)). |
 | T4 | no bug | The `503` is true while the only holder of the records does not answer, and the test allows it only once the store may be back ([journal](bugs/bug-new-a-look-up-as-the-store-returned.md)). |
-| T5 | open | The test is stricter on one pod, which is what `calibrate` measures. The cache miss with several pods has not been traced. |
-| T6 | open | The burst that overloads the fleet is now sent fast enough on crowded cores, but the test still runs alone on three cores, and its limits of time can still fail on a crowded machine ([journal](excusing-only-what-a-fault-touched.md)). |
-| T7 | open | It still runs alone on three cores or fewer, since A6 has no known cause ([journal](bugs/bug-a6-bad-input-starves-the-store.md)). |
+| T5 | restored | The test is stricter on one pod, which is what `calibrate` measures. The miss with several pods is a stale directory, which P26 allows, since keys come with a pod's next report. In virtual time a prefix of 256 or 768 tokens hit 9 times in 20 at once, 19 after 0.25 s and 20 after 1 s, and one of 8,192 always did. |
+| T6 | given up | One probe's flake is mended, but beside another live test on two cores the audit failed one run of two, so it runs alone unless three cores are spare, and stalls of half a second can still fail it ([journal](tests-on-starved-cores.md)). |
+| T7 | restored | It no longer runs alone, and passed eight runs of eight on two cores, most of them beside the audit ([journal](tests-on-starved-cores.md)). |
 | T8 | restored | The case of the default sizing now runs in virtual time and must pass, in `tests/controller/test_sizing.py` ([journal](changed-tests-checked.md)). |
 | T9 | restored | The test no longer skips itself ([journal](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)). |
 | T10 | restored | Both planted bugs now run in CI, each in the order of faults that it needs ([journal](excusing-only-what-a-fault-touched.md)). |
@@ -42,14 +42,14 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | T13 | restored | Starts that are 3 s apart pass again, with claimed incarnations ([journal](bugs/bug-new-a-fast-clock-evicts-a-replacement.md)). |
 | T14 | restored | A lone ending has its 20 ms again; endings in a row keep 50 ms, [the cost of batching](recording-first.md). |
 | T15 | restored | The stalls are 0.08 s again, but with 16 streams and not 8, since that is the documented threshold ([journal](refusing-at-the-headers.md)). |
-| T16 | cost | The test waits as long as the manual says that a verdict may take; [the run with 80 tokens and 72 on record](changed-tests-checked.md) predates the present rule and was not traced. |
-| T17 | restored | The drill has its load of 0.3, its overload and its five store nodes again; it passed twice on four crowded cores, and failed once in a starved CI run, for no known cause ([journal](excusing-only-what-a-fault-touched.md)). |
+| T16 | open | The test waits as long as the manual says that a verdict may take, but [the run with 80 tokens and 72 on record](changed-tests-checked.md) was never traced. |
+| T17 | restored | The drill has its load of 0.3, its overload and its five store nodes again; its one failure was probably a slow page of its 10,000 tenants, which no longer ends it ([journal](tests-on-starved-cores.md)). |
 | T18 | no bug | At the defaults the reserve covers those losses, every second was fully served in four runs, and the manual does not promise to leave such a region ([journal](changed-tests-checked.md)). |
 | T19 | no bug | A new controller waits on purpose before it takes a last pod, and another test requires that ([journal](changed-tests-checked.md)). |
 | T20 | open | A test in virtual time keeps six conversations on two busy ranks. The test on vLLM is still the looser one. |
 | T21 | no bug | It is no fault test: at the old load only 5 requests now miss, against none, and a second test holds that load to the request's cost in the first token ([journal](excusing-only-what-a-fault-touched.md)). |
 | T22 | open | CI still runs neither real vLLM nor Kubernetes, and says so; no whole run on two cores was made ([journal](excusing-only-what-a-fault-touched.md)). |
-| T23 | open | Those earlier changes still have no second reader. |
+| T23 | restored | A second reader read each changed function, judged the deleted tests by their names, and restored what was looser in nine files ([journal](changed-tests-checked.md)). |
 
 ## Promises that were weakened
 
@@ -59,16 +59,16 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | W2 | given up | It is [K7](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). |
 | W3 | given up | It is [K12](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | W4 | restored | A key fails once `revoke` has succeeded, also during a hand-over ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
-| W5 | open | The caveat of 5% is gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| W5 | given up | The caveats of 5% and of several tenants are gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | W6 | open | It is [K5](bugs/bug-totals-stand-still-in-silence.md). |
 | W7 | cost | A look-up without the store gets `503` where an answer [could contradict a final one](recording-first.md). |
-| W8 | open | It is K14. |
+| W8 | restored | It was K14. |
 | W9 | given up | It is [K11](bugs/bug-new-a-lost-verdict-is-billed-again.md). |
 | W10 | cost | [The first try to complete is billed again](choosing-the-billed-try.md); the caps keep one key from buying free samples. |
 | W11 | given up | It is [K31](bugs/bug-new-a-resume-waited-for-its-trace.md). |
 | W12 | cost | One archive for all tenants [replaced the old log](archiving-the-store.md); a reserve for each tenant was not tried. |
 | W13 | cost | A hang-up can be resumed until its deadline, and [long replies need distant deadlines](bugs/bug-default-deadline-forgets-choices.md). |
-| W14 | cost | Writing set-aside data back [lost data in three ways](founding-a-store-once.md), so it needs a restore, as does [a rolled-back teacher](bugs/bug-l18-teacher-rolled-back.md). |
+| W14 | cost | Set-aside data [needs a restore](founding-a-store-once.md), which nodes [run themselves](bugs/bug-l18-teacher-rolled-back.md) for a rolled-back teacher unless they know of a backup. |
 | W15 | given up | It is [A15](bugs/bug-a-retired-trio-was-only-cut-off.md). |
 | W16 | cost | An ending [waits for as long as its record takes](recording-before-telling.md). |
 | W17 | no bug | `503` tells a client to try elsewhere, which is right for a model out of reach ([journal](bugs/bug-cut-off-region-lacks-a-model.md)). |
@@ -76,18 +76,18 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | W19 | given up | It is [A41](bugs/bug-a-refetched-reply-is-counted-twice.md). |
 | W20 | stays | It is about speed. |
 | W21 | given up | [A restore leaves a gap in the marks](bugs/bug-two-lost-disks-leave-outcomes-unknown.md), though its requests now settle promptly. |
-| W22 | open | It is part of A44 ([journal](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
+| W22 | given up | It is part of A44 ([journal](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
 | W23 | given up | It is [A12](bugs/bug-a-false-latest-resume-gets-other-tokens.md); ids expire after a day so that a request can become final. |
-| W24 | open | It is [A23](bugs/bug-a23-unpaced-store-traffic.md). |
+| W24 | open | It is what is left of [A23](bugs/bug-a23-unpaced-store-traffic.md). |
 | W25 | no bug | The option is not ignored, since the reply names the tier that it got, as OpenAI's does ([manual](../docs/api.md#options)). |
-| W26 | open | The third promise says again that such a request counts as lost ([manual](../docs/guarantees.md)). [The manual](../docs/cluster.md) says again that nodes die with a killed `up`, which a test checks. `docs/engines.md` says again that an engine which would finish a request alone finishes it here. One exception is listed as a bug. The manual again says that a stream with ample time completes, and that nothing is granted on an old estimate after a second ([journal](collapsed-links.md)). |
+| W26 | restored | The third promise says again that such a request counts as lost ([manual](../docs/guarantees.md)). [The manual](../docs/cluster.md) says again that nodes die with a killed `up`, which a test checks. `docs/engines.md` says again that an engine which would finish a request alone finishes it here. The manual again says that a stream with ample time completes, and that nothing is granted on an old estimate after a second ([journal](collapsed-links.md)). |
 | W27 | cost | Continuing a greedy reply [changed its text](bugs/bug-w2-greedy-failover-in-bfloat16.md), which is worse than an error. |
 | W28 | given up | No completion rests on memory now, and the rest is [K6](bugs/bug-new-completed-without-an-ending.md). |
 | W29 | given up | It is A32 ([journal](bugs/bug-reply-too-long-for-its-deadline-is-accepted.md)). |
-| W30 | open | The README lists every open bug. |
+| W30 | restored | The README lists every open bug. |
 | W31 | stays | It is about cost. |
 | W32 | cost | The checks on engines that replace their weights let wrong replies through, and refusing such engines does not. |
-| W33 | open | Both cases still pass, as the open bugs that they are, but a mismatch after going back now needs a fault that touched its request, and only a checked resume may time out after two bad disks ([journal](excusing-only-what-a-fault-touched.md)). |
+| W33 | given up | A checked resume after two bad disks is [a listed bug](bugs/bug-checked-resume-times-out-after-two-bad-disks.md), whose excuse now needs both disks in one trio; the other case is a client that breaks a rule which the API has always had. |
 
 ## Documents that disagreed
 
@@ -125,8 +125,8 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K1 | given up | No answer shows a change as small as rounding, so an engine whose files cannot be read stays [unproven](what-proves-an-engine.md). |
 | K2 | given up | No route shows an engine's flags, so one whose process cannot be seen stays [unproven](bugs/bug-engine-with-other-parsers-serves.md). |
 | K3 | fixed | A cold store whose disks are of two histories waits for an operator ([journal](bugs/bug-new-a-later-backup-outvoted-the-store.md)). |
-| K4 | given up | An ending waits for any other region or the store, but [nothing can leave a region that is cut off](bugs/bug-new-a-regions-disks-take-both-copies.md). |
-| K5 | open | [Totals say how far they have counted, and catch up exactly](bugs/bug-totals-stand-still-in-silence.md), but no run has shown them keeping up at full size. |
+| K4 | open | Nothing can leave a region that is cut off, which is given up, and [some of its records then wait for the store](bugs/bug-new-a-regions-disks-take-both-copies.md), for which a fix is left to try. |
+| K5 | open | [Totals say how far they have counted, and catch up exactly](bugs/bug-totals-stand-still-in-silence.md); whether they keep up at full size takes a fleet that we cannot run. |
 | K6 | given up | A completion is withdrawn or in doubt if its ending was not written, but [a crash can always fall between the two](bugs/bug-new-completed-without-an-ending.md). |
 | K7 | given up | Every accepted request has a record, but [a crash leaves up to 10 s of tokens unbilled](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). |
 | K8 | given up | It remains only for [an uncounted resume that cannot read the records in time](bugs/bug-new-a-late-try-completed-after-an-error.md). |
@@ -135,37 +135,37 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K11 | given up | Lost facts that are shipped again are no longer billed twice, but [requests that lost entries may have counted go free](bugs/bug-new-a-lost-verdict-is-billed-again.md). |
 | K12 | given up | [A hang-up and a lost resume leave the same records](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | K13 | no bug | [A tenant could otherwise stream and hang up for free](bugs/bug-unfinished-tries-are-each-billed.md). |
-| K14 | open | A cut-off agent keeps its claim, but [a frozen one does not](bugs/bug-cut-off-agent-loses-its-claim.md). |
-| K15 | open | Room is now kept from any one tenant, but several can fill it together, and replies of unknown length can grow into it ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| K14 | fixed | A cut-off agent keeps its claim, and [a frozen one claims afresh](bugs/bug-cut-off-agent-loses-its-claim.md). |
+| K15 | given up | Many flooding tenants now leave room for a light one, but replies of unknown length can grow into it, and reserving all of `max_tokens` refused 182 of 200 ordinary chats ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | K16 | fixed | Every process at a port confirms a revocation ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
 | K17 | fixed | Among several tenants, rendering takes as long as unseen text would. |
 | K18 | given up | A lone engine renders on [one thread](bugs/bug-x3-one-tokenize-stalls-every-engine.md). |
 | K19 | given up | Connections look alike until their keys are read ([journal](bugs/bug-x17-costly-text-gets-others-refused.md)). |
 | K20 | given up | A whole disk and a rolled-back one look alike, and `roll` refuses that restart ([journal](bugs/bug-h2-dead-node-and-a-restart.md)). |
-| K21 | open | Restarting the deposed leader beside a dead node was tried earlier, and was neither safe nor reliable ([journal](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)). |
+| K21 | fixed | The keeper has the running server cut its tail ([journal](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md)). |
 | K22 | given up | Three earlier attempts to bound strangers each shut the cluster's own nodes out ([journal](bugs/bug-new-strangers-at-the-stores-ports.md)). |
 | K23 | no bug | No key that anything reads is changed or lost ([journal](bugs/bug-new-a-flipped-length-passes-the-checksum.md)). |
 | K24 | given up | Without the header, the client [may hold later tokens](bugs/bug-a9-sampled-stream-died-with-its-engine.md). |
 | K25 | given up | [A scheduler that reaches no holder in time cannot know that the reply completed](bugs/bug-w11-end-of-reply-cannot-be-fetched.md). |
 | K26 | given up | Holding every promised step made an idle fleet refuse replies that it could finish ([journal](bugs/bug-a11-admission-overbooks-long-replies.md)). |
-| K27 | open | It is mostly a true shortage, but the order of recoveries (A30) is left to fix ([journal](bugs/bug-a24-overloaded-servers-miss-deadlines.md)). |
-| K28 | open | An engine does not say [which time it printed](bugs/bug-a27-new-cache-domain-breaks-resumes.md). Refusing such templates has not been tried. |
-| K29 | open | With no metrics, [a full engine and a hung one look alike](bugs/bug-new-a-full-engine-was-taken-for-hung.md). |
-| K30 | open | It is fixed for a begun stream whose loss the metrics show, and [not for other requests](bugs/bug-new-a-lost-stream-was-never-tried-again.md). |
+| K27 | given up | Putting last the recoveries that must miss made no measurable difference, and the traced misses were a true shortage after several faults ([journal](bugs/bug-a24-overloaded-servers-miss-deadlines.md)). |
+| K28 | given up | A wider search made resumes time out, and an engine does not say [which time it printed](bugs/bug-a27-new-cache-domain-breaks-resumes.md). |
+| K29 | given up | With no metrics, [a full engine and a hung one look alike](bugs/bug-new-a-full-engine-was-taken-for-hung.md), and excusing both was worse. |
+| K30 | given up | It is fixed wherever the engine's counts show which call is lost, and [not where they do not](bugs/bug-new-a-lost-stream-was-never-tried-again.md). |
 | K31 | given up | [Serving such a resume made false final answers](bugs/bug-new-a-resume-waited-for-its-trace.md). |
-| K32 | open | A late request uses a link only if that beats computing its prompt ([journal](bugs/bug-new-late-behind-a-recovery.md)). A later check still showed a few cases. |
+| K32 | open | No late request waits for the collapsed link, but an idle pod still serves a cold prompt late instead of refusing it ([journal](bugs/bug-new-late-behind-a-recovery.md)). |
 | K33 | fixed | Such a resume is sent to look elsewhere for a while ([journal](bugs/bug-new-a-cut-off-region-keeps-a-resume.md)). |
-| K34 | given up | It is fixed for the first model, but nodes must still stop if only a later one has another meaning ([journal](bugs/bug-new-publish-stopped-every-scheduler.md)). |
-| K35 | given up | [A lost order and none look alike](bugs/bug-new-a-restored-store-starts-a-pod-twice.md). |
+| K34 | fixed | Nodes outlive a new store's other models, and refuse peers that have them ([journal](bugs/bug-new-publish-stopped-every-scheduler.md)). |
+| K35 | given up | A lost `start` and none look alike, and each other choice leaks a machine or ends a serving pod ([bug](bugs/bug-new-a-restored-store-starts-a-pod-twice.md)). |
 | K36 | fixed | Each start claims its incarnation in the store ([journal](bugs/bug-new-a-fast-clock-evicts-a-replacement.md)). |
-| K37 | given up | Neither node has an address for the other ([journal](bugs/bug-new-restarted-nodes-lose-each-other.md)). |
+| K37 | open | Two lone nodes have no address for each other, which has no fix, and a third node does not yet introduce them ([journal](bugs/bug-new-restarted-nodes-lose-each-other.md)). |
 | K38 | given up | A proxy that can only close hides a break, and our files refuse such a caller ([bug](bugs/bug-h1-two-proxies-end-a-stream-cleanly.md)). |
 | K39 | fixed | In our Envoy file a TCP proxy keeps the client's socket ([bug](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md)). |
-| K40 | given up | Our nginx file now passes over a frozen scheduler, but one that freezes between taking and accepting an unstreamed call looks like a queue ([bug](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)). |
+| K40 | given up | Our nginx file passes over a frozen scheduler, and our client leaves one behind a proxy that it knows, but otherwise a freeze looks like an answer that is held back ([bug](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)). |
 | K41 | given up | Our client now gets `413`, and the stock SDK's wait is in httpcore ([bug](bugs/bug-new-http-2-hides-a-413.md)). |
 | K42 | given up | It is fixed for large bodies sent straight to a scheduler, but behind a balancer a probe says nothing of the call's scheduler ([bug](bugs/bug-new-a-shared-uplink-passed-for-silence.md)). |
 | K43 | fixed | A connection is kept while its scheduler is heard on others ([bug](bugs/bug-new-a-full-downlink-passed-for-silence.md)). |
-| K44 | no bug | What remains is speed ([bug](bugs/bug-new-a-busy-loop-slowed-uploads.md)). |
+| K44 | cost | What remains is speed, which the fix for slow uploads cost ([bug](bugs/bug-new-a-busy-loop-slowed-uploads.md)). |
 | K45 | fixed | The deadline covers a look-up through any transport, and under gevent and eventlet ([bug](bugs/bug-new-a-look-up-outlasted-the-deadline.md)). |
 | K46 | fixed | If every probe times out, the request itself is sent ([bug](bugs/bug-new-a-look-up-outlasted-every-probe.md)). |
 
@@ -177,11 +177,11 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A2 | no bug | P106 states both bounds, and without them [one key buys any number of samples](bugs/bug-one-call-key-buys-free-samples.md). |
 | A3 | fixed | [No ending is sent before its completion is saved](bugs/bug-an-unsaved-completion-was-sent.md). |
 | A4 | fixed | The chart and the manifests [use TLS](bugs/bug-deployments-send-prompts-in-the-clear.md). |
-| A5 | open | It needs a load that one machine cannot give, so it was not tried, and has no test. |
-| A6 | open | It was not reproduced, even on one core, so it has no test and no known cause ([journal](bugs/bug-a6-bad-input-starves-the-store.md)). |
+| A5 | fixed | A follower with a slow disk grew without limit, and is now cut off at 1.5 GiB ([journal](bugs/bug-a5-a-slow-disk-fills-a-store-nodes-memory.md)). |
+| A6 | fixed | The restart was a deposed leader's, which no longer needs one, though the soak itself never showed it again ([journal](bugs/bug-a6-bad-input-starves-the-store.md)). |
 | A7 | fixed | Each tenant has one grammar compiled at a time. |
 | A8 | given up | [A reply cannot cross a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md); the two old cases have no records left to trace. |
-| A9 | open | New runs traced P40 to [a first scheduler that stayed away](bugs/bug-resumed-and-failed-request-stays-unknown.md) and [an unrecorded late resume](bugs/bug-late-read-resume-leaves-a-timeout-as-a-hang-up.md), and P41 and P43 held. A later check still showed a few cases. |
+| A9 | given up | [Three more causes are fixed](bugs/bug-a-timeout-is-on-record-as-cancelled.md), but a resume that comes after the verdict cannot change it. |
 | A10 | fixed | The hit is [taken first](bugs/bug-stop-string-loses-the-cache-hit.md). An engine that never reports hits stays listed. |
 | A11 | fixed | An adapter whose files have changed is refused, and `weights=fixed` is the operator's word. |
 | A12 | given up | [A false header looks like a true one](bugs/bug-a-false-latest-resume-gets-other-tokens.md). |
@@ -195,28 +195,28 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A20 | fixed | Each holder of a name has [an id](an-id-for-each-tenant.md), also [after a restore](bugs/bug-restore-gives-a-new-tenant-the-old-ones-id.md). |
 | A21 | no bug | One secret is [the documented trust model](../docs/operations.md). |
 | A22 | no bug | It is [the engine's own behaviour](bugs/bug-admitted-engine-behaviour.md). |
-| A23 | open | A lone store under `up` is now paced, but membership, settings, backups and stores that were started by hand are not ([journal](bugs/bug-a23-unpaced-store-traffic.md)). |
+| A23 | open | Answers and large writes are paced, but small calls are not, nor a client that cannot reach the pacer ([journal](bugs/bug-a23-unpaced-store-traffic.md)). |
 | A24 | given up | It is fixed for pods that hear of each other, and the rest cannot tell their case from a partition ([journal](bugs/bug-a24-more-pods-than-quotas.md)). |
 | A25 | no bug | [The engine keeps the limit](bugs/bug-admitted-engine-behaviour.md). |
 | A26 | fixed | A long prompt goes to a CPU engine with no prefix cache without a seed. |
-| A27 | open | Recoveries that wait for room make offers with no backoff ([journal](bugs/bug-waiting-recoveries-flood-their-scheduler.md)). |
-| A28 | open | It is a missed target of speed, probably on a machine that was short of CPU, and the benchmarks state it ([journal](bugs/bug-busy-machine-refuses-its-load.md)). |
+| A27 | open | Waiting recoveries now back off, but the live cold start was not repeated, so its time is not shown to be shorter ([journal](bugs/bug-waiting-recoveries-flood-their-scheduler.md)). |
+| A28 | no bug | A scheduler that is short of CPU is meant to refuse, and refusals followed the machine's speed in both releases, though the original run's cause is only inferred ([journal](bugs/bug-busy-machine-refuses-its-load.md)). |
 | A29 | no bug | `503` is the promised answer with no pod of the model in reach ([journal](bugs/bug-cut-off-region-lacks-a-model.md)). |
-| A30 | open | A long recovery that must miss can overtake a short one ([journal](bugs/bug-short-recovery-is-overtaken.md)). |
+| A30 | fixed | A recovery that must miss its deadline goes last ([journal](bugs/bug-short-recovery-is-overtaken.md)). |
 | A31 | given up | The front now resumes gzipped bodies, but repeating a stream with several prompts could bill it twice, and was undone ([bug](bugs/bug-a-stream-with-several-prompts-breaks.md)). |
-| A32 | given up | Refusing such a reply breaks a use that the manual allows ([journal](bugs/bug-reply-too-long-for-its-deadline-is-accepted.md)). |
+| A32 | given up | Refusing such a reply was tried twice, and breaks a use that the manual of `4dbbd817` allows ([journal](bugs/bug-reply-too-long-for-its-deadline-is-accepted.md)). |
 | A33 | cost | The limit [keeps one request from killing every engine](bugs/bug-admitted-engine-behaviour.md). |
 | A34 | given up | [Any trio may know of more tokens](bugs/bug-a-checked-resume-needs-every-trio.md). |
 | A35 | given up | [A reply that must be made again may differ](bugs/bug-an-absent-client-gets-a-mismatch.md). |
 | A36 | given up | [A lone scheduler cannot know that its clock is a little fast](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md). |
 | A37 | fixed | The client gives up only inside the scheduler's margin ([bug](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)). |
-| A38 | open | A light tenant gets its second chance beside many heavy ones, though their long replies can still fill the pods (K15) ([journal](bugs/bug-equal-tenants-get-a-light-one-refused.md)). |
+| A38 | fixed | A light tenant is served beside twenty heavy ones, and what is left is K15 ([journal](bugs/bug-equal-tenants-get-a-light-one-refused.md)). |
 | A39 | fixed | The trial adopts stand-ins ([journal](bugs/bug-a39-the-trial-adopts-no-node.md)). |
-| A40 | open | The case was never traced, and did not recur in 68 comparisons; [a counter is short only until its requests can no longer change](bugs/bug-a-metric-falls-short.md). A later check still showed a few cases. |
+| A40 | no bug | [The check counted hang-ups that were not yet final](bugs/bug-a-metric-falls-short.md), which a counter cannot. |
 | A41 | given up | [Both versions that read the log overloaded the store](bugs/bug-a-refetched-reply-is-counted-twice.md). |
 | A42 | fixed | [A resume reports the hit that is billed](bugs/bug-early-resume-reports-a-null-hit.md), or `null` while that is not known. |
 | A43 | fixed | [Totals could stand still with no sign](bugs/bug-totals-stand-still-in-silence.md). |
-| A44 | open | No count can be exact through a partition, but saving the debts and sharing `max_streams` with an interim were not tried ([journal](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
+| A44 | given up | Debts now outlast a restart and limits cover an interim, but no count is exact through a partition, and a burst still has the 3 s that P114 allows ([bug](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
 | A45 | given up | A connection cannot outlive a process that was told to stop ([journal](bugs/bug-a45-a-stream-outlasts-a-drain.md)). |
 
 ## Bugs that were found by reading
