@@ -108,6 +108,10 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [recording-before-telling](recording-before-telling.md): no `200` and no ending before its record is saved, and what that costs.
 - [limits-of-resuming](limits-of-resuming.md): the cases in which no scheduler can serve a resume.
 - [what-a-copy-holds](what-a-copy-holds.md): archives and backups that say what they have, and what they lack.
+- [closing-a-recorder](closing-a-recorder.md): how a recorder leaves its trio without holding up verdicts.
+- [limits-at-a-shared-port](limits-at-a-shared-port.md): tenants' limits while two processes serve one port.
+- [tests-on-starved-cores](tests-on-starved-cores.md): why live tests failed when CPU was short.
+- [cases-of-the-stale-scripts](cases-of-the-stale-scripts.md): the test that covers each earlier case.
 - [what-the-fixes-cost](what-the-fixes-cost.md): the benchmark before and after the fixes since 4dbbd817.
 - [confirming-a-command](confirming-a-command.md): who must confirm an edit, and keeping a late copy of one from undoing another.
 - [a-record-for-each-tenant](a-record-for-each-tenant.md): adding tenants by command, and records that merge so that no old copy revives a key.
