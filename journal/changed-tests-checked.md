@@ -448,3 +448,21 @@ Another model then read that reader's own changes.
 | The check of upheavals compared no answer after a restore from a backup, and let any request expire after a trim | Mended: every verdict that the store kept must be answered as before |
 | [The steadier tests](tests-on-starved-cores.md) | **Looser, live:** a transport need only be chosen once, the steady clock can hide the emulator's own stall, two tests have 900 s, and no probe fetches an ending that is both new and nearly due |
 | `test_slow_links.py`, after the fix for its restored case | It checked a sum of waits, and no upload. The upload is back beside it, and passes |
+
+## The changes since e4f938ee
+
+Models that had written none of these changes read them. They found the others as strict as before.
+
+| Change | Verdict |
+|---|---|
+| `test_expiry.py`, `test_regrouping.py` and `test_departures.py` | **Looser:** one passing case in each became an expected failure when its fix was undone. Each is a known issue |
+| `test_publishing.py` breaks the scheduler's connection as the store loses its settings | It keeps its assertions, and **covers less** |
+| `test_node_census.py` allows a controller's connections to grow with the schedulers | **Looser** than the expected failure that it replaces, whose bound was a target of scale |
+| The core campaign's client follows hints | No check is looser, but a client that ignores hints is no longer covered |
+| The load generator goes on adding tenants while it makes progress | **Looser,** though it is set-up and judges no promise |
+| `tools.audit.sdks` runs without garbage collection, and the live audit runs alone on fewer than 23 cores | **Easier,** with no judgement changed |
+| The store's audit accepts a write that is in a node's archive | No exemption, since each node must still hold and serve it |
+| The tests of two agents' unseeded prompts, and of a restart during a freeze | Each had lost an assertion. Those were put back, and not read again |
+| The test of ranks in virtual time, for T20 | **Not as strict** as the one on vLLM was, since its ranks have one speed |
+
+Nobody else read the dating of a trimmed log in `upheavals.py`, or the count of hits in `tests/real/test_vllm_requests.py`.
