@@ -905,6 +905,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md) (**given up in part**)
 - [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md)
 - [Stopping every node at once lost the last scheduler's records](bugs/bug-stopping-every-node-loses-completions.md)
+- [A store node did not stop while a far client's answer was stuck](bugs/bug-store-cannot-stop-behind-a-stalled-reader.md)
 - [Killing the store crashed a scheduler](bugs/bug-store-kill-crashes-a-scheduler.md)
 - [A scheduler waited for ever for a frozen one's port](bugs/bug-successor-waits-for-a-frozen-holder.md)
 - [Text after a tool call was held back until the reply ended](bugs/bug-text-after-a-tool-call-is-not-streamed.md)

@@ -11,4 +11,4 @@ It had no token 26 s later, at its deadline, though its decode pod was sound.
 
 **Fix.** None was tried.
 
-**Test.** None yet. `lanternfall campaign --seed 241011225 --seeds 1` shows it at those commits.
+**Test.** `tests/scheduler/test_mass_failure.py::test_a_resume_leaves_a_prefill_pod_that_has_nearly_stopped`, which is expected to fail.

@@ -342,3 +342,8 @@ def test_nor_by_one_whose_reply_is_of_unknown_length():
     resume(rig, 6600, 250, deadline_s=10, ignore_eos=False, sim_output_tokens=10_000)
     rig.finish()
     assert short.outcome == "length"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its prefill stays on a pod that crawls.")
+def test_a_resume_leaves_a_prefill_pod_that_has_nearly_stopped():
+    assert run_seed(241_011_225).breaches == []

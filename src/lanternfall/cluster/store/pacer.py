@@ -30,6 +30,7 @@ FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and giv
 EVERY_PACE = 127  # For a client that does not know which link lies between them.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CUT_OFF_S = 4.0  # After each SIGUSR1, which the keeper sends every second.
+_STALLED_S = 20.0  # The server cannot stop while a write waits for a reader, so that wait has a limit.
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
@@ -251,7 +252,8 @@ async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, pace
             for pace in paces:
                 await pace.wait_to_send(len(chunk))
             writer.write(chunk)
-            await writer.drain()
+            async with asyncio.timeout(_STALLED_S):
+                await writer.drain()
 
 
 if __name__ == "__main__":
