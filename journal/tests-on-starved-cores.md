@@ -23,3 +23,9 @@ The soak of bad input passed eight times of eight on those two cores, so it no l
 
 It was stopped at 560 s, and two later whole runs took 567 and 581 s and then exited. So it was most likely only slow. A worker cannot hold up the exit, since xdist kills it after 10 s.
 If pytest is still running two minutes after its last hook, it now prints every thread's stack.
+
+## Two races of the store's tests
+
+A dozen tests copy a frozen server's disk, and one failed when the keeper, which was not frozen, renamed the draft of its file `synced`. The keeper now writes that file in place.
+
+`test_purged_logs.py` got "temporarily unavailable" for a purge just after it had frozen a node. It now asks again after that one error, with the same assertions. Nobody else has read that change.

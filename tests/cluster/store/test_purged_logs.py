@@ -8,25 +8,33 @@ import signal
 import pytest
 
 from lanternfall.cluster.store import disk
-from lanternfall.runtime.store import open_stream
+from lanternfall.runtime.store import StoreAway, open_stream
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_store import patiently
 
 store = test_last_copies.store
 MAX_BYTES, MESSAGE_BYTES = 16 * 2**20, 2**16
+TEMPORARILY_UNAVAILABLE = 10008
 
 
 @pytest.mark.live
 async def test_no_node_takes_a_purge_down_to_half_for_a_loss_though_one_has_missed_it(store):
+    async def ask(subject: str, body: bytes) -> dict:
+        """The node that is frozen may have led the whole store, which then holds an election."""
+        answer = await connection.ask(subject, body)
+        if answer.get("error", {}).get("err_code") == TEMPORARILY_UNAVAILABLE:
+            raise StoreAway
+        return answer
+
     async def fill_and_purge() -> None:
         for _ in range(MAX_BYTES // MESSAGE_BYTES):
-            if "error" in await patiently(connection.ask, "log.0", os.urandom(MESSAGE_BYTES)):
+            if "error" in await patiently(ask, "log.0", os.urandom(MESSAGE_BYTES)):
                 break
-        state = (await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b""))["state"]
+        state = (await patiently(ask, "$JS.API.STREAM.INFO.log", b""))["state"]
         kept = MAX_BYTES // 2 // (state["bytes"] // state["messages"]) + 1
         assert state["messages"] > 1.5 * kept
         purge = json.dumps({"seq": state["last_seq"] + 1 - kept}).encode()
-        assert "error" not in await patiently(connection.ask, "$JS.API.STREAM.PURGE.log", purge)
+        assert "error" not in await patiently(ask, "$JS.API.STREAM.PURGE.log", purge)
         await asyncio.sleep(3)  # Keepers look every second, and compare notes every two.
 
     config = {

@@ -33,7 +33,7 @@ from lanternfall.cluster.store.roster import read_roster
 from lanternfall.cluster.store.server import ROUTES_ABOVE, StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.store.streams import open_all
 from lanternfall.config.fleet import Fleet
-from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.process import rest
 from lanternfall.runtime.relays import RelayNotice, notice_subject
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
 
@@ -402,8 +402,10 @@ class Keeper:
 
 
 def _sync(root: Path) -> None:
-    with suppress(OSError):
-        write_atomically(root / "synced", b"\n", durably=True)
+    """Writes in place, since a draft that came and went would fail whoever is copying the disk."""
+    with suppress(OSError), open(os.open(root / "synced", os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
+        file.write(b"\n")
+        os.fsync(file.fileno())
 
 
 def _say(line: str) -> None:
