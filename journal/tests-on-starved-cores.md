@@ -28,4 +28,4 @@ If pytest is still running two minutes after its last hook, it now prints every 
 
 A dozen tests copy a frozen server's disk, and one failed when the keeper, which was not frozen, renamed the draft of its file `synced`. The keeper now writes that file in place.
 
-`test_purged_logs.py` got "temporarily unavailable" for a purge just after it had frozen a node. It now asks again after that one error, with the same assertions. Nobody else has read that change.
+`test_purged_logs.py` got "temporarily unavailable" for a purge just after it had frozen the store's leader, as the logs of the election show. It now asks again after that one error, with the same assertions. Nobody else has read that change.
