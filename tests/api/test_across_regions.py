@@ -10,6 +10,7 @@ import pytest
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
+from lanternfall.protocol.records import FactsShipped
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.memory import MemoryLog
@@ -170,3 +171,22 @@ def test_a_resume_cuts_its_prompt_as_at_first_whatever_window_its_scheduler_know
     client = world_of(east=2, west=2).run(story)
     assert (client.ending, client.wrongs, len(client.tokens)) == ("completed", [], 100)
     assert client.usage["prompt_tokens"] == min(first - 1, 400)
+
+
+def test_a_final_answer_is_not_reopened_by_recorders_that_never_heard_that_the_log_has_its_facts():
+    async def story(world):
+        west = {name for name in world.nodes if name.startswith("west")}
+        world.can_reach = lambda one, other: not (one in west and other == STORE)
+        await asyncio.sleep(150)  # The other region's settlers stand in.
+        for name in west:
+            world.host(name).node.handlers[FactsShipped] = lambda *_: None
+        client = client_of(world, tokens=5)
+        reply = world.call("west-scheduler-0", "POST /v1/completions", {}, client.body | {"stream": False})
+        client.id = (await reply.json())["id"]
+        await final(client, "east-scheduler-0")
+        world.can_reach = lambda one, other: (one in west) == (other in west)
+        return await look_up(client, "west-scheduler-1")
+
+    answer = world_of(east=2, west=2).run(story)
+    assert "final" not in answer
+    assert (answer["error"]["code"], answer["last_known"]["status"]) == ("ledger_unavailable", "completed")

@@ -336,10 +336,12 @@ async def test_without_the_store_a_failure_that_cannot_be_resumed_is_still_repor
     heard = await first.open(completion(), x_resumable="0")
     first.core.end(first.core.last, Ending.DEADLINE)
     await heard.until()
-    answer = (await other.look_up(heard.id)).json()
+    known = (await other.look_up(heard.id)).json()["last_known"]
     rig.is_store_away = False
-    assert (answer["status"], answer["decode_pod"]) == ("failed", PLACEMENT.decode_pod)
-    assert await rig.final(other, heard.id) == answer | {"final": True, "waived": True}
+    answer = await rig.final(other, heard.id)
+    assert (answer["status"], answer["decode_pod"], answer["waived"]) == ("failed", PLACEMENT.decode_pod, True)
+    usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+    assert known == {"status": "failed", "error": answer["error"], "usage": usage}
 
 
 @pytest.mark.parametrize("dropped", ["its first fact", "its facts and its verdict"])

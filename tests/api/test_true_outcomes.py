@@ -191,12 +191,9 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     far.core.emit(11)
     await sole.until()
     assert (await far.look_up(heard.id)).status_code == 503
-    # An end from the first moments of the cut might have reached the log, and have a final answer already.
-    if ends_at_once and (early := await far.look_up(sole.id)).status_code == 503:
-        known = early.json()["last_known"]
-        assert (known["status"], known["usage"]["completion_tokens"]) == ("completed", 20)
-    else:
-        assert await outcome(far, sole) == ("completed", False, 20)
+    # Its end might have reached the log unanswered, and have a final answer already.
+    known = (early := await far.look_up(sole.id)).json()["last_known"]
+    assert (early.status_code, known["status"], known["usage"]["completion_tokens"]) == (503, "completed", 20)
     rig.cut_off = set()
     assert await final(rig, near, sole) == ("completed", 20)
 
@@ -226,13 +223,10 @@ async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resu
     if is_old:
         rig.is_store_away = True
         early = await second.look_up(heard.id)
-    if resumable == "1":  # Another connection may have completed it too, on other pods.
-        usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
-        known = {"status": "completed", "error": None, "usage": usage}
-        assert early.status_code == 503
-        assert early.json().get("last_known") in ([known, None] if may_be_shipped else [known])
-    else:
-        assert (may_be_shipped and early.status_code == 503) or early.json() | {"final": True} == answer
+    usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+    known = {"status": "completed", "error": None, "usage": usage}
+    assert early.status_code == 503
+    assert early.json().get("last_known") in ([known, None] if may_be_shipped else [known])
 
 
 async def test_a_store_that_has_lost_a_resume_does_not_call_its_request_cancelled(rig, hung_up):

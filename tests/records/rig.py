@@ -49,7 +49,6 @@ class View(NamedTuple):
     lagging: tuple = ()
     stored_ms: int = 0
     starts_ms: dict | None = None
-    stored_nearby_ms: int = 0
 
 
 class Rig:

@@ -277,7 +277,7 @@ async def test_without_the_store_an_end_that_may_have_a_verdict_is_not_described
         raise StoreAway
 
     rig.log.read_page = away
-    view = View([ended(REF, Resumes.NEVER)], False, False, stored_nearby_ms=NOON_MS)
+    view = View([ended(REF, Resumes.NEVER)], False, False)
     with pytest.raises(StoreAway):
         await rig.look_up(REF, view)
 

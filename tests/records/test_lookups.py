@@ -166,11 +166,9 @@ async def test_nor_is_that_once_the_log_has_had_what_another_verdict_would_need(
     """That is a rival's facts, or else marks past its deadline, which settle a lost connection as unknown."""
     ref, log = request(arrived_ms=NOON_MS - 5000, allowed_ms=2000), MemoryLog(rig.store, away)
     view = View([opened(ref, resumes), ended(ref, resumes)], False, False, stored_ms=since_ms - 1)
-    if resumes is Resumes.NEVER:
-        assert (await rig.look_up(ref, view, log=log))["status"] == "completed"
-    else:
-        with pytest.raises(PartlyKnown):
-            await rig.look_up(ref, view, log=log)
+    with pytest.raises(PartlyKnown) as partly:
+        await rig.look_up(ref, view, log=log)
+    assert partly.value.last_known["status"] == "completed"
     with pytest.raises(StoreAway) as unknown:
         await rig.look_up(ref, view._replace(stored_ms=since_ms), log=log)
     assert unknown.type is StoreAway

@@ -3,8 +3,9 @@
 A completion needs only its own fact. Any other status of a resumable request needs a complete view, since a resume
 that is missing from the view may have completed the reply.
 
-Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer
-is given only if the recorders' word shows that the log cannot have what a verdict needs.
+Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. No recorder can
+say that the log lacks a fact, since an append that got no answer may have been stored, and so may another's copy. So
+only a request that is still running is described then.
 """
 
 import asyncio
@@ -16,7 +17,6 @@ from lanternfall.records.facts import Fact, RequestRef, Resumes
 from lanternfall.records.horizons import is_whole
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
-from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
 from lanternfall.records.outcome import Bill, Outcome, outcome, standing
 from lanternfall.records.reading import PageCache
 from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdict_of
@@ -26,7 +26,6 @@ from lanternfall.runtime.store import StoreAway
 _STORE_S = 6.0
 _RECONNECTS_S = 5.0
 _MAX_TRIES = 3  # While the store answers some reads, and others time out.
-_MARKS_TRAIL_MS = TRAIL_MS + 1000 * MARK_EVERY_S  # At most, while a recorder reaches the store.
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
 _UNRECORDED_FOR_MS = 47 * 3600 * 1000
@@ -45,7 +44,7 @@ class NotAccepted(Exception):
 
 
 class PartlyKnown(StoreAway):
-    """The request completed, but only the store can say which connection's plan and cache hit count."""
+    """The request has ended, but only the store can say whether it is final, and which plan and cache hit count."""
 
     def __init__(self, answer: Answer) -> None:
         super().__init__()
@@ -131,11 +130,9 @@ class Lookups:
         answer = self._before_verdict(request, found, view, is_running=bool(running))
         if answer and view.facts[0].resumes is Resumes.NEVER:
             # It has one leg, and a verdict does without that leg's end only once marks have passed the deadline.
-            is_early = min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms
-            is_unshipped = view.stored_nearby_ms + _MARKS_TRAIL_MS < found.deciding.at_ms
-            if is_early and (running or is_unshipped):
-                return answer
-            if is_early and found.status == "completed":
+            if min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms:
+                if running:
+                    return answer
                 raise PartlyKnown(answer)
         elif answer and view.stored_ms < request.arrived_ms and _has_first_open(view.facts):
             # Even so, a scheduler that reaches only the store may have completed it too, on other pods.

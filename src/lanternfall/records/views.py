@@ -22,7 +22,7 @@ from lanternfall.records.marking import CLOCK_ERROR_MS
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Coverage, Mark, decode_mark, recorders_of
 from lanternfall.records.reading import PageCache
 from lanternfall.records.tasks import map_concurrently
-from lanternfall.records.trios import Trio, nearest_first
+from lanternfall.records.trios import Trio
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
 
@@ -46,8 +46,6 @@ class View(NamedTuple):
     # Recorders have given the log no fact or mark of a later time. It is known if most of each trio answered.
     stored_ms: int = FOREVER_MS
     starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
-    # As `stored_ms`, for the recorders that answered, if they include most of its schedulers' own trios.
-    stored_nearby_ms: int = FOREVER_MS
 
 
 @dataclass(eq=False)
@@ -120,9 +118,6 @@ class Views:
         fleet = node.config.fleet
         self._wait_s = _SLACK_S + max(fleet.rtt_s(node.io.me.region, each.name) for each in fleet.regions)
         self._trios = trios
-        self._trio_of = {name: trio for trio in trios for name in trio.schedulers}
-        if trios:
-            self._trio_of[node.io.me.name] = nearest_first(trios, fleet, node.io.me)[0]
         self._planned = [name for trio in trios for name in trio.recorders]
         self._recorders = (
             self._planned
@@ -193,11 +188,9 @@ class Views:
             silent = [
                 trio for trio in self._trios if len(question.unanswered & {*trio.recorders}) >= trio.quorum
             ]
-            heard = {name for name, trio in self._trio_of.items() if trio not in silent}
             for asker in askers:
                 if not asker.view.done():
                     facts = list(question.facts[asker.request.id])
-                    is_heard = not silent or all(fact.scheduler in heard for fact in facts)
                     view = View(
                         facts,
                         asker in complete,
@@ -205,7 +198,6 @@ class Views:
                         asker.lagging,
                         FOREVER_MS if silent else question.stored_ms,
                         question.starts_ms,
-                        question.stored_ms if is_heard else FOREVER_MS,
                     )
                     asker.view.set_result(view)
 
