@@ -56,6 +56,14 @@ a partition would close this.
 healed. They could leave their region only through the store, which had no leader for 6 s more. A scheduler now keeps its last
 2,000 such ends, and sends them to the first far recorder that answers.
 `test_ends_from_a_partition_leave_their_region_once_it_heals_though_the_store_is_still_away` in
-`tests/records/test_recorder.py` shows it. Older ends, and those from before a restart, still wait for the store, and that
-part is **open**. Recorders could relay their disks, but that was not built: a whole region's backlog would have to be paced
-into one far recorder.
+`tests/records/test_recorder.py` shows it.
+
+**The rest of the backlog.** Older ends, and those from before a restart, still waited for the store. A scheduler now tells its
+recorders which batch never left (`FactsStranded`), just before it tells the clients. While its shipments fail, each recorder
+relays the ends in those files, and in the files of its earlier runs (`records/relay.py`). The four cases of
+`test_so_do_ends_that_only_its_recorders_still_have` failed before. To relay every file would have needed no new message, but each
+plain outage of the store would then have stored every end three more times.
+
+It costs one small message for each batch of a cut-off region, and up to four far copies of such an end. A recorder that restarts
+during an outage relays its region's ends once more. Each sender has 10 KB on its way, so a long partition's ends take time to
+leave: in that test, 2,500 have left within 15 s.

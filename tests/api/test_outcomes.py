@@ -339,7 +339,11 @@ async def test_without_the_store_a_failure_that_cannot_be_resumed_is_still_repor
     known = (await other.look_up(heard.id)).json()["last_known"]
     rig.is_store_away = False
     answer = await rig.final(other, heard.id)
-    assert (answer["status"], answer["decode_pod"], answer["waived"]) == ("failed", PLACEMENT.decode_pod, True)
+    assert (answer["status"], answer["decode_pod"], answer["waived"]) == (
+        "failed",
+        PLACEMENT.decode_pod,
+        True,
+    )
     usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
     assert known == {"status": "failed", "error": answer["error"], "usage": usage}
 

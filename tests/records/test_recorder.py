@@ -437,3 +437,71 @@ def test_ends_from_a_partition_leave_their_region_once_it_heals_though_the_store
         rig.cut_off = set()
         rig.wait(5.0)
         assert set(rig.stored()) == set(ends)
+
+
+def end_many(rig, count, scheduler=FIRST):
+    ends, told = [], []
+    for _ in range(count):
+        ends.append(replace(rig.fact(rig.request(), ending="completed"), scheduler=scheduler))
+        rig.hosts[scheduler].enter(
+            rig.records[scheduler].writer.end, ends[-1], partial(told.append, ends[-1])
+        )
+        rig.wait(0.005)
+    rig.wait(1.0)
+    assert set(told) == set(ends)
+    return set(ends)
+
+
+def restart_the_trio(rig):
+    rig.kill(FIRST, SECOND, GATE)
+    for name in FIRST, SECOND, GATE:
+        rig.start(name)
+
+
+def kill_the_writer_and_the_far_gates(rig):
+    rig.kill(FIRST, SECOND, *(trio.recorders[-1] for trio in planned_trios(LAPTOP)[1:]))
+
+
+STRANDED = {
+    "more than their scheduler remembers": (2500, SpoolLimits(), lambda rig: None),
+    "more than a recorder's memory holds": (2500, SpoolLimits(20_000, memory_bytes=50_000), lambda rig: None),
+    "from before a restart": (60, SpoolLimits(), restart_the_trio),
+    "whose scheduler and usual far recorder are dead": (60, SpoolLimits(), kill_the_writer_and_the_far_gates),
+}
+
+
+@pytest.mark.parametrize(("count", "limits", "fault"), STRANDED.values(), ids=STRANDED)
+def test_so_do_ends_that_only_its_recorders_still_have(count, limits, fault):
+    with running(limits=limits) as rig:
+        rig.cut_off = TRIO
+        ends = end_many(rig, count)
+        fault(rig)
+        rig.wait(20.0)
+        rig.cut_off = {STORE}
+        rig.wait(15.0)
+        rig.kill(FIRST, SECOND, GATE)
+        rig.cut_off = set()
+        rig.wait(10.0)
+        assert set(rig.stored()) == ends
+
+
+def test_an_outage_of_the_store_alone_has_nothing_relayed(rig):
+    def held_bytes():
+        return sum(each.recorder.unshipped_bytes for each in rig.records.values() if each.recorder)
+
+    rig.cut_off = {STORE}
+    end_many(rig, 60)
+    rig.wait(20.0)
+    assert held_bytes() == 4 * rig.records[GATE].recorder.unshipped_bytes
+
+
+def test_no_region_is_sent_back_its_own_ends(rig):
+    others = [name for name in rig.records if name not in TRIO]
+    rig.cut_off = {STORE}
+    for scheduler in rig.schedulers[2:]:
+        end_many(rig, 10, scheduler)
+    held_bytes = [rig.records[name].recorder.unshipped_bytes for name in others]
+    restart_the_trio(rig)
+    rig.wait(20.0)
+    assert rig.records[GATE].recorder.unshipped_bytes
+    assert [rig.records[name].recorder.unshipped_bytes for name in others] == held_bytes

@@ -40,6 +40,12 @@ class FactsShipped(Message, tag="FactsShipped"):
     batches: list[Id]
 
 
+class FactsStranded(Message, tag="FactsStranded"):
+    """Clients are being told of that batch's ends, though no other region has it."""
+
+    batch: Id
+
+
 class KeepRecording(Message, tag="KeepRecording"):
     """Asks a recorder not to stop yet, since a draining scheduler may have nowhere else to save its last ends."""
 

@@ -23,6 +23,8 @@ class Reach:
             for trio in far_trios
             for name in reversed(trio.recorders)
         }
+        self.far_recorders = tuple(self._far_rtt_s)
+        self.far_schedulers = {name for trio in far_trios for name in trio.schedulers}
         self._silent: set[str] = set()
         self.is_store_silent = False
         self._probed_at_s = self._store_probed_at_s = -_PROBE_EVERY_S

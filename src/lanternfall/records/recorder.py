@@ -1,7 +1,8 @@
 """A recorder: it appends batches of facts to its disk, answers once they are synced, and ships them to the log.
 
 Recorders have no leader and never copy from each other. A writer sends each batch to several, and names the one
-that ships it. The others ship it too if no receipt comes.
+that ships it. The others ship it too if no receipt comes. While the store is away, each also relays the ends that
+never left its region.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from lanternfall.protocol.records import (
     FactsRefused,
     FactsSaved,
     FactsShipped,
+    FactsStranded,
     KeepRecording,
     RecorderBeat,
     SaveFacts,
@@ -25,6 +27,7 @@ from lanternfall.protocol.records import (
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marking import BEAT_EVERY_S, Marker
 from lanternfall.records.marks import FOREVER_MS, encode_mark
+from lanternfall.records.relay import FarCopies
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import Batch, Spool, SpoolLimits
 from lanternfall.runtime.store import StoreAway
@@ -40,6 +43,7 @@ _NEXT_STAND_IN_S = 0.5
 _SHIPMENT_BYTES = 4 * 2**20
 _RECEIPTS_AT_ONCE = 2000
 _RETRY_DISK_S = 1.0
+_STORE_AWAY_S = 10.0  # While the store is away, a shipment fails more often than this.
 # Nodes that are stopped together hear of it at slightly different times.
 _AWAIT_DRAINS_S, _STAY_S = 0.3, 2.0
 _READ_TRIES = 5
@@ -58,6 +62,7 @@ class Recorder:
         disk: Disk,
         shipper: Shipper,
         source: MarkSource,
+        far_copies: FarCopies | None,
         limits: SpoolLimits | None = None,
     ) -> None:
         self.trio = trio
@@ -66,6 +71,7 @@ class Recorder:
         self._clock = clock
         self._disk = disk
         self._shipper = shipper
+        self._far_copies = far_copies
         self._limits = limits or SpoolLimits()
         self._marker = Marker(node.io, trio, clock, disk, shipper, source, self._shipped_through_ms)
         self._spool: Spool | None = None  # None while it does not hold the disk.
@@ -78,6 +84,7 @@ class Recorder:
         return {
             SaveFacts: self._on_save,
             FactsShipped: self._on_receipt,
+            FactsStranded: self._on_stranded,
             AskFacts: self._on_ask,
             KeepRecording: self._on_keep_recording,
             RecorderBeat: self._on_beat,
@@ -102,6 +109,7 @@ class Recorder:
             async with asyncio.TaskGroup() as group:
                 group.create_task(spool.keep_writing())
                 group.create_task(self._keep_shipping(spool))
+                group.create_task(self._keep_relaying(spool))
                 group.create_task(self._marker.keep_marking())
                 group.create_task(self._marker.keep_voting())
                 while True:
@@ -137,17 +145,23 @@ class Recorder:
         """
         try:
             spool = await self._take_disk()
-            while True:
-                try:
-                    while spool.backlog:
-                        await self._ship_from_backlog(spool)
-                    await self._marker.leave()
-                    break
-                except (StoreAway, OSError):
-                    await asyncio.sleep(_RETRY_DISK_S)
+            async with asyncio.TaskGroup() as group:
+                relaying = group.create_task(self._keep_relaying(spool))
+                await self._ship_and_leave(spool)
+                relaying.cancel()
             await spool.remove_shipped()
         finally:
             self._disk.unlock()
+
+    async def _ship_and_leave(self, spool: Spool) -> None:
+        while True:
+            with suppress(StoreAway, OSError):
+                while spool.backlog:
+                    await self._ship_from_backlog(spool)
+                await self._marker.leave()
+                return
+            self._store_back_s = self._io.now_s()
+            await asyncio.sleep(_RETRY_DISK_S)
 
     async def _take_disk(self) -> Spool:
         has_failed = False
@@ -186,6 +200,10 @@ class Recorder:
     def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
         if self._spool:
             self._drop(self._spool, receipt.batches)
+
+    def _on_stranded(self, sender: str, stranded: FactsStranded) -> None:
+        if self._spool and (batch := self._spool.batches.get(stranded.batch)):
+            self._spool.note_stranded(batch)
 
     def _drop(self, spool: Spool, ids: list[int]) -> None:
         """What the log has is saved, even if the disk is full or stalled."""
@@ -234,6 +252,17 @@ class Recorder:
             else:
                 pause_s = 0 if has_more or spool.backlog else _pause_after_s(due)
             await asyncio.sleep(pause_s)
+
+    async def _keep_relaying(self, spool: Spool) -> None:
+        while self._far_copies:
+            await asyncio.sleep(_RETRY_DISK_S)
+            while spool.stranded and self._io.now_s() < self._store_back_s + _STORE_AWAY_S:
+                del spool.stranded[segment := next(iter(spool.stranded))]
+                try:
+                    await self._far_copies.relay(spool, segment)
+                except OSError:
+                    spool.stranded[segment] = None
+                    break
 
     def _due(self, spool: Spool) -> tuple[list[Batch], bool]:
         """Returns the batches to ship now, and whether more are due."""

@@ -162,8 +162,8 @@ class Records:
             writing.cancel()
 
     def _recorder_of(self, trio: str) -> Recorder:
-        disk = self._open_disk(trio)
-        return Recorder(self._node, trio, self.clock, disk, self._shipper, self.marks, self._limits)
+        disk, copies = self._open_disk(trio), self.writer.new_far_copies()
+        return Recorder(self._node, trio, self.clock, disk, self._shipper, self.marks, copies, self._limits)
 
     async def _hold(self, disk: Disk) -> None:
         with suppress(OSError):
@@ -213,9 +213,10 @@ class Records:
                 self._store_answered_s = self._node.io.now_s()
             except StoreAway:
                 self.is_store_writable = False
-            if self.is_store_writable:  # The recorders ship them.
-                self.writer.owed_copies.clear()
-            self.writer.send_owed_copies()
+            if copies := self.writer.far_copies:
+                if self.is_store_writable:  # The recorders ship them.
+                    copies.owed.clear()
+                copies.send()
             wait_s = MARK_EVERY_S if self.is_store_writable else _RETRY_S
             await asyncio.sleep(wait_s * (1 + self._node.io.rng.random()))
 

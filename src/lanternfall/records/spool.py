@@ -46,6 +46,8 @@ class Segment:
     opened_s: float = 0.0
     is_inherited: bool = False  # An earlier run wrote it, and may have died in the middle of a frame.
     batches: dict[int, "Batch"] = field(default_factory=dict)
+    relayed_facts: int = 0  # Another region has the ends among that many.
+    is_shipped: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -58,6 +60,7 @@ class Batch:
     holds_marks_at_ms: int  # No mark may reach this time until the log has the batch.
     size_bytes: int = 0
     segment: Segment | None = None  # Set once it is synced.
+    is_stranded: bool = False
 
 
 def frame(facts: list[PackedFact]) -> bytes:
@@ -115,6 +118,7 @@ class Spool:
         self._limits = limits
         inherited = sorted(file for file in files if file[0].removesuffix(_SUFFIX).isdecimal())
         self.backlog = deque(Segment(name, size, is_inherited=True) for name, size in inherited)
+        self.stranded = dict.fromkeys(self.backlog)  # The files that may have ends which no other region has.
         self.batches: dict[int, Batch] = {}  # Those in memory, oldest first.
         self.is_disk_failing = False
         self._by_request: dict[str, list[PackedFact]] = {}
@@ -146,6 +150,11 @@ class Spool:
             self._is_urgent.set()
         return True
 
+    def note_stranded(self, batch: Batch) -> None:
+        batch.is_stranded = True
+        if batch.segment:
+            self.stranded[batch.segment] = None
+
     def facts_of(self, request_ids: Iterable[str]) -> list[PackedFact]:
         """Returns their facts that are in memory."""
         return [fact for request_id in request_ids for fact in self._by_request.get(request_id, ())]
@@ -170,6 +179,7 @@ class Spool:
 
     def drop_from_backlog(self, segment: Segment, *, keep_file: bool = False) -> None:
         self.backlog.remove(segment)
+        self._note_shipped(segment)
         if not keep_file:
             self._to_remove.append(segment.name)
             self._has_work.set()
@@ -227,6 +237,8 @@ class Spool:
         for batch in synced:
             batch.segment = segment
             segment.batches[batch.id] = batch
+            if batch.is_stranded:
+                self.note_stranded(batch)
         self._on_synced(synced)
 
     async def _remove_files(self) -> None:
@@ -243,8 +255,13 @@ class Spool:
     def _remove_if_shipped(self, segment: Segment) -> None:
         if not segment.batches and segment in self._closed:
             del self._closed[segment]
+            self._note_shipped(segment)
             self._to_remove.append(segment.name)
             self._has_work.set()
+
+    def _note_shipped(self, segment: Segment) -> None:
+        segment.is_shipped = True
+        self.stranded.pop(segment, None)
 
     def _move_to_backlog(self, segment: Segment) -> None:
         del self._closed[segment]

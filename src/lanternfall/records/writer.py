@@ -8,8 +8,8 @@ above all, are taken at any time. They are sent again until they are saved, and 
 None is ever dropped: a scheduler takes no new work while too many are unsaved.
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
-have missed a batch. Endings then stop waiting for the far copy. The last of those copies are made up for once
-another region answers, since the store may take much longer to return.
+have missed a batch. Endings then stop waiting for the far copy. Those copies are made up for once another
+region answers (see `relay`).
 """
 
 import asyncio
@@ -21,12 +21,13 @@ from dataclasses import dataclass, field
 from math import inf
 
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.records import FactsRefused, FactsSaved, PackedFact, SaveFacts
+from lanternfall.protocol.records import FactsRefused, FactsSaved, FactsStranded, PackedFact, SaveFacts
 from lanternfall.records.facts import Fact, pack
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import partition_of
 from lanternfall.records.marks import quorum_of, recorders_of
 from lanternfall.records.reach import Reach
+from lanternfall.records.relay import FarCopies
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
 
@@ -45,7 +46,7 @@ _RESTAMP_AFTER_S = 0.5
 _FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to it are ignored.
 _BATCH_BYTES = 96 * 1024
 # All of a region's schedulers send these to one recorder, which must ship them beside its own.
-_MAX_OWED_COPIES, _OWED_COPIES_AT_ONCE = 2000, 25
+_MAX_OWED_COPIES = 2000
 
 
 @dataclass(eq=False, slots=True)
@@ -117,8 +118,8 @@ class Writer:
         self._sent: dict[int, _Sent] = {}
         self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
-        self.owed_copies: deque[PackedFact] = deque(maxlen=_MAX_OWED_COPIES)
-        self._copying: tuple[SaveFacts, float] | None = None  # With the time at which it is given up.
+        self._all_far_copies: list[FarCopies] = []
+        self.far_copies = self.new_far_copies(_MAX_OWED_COPIES)
         self._appends: set[asyncio.Task[None]] = set()
         node.handlers |= {FactsSaved: self._on_saved, FactsRefused: self._on_refused}
 
@@ -169,6 +170,13 @@ class Writer:
         self._send_gathered()
         while self.unsaved_facts and self._io.now_s() < until_s:
             await asyncio.sleep(_GATHER_S)
+
+    def new_far_copies(self, max_facts: int | None = None) -> FarCopies | None:
+        """Returns a sender that hears the recorders' answers to this node. A fleet of one region needs none."""
+        if not self._reach.far_recorders:
+            return None
+        self._all_far_copies.append(copies := FarCopies(self._io, self._reach, max_facts))
+        return copies
 
     def close(self) -> None:
         for task in self._appends:
@@ -332,20 +340,8 @@ class Writer:
                 sent.has_left_region |= is_far
                 if sent.is_saved or sent.has_quorum(saved.trio):
                     self._note_saved(sent)
-        if self._copying and self._copying[0].batch in saved.batches:
-            self._copying = None
-        self.send_owed_copies()
-
-    def send_owed_copies(self) -> None:
-        """Sends the next batch of them, unless one is on its way."""
-        now_s, owed, far = self._io.now_s(), self.owed_copies, self._reach.far_recorder
-        if self._copying and self._copying[1] < now_s:
-            owed.extend(self._copying[0].facts)
-            self._copying = None
-        if owed and far and not self._copying:
-            facts = [owed.popleft() for _ in range(min(len(owed), _OWED_COPIES_AT_ONCE))]
-            self._copying = SaveFacts(self._io.rng.getrandbits(63), 0, (far,), facts), now_s + _FORGET_AFTER_S
-            self._io.send(far, self._copying[0])
+        for copies in self._all_far_copies:
+            copies.note_saved(saved)
 
     def _on_refused(self, sender: str, refused: FactsRefused) -> None:
         self._reach.note_silent([sender])
@@ -375,16 +371,23 @@ class Writer:
         self._sent.pop(sent.message.batch, None)
         self._release(sent)
 
+    def _owe_far_copies(self, sent: _Sent) -> None:
+        if self.far_copies and (
+            ends := [wait.far_copy for wait in sent.waits if wait.then and wait.far_copy]
+        ):
+            self.far_copies.owed.extend(ends)
+            self._io.broadcast(sent.message.holders, FactsStranded(sent.message.batch))
+
     def _release(self, sent: _Sent) -> None:
         if not sent.is_saved:
             return
         is_safe = self._is_safe(sent)
+        if is_safe and not sent.has_left_region:
+            self._owe_far_copies(sent)
         for wait in sent.waits:
             wait.is_saved = True
             if (then := wait.then) and (is_safe or not wait.far_copy):
                 wait.then = None
-                if wait.far_copy and not sent.has_left_region and self._reach.far_recorder:
-                    self.owed_copies.append(wait.far_copy)
                 try:
                     then()
                 except Exception:  # The batch's other clients must still be told.
