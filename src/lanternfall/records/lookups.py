@@ -4,8 +4,8 @@ A completion needs only its own fact. Any other status of a resumable request ne
 that is missing from the view may have completed the reply.
 
 Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. No recorder can
-say that the log lacks a fact, since an append that got no answer may have been stored, and so may another's copy. So
-only a request that is still running is described then.
+say that the log lacks a fact, since an append that got no answer may have been stored, and so may another's copy.
+So only a request that is still running is described then.
 """
 
 import asyncio

@@ -1,8 +1,8 @@
 """Makes up for the far copies of ends that clients were told of while their region was cut off.
 
-The store may return long after another region does, and until then those ends are on one region's disks. A scheduler
-sends its newest from memory, at once. Its recorders relay all of them from their files, which outlast a restart. Each
-sender has one small batch on its way, so that a backlog fills neither a link nor the far recorder.
+The store may return long after another region does, and until then those ends are on one region's disks. A
+scheduler sends its newest from memory, at once. Its recorders relay all of them from their files, which outlast a
+restart. Each sender has one small batch on its way, so that a backlog fills neither a link nor the far recorder.
 """
 
 import asyncio
