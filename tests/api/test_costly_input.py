@@ -3,6 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -149,6 +150,35 @@ def test_a_flood_of_work_that_could_not_be_made_to_wait_is_forgotten_soon_after(
     for _ in range(10_000):
         cpu.charge(time.monotonic(), 0.01)
     assert not cpu.is_free(now_s + 5) and cpu.is_free(time.monotonic() + 15)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("lanternfall.api.tenants.cpu.time", clock)
+    return clock
+
+
+@pytest.mark.parametrize("cpu_s", [0.001, 0.05])
+@pytest.mark.parametrize("share_of_a_core", [1, 0.4, 0.15])
+def test_a_flood_gets_half_of_the_event_loop_however_little_of_a_core_that_has(clock, share_of_a_core, cpu_s):
+    cpu, left_to_others_s = CpuBudget(0.5), 0.0
+    while (started_s := clock.now_s) < 20:
+        if cpu.is_free(started_s):
+            clock.now_s += cpu_s / share_of_a_core
+            cpu.charge(started_s, cpu_s=cpu_s)
+        else:
+            clock.now_s += 0.001
+            left_to_others_s += 0.001
+    assert left_to_others_s == pytest.approx(10, abs=0.5)
+
+
+@pytest.mark.parametrize(("share", "pause_s", "wait_s"), [(0.5, 0.09, 0), (0.5, 30, 0), (0.05, 0.2, 1)])
+def test_one_pause_in_the_middle_of_its_work_hardly_delays_a_caller(clock, share, pause_s, wait_s):
+    cpu = CpuBudget(share)
+    clock.now_s = pause_s
+    cpu.charge(0.0, cpu_s=0.04)
+    assert cpu.is_free(pause_s + wait_s) and cpu.recent_use(pause_s + wait_s) < 0.04
 
 
 @pytest.mark.parametrize("has_time", [True, False])

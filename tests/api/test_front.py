@@ -5,9 +5,11 @@ import json
 import socket
 import threading
 import time
+import tracemalloc
 from collections import Counter
 from contextlib import closing, suppress
 from dataclasses import replace
+from functools import partial
 from itertools import count
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -17,7 +19,7 @@ import httpx2
 import pytest
 
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
-from lanternfall.client.events import text_of
+from lanternfall.client.events import EventSieve, text_of
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.front.names import Name
 from lanternfall.front.relay import Mode, Relay
@@ -128,6 +130,45 @@ async def test_a_stream_outlasts_a_kill_and_a_drain_as_one_request(rig, start_fr
     assert (heard.tokens, heard.ending, heard.marks) == (expected([1, 2, 3], 20), "length", [])
     record = await rig.final(last, heard.id)
     assert (record["status"], record["usage"]["completion_tokens"]) == ("completed", 20)
+
+
+@pytest.mark.parametrize("stream", [True, False])
+@pytest.mark.parametrize(("hint", "goes_to"), [("far", "c"), ("gone", "b")])
+async def test_a_reply_that_is_broken_off_goes_to_the_region_that_was_named(
+    rig, start_front, monkeypatch, stream, hint, goes_to
+):
+    monkeypatch.setattr("lanternfall.client.endpoints._HINT_SEARCH_S", 100)
+    monkeypatch.setattr("lanternfall.front.upstream.Endpoint", partial(Endpoint, probe_timeout_s=100))
+    monkeypatch.setattr("lanternfall.client.probes.PROBE_TIMEOUT_S", 100)
+    cut_off = await rig.start("a", stepping=True)
+    others = {name: await rig.start(name) for name in "bc"}
+    others["c"].api_server._region_header = b"X-Lanternfall-Region: far\r\n"
+    front = await start_front(cut_off.url, *(site.url for site in others.values()))
+    asking = asyncio.create_task(post(front, completion(20, stream=stream)))
+    streams = cut_off.api_server.streams
+    await eventually(lambda: any(each.accepted for each in streams.open.values()))
+    streams.hint(cut_off.core.last, hint)
+    streams.let_go(cut_off.core.last)
+    assert b'"finish_reason":"length"' in (await asking).content
+    assert [name for name, site in others.items() if site.api_server._metrics.resumes] == [goes_to]
+
+
+@pytest.mark.usefixtures("steady_clock")
+async def test_a_slow_handshake_is_not_given_up_once_one_has_taken_as_long(site, start_front, monkeypatch):
+    async def connect_slowly(*args, connect_to=Schedulers._connect_to):
+        begun.append(args)
+        await asyncio.sleep(1.5)
+        return await connect_to(*args)
+
+    begun = []
+    monkeypatch.setattr(Schedulers, "_connect_to", connect_slowly)
+    monkeypatch.setattr(Schedulers, "release", lambda _, upstream: upstream.abandon())
+    monkeypatch.setattr(Relay, "check_silence", lambda *_: None)
+    front = await start_front(site.url, timeouts=ClientTimeouts())
+    for _ in range(2):
+        begun.clear()
+        assert (await post(front, completion())).status_code == 200
+    assert len(begun) == 1
 
 
 async def post(front, body, **headers):
@@ -338,3 +379,24 @@ async def test_a_names_addresses_outlast_its_name_server_but_not_the_name(names)
         async with asyncio.timeout(30):
             while True:
                 await name.addresses()
+
+
+@pytest.mark.parametrize("piece", [b"x" * 13, b": keep-alive\n"])
+def test_an_unfinished_event_is_not_copied_for_each_read(piece):
+    sieve, start, copies = EventSieve(), b"data: " + piece * 100_000, 0
+    sieve.sift(start)
+    tracemalloc.start()
+    for _ in range(100):
+        tracemalloc.clear_traces()
+        sieve.sift(piece)
+        copies += tracemalloc.get_traced_memory()[1] > len(start)
+    tracemalloc.stop()
+    assert copies < 10
+    assert sieve.sift(b":\n\n") == start + piece * 100 + b":\n\n"
+
+
+@pytest.mark.parametrize("size_bytes", range(1, 9))
+def test_events_are_the_same_however_their_line_ends_are_divided(size_bytes):
+    sieve, sent = EventSieve(), b"data: a\r\n\r\n: b\r\ndata: c\n\r\ndata: d\n\n"
+    passed = [sieve.sift(sent[at : at + size_bytes]) for at in range(0, len(sent), size_bytes)]
+    assert b"".join(passed) == sent.replace(b"\r", b"")

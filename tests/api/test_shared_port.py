@@ -84,3 +84,35 @@ def test_a_table_that_is_used_again_starts_empty_and_keeps_tenants_apart(memory)
     for number in range(5000):
         other.publish(f"tenant-{number}", number, 0.0)
     assert [first.streams_elsewhere(f"tenant-{number}") for number in range(5000)] == list(range(5000))
+
+
+async def test_a_resume_at_the_limit_takes_the_place_of_its_connection_to_the_other(both):
+    first = await begun(both[0], "narrow")
+    resume = await both[1].open(completion(), "narrow", last_event_id=first.marks[-1][0])
+    await eventually(lambda: both[1].core.jobs and not both[0].core.jobs)
+    finish(both[1])
+    assert [(await each.until()).ending for each in (first, resume)] == ["superseded", "length"]
+
+
+async def test_within_the_limit_a_request_keeps_its_connections_to_both(both):
+    for site in both:
+        await site.publish(tenants=(tenant("narrow", max_streams=2),))
+    first = await begun(both[0], "narrow")
+    resume = await both[1].open(completion(), "narrow", last_event_id=first.marks[-1][0])
+    await eventually(lambda: both[1].core.jobs)
+    for site in both:
+        site.api_server.streams.limits.end_superseded()
+    for site in both:
+        finish(site)
+    assert [(await each.until()).ending for each in (first, resume)] == ["length"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused process looks like a dead one")
+async def test_a_process_that_wakes_leaves_its_tenant_within_the_limit(both, monkeypatch):
+    streams = [await begun(both[0], "narrow")]
+    with monkeypatch.context() as paused:
+        paused.setattr(port_usage, "_MARK_LASTS_S", 0.0)
+        streams.append(await both[1].open(completion(), "narrow"))
+    for site in both:
+        site.api_server.streams.limits.end_superseded()
+    assert sum(len(site.core.jobs) for site in both) == 1

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import time
+import weakref
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ from lanternfall.cluster.store import rejoin, waiting_port
 from lanternfall.cluster.store.replicas import Replica
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime import tls as listening
+from lanternfall.runtime.inlet import HandshakeQueue
 from tests.runtime.test_rpc import PORTS, member, start
 
 LIVE = b"GET /live HTTP/1.1\r\nHost: x\r\n"
@@ -142,6 +144,25 @@ async def test_unfinished_handshakes_at_the_port_for_nodes_are_few_and_short(cal
     for oldest in [await call(port, long_hello) for _ in range(6)][:3]:
         await until_dropped(oldest)
     node.io.close()
+
+
+async def test_a_handshake_that_makes_way_frees_its_memory_at_once(call, tmp_path, monkeypatch):
+    def watched(*args, wrap_bio=ssl.SSLContext.wrap_bio, **options):
+        states.append(weakref.ref(state := wrap_bio(*args, **options)))
+        return state
+
+    states, steps = [], []  # The queue keeps its steps, as a long one does.
+    monkeypatch.setattr(ssl.SSLContext, "wrap_bio", watched)
+    monkeypatch.setattr(HandshakeQueue, "add", lambda _, step: steps.append(step) or step())
+    context = tls_from(tmp_path / "tls", []).for_http
+    acceptor, port = await listening.listen(asyncio.Protocol, "127.0.0.1", 0, context, 3)
+    for before in range(10):
+        await call(port, record(b"\x01\x01\xff\xff\x03\x03"))
+        while len(states) == before:
+            await asyncio.sleep(0.001)
+    held = sum(state() is not None for state in states)
+    acceptor.close()
+    assert held <= 3
 
 
 async def test_a_stranger_may_not_spend_a_nodes_time_on_tiny_records(call, tmp_path):

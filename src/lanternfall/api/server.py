@@ -304,6 +304,8 @@ class ApiServer:
                 await asyncio.sleep(SWEEP_S)
                 self._send_heartbeats(time.monotonic())
                 self.port_usage.mark()
+                if self.port_usage.other_tables():
+                    self.streams.limits.end_superseded()
             self.listener.sweep(time.monotonic())
             self._keyring.close_idle(time.monotonic())
             self.streams.limits.tokens.charge_replies()

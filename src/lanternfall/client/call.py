@@ -10,7 +10,6 @@ is therefore asked for in events too, and the SDK is handed the JSON of the last
 
 import math
 import random
-import re
 import threading
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
@@ -44,6 +43,7 @@ from lanternfall.client.events import (
     error_body,
     fields_of,
     has_proxy_lost_it,
+    hint_in,
     is_draining,
     is_from_scheduler,
     is_unavailable,
@@ -86,7 +86,6 @@ _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are b
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
-_HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
 class Journey:
@@ -579,9 +578,9 @@ class Journey:
             self.endpoint.passes_status_on |= self._pulse.heard_s > self._read_if_held_back_s
         if self._is_overdue:  # Its scheduler was running, so the link held this back.
             self._client.note_slow_progress()
-        hint = self._can_move and self._call.event_id and _HINT.search(data)
+        hint = hint_in(data) if self._can_move and self._call.event_id else ""
         if self.endpoint and hint and is_worth_moving(self.left_s):
-            self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
+            self.hint = Hint(hint, self.endpoint, monotonic())
         sieve = self._sieve
         sieve.event_id = self._call.event_id
         if confirmed := sieve.sift(data):

@@ -1,6 +1,7 @@
 """Reads responses and their events, and makes the endings that the client has to give in a scheduler's place."""
 
 import json
+import re
 from typing import Any
 
 import httpx2
@@ -14,6 +15,12 @@ DEADLINE_ERROR = {
 _MAX_PROXY_503S = 4
 DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
+_HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
+
+
+def hint_in(data: bytes) -> str:
+    """Where a scheduler says to take its stream, if it does."""
+    return hint[1].decode() if (hint := _HINT.search(data)) else ""
 
 
 def fields_of(event: bytes) -> dict[bytes, bytes]:
@@ -143,7 +150,7 @@ class EventSieve:
         self.begin_connection(b"")
 
     def begin_connection(self, resumed_from: bytes) -> None:
-        self._partial = self._unconfirmed = b""
+        self._partial, self._unconfirmed = bytearray(), b""
         self._resumed_from = resumed_from  # Until the first event has shown that it goes on from there.
 
     @property
@@ -154,11 +161,19 @@ class EventSieve:
     def has_part_of_a_line(self) -> bool:
         return self._partial[-1:] not in b"\n"
 
+    def _events_ended_by(self, data: bytes) -> list[bytes]:
+        """Only the last two bytes of an unfinished event are read again, since one may take thousands of reads."""
+        *events, rest = (bytes(self._partial[-2:]) + data).replace(b"\r\n", b"\n").split(b"\n\n")
+        if events:
+            events[0] = bytes(self._partial[:-2]) + events[0]
+            self._partial.clear()
+        self._partial[-2:] = rest
+        return events
+
     def sift(self, data: bytes) -> bytes:
         """Returns what can be passed on, of all that has arrived."""
-        *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
         confirmed = b""
-        for event in events:
+        for event in self._events_ended_by(data):
             fields = fields_of(event)
             said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
             failed = is_error(said)

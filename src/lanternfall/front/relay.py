@@ -18,8 +18,15 @@ from lanternfall.api.http.headers import inflate_body, tries_before
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.api.options.body import read_fields
-from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
-from lanternfall.client.events import DRAINING_CODE, ends_whole, fields_of
+from lanternfall.client.endpoints import (
+    ASK_FOR_HEARTBEATS,
+    Endpoint,
+    Hint,
+    delivered_text_header,
+    is_worth_moving,
+    take_turn,
+)
+from lanternfall.client.events import DRAINING_CODE, ends_whole, fields_of, hint_in
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
@@ -30,7 +37,7 @@ from lanternfall.client.silence import (
     is_worth_repeating,
 )
 from lanternfall.front.events import PlainEvents
-from lanternfall.front.upstream import Schedulers, Upstream
+from lanternfall.front.upstream import STOCK_CONNECT_S, Schedulers, Upstream
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +57,6 @@ _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to", 
 # A client that sends one of these resumes by itself.
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
-_STOCK_CONNECT_S = 5.0  # The stock SDKs wait this long for a look-up and a connection.
 KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of the promised second.
 
 
@@ -127,6 +133,7 @@ class Relay:
         self._content_type = b""
         self._has_events = False
         self._body = bytearray()
+        self._move_to = ""
         client.responder = self
         self.task = asyncio.create_task(self._run())
 
@@ -163,14 +170,23 @@ class Relay:
                 return _NO_SCHEDULER
             if self._failures > 1 and self._is_accepted:
                 await asyncio.sleep(min(uniform(0.1, 0.5), self._left_s() / 8))
-            endpoint = await self._schedulers.find(self._deadline_s - _ENDING_S)
+            endpoint = await self._find_after(endpoint)
+
+    async def _find_after(self, left: Endpoint | None) -> Endpoint | None:
+        """A region that is cut off may pass `/health`, and yet break off every resume of a model that it lacks."""
+        until_s = self._deadline_s - _ENDING_S
+        if left and self._move_to and is_worth_moving(self._left_s()):
+            hint = Hint(self._move_to, left, monotonic())
+            if named := await self._schedulers.search(until_s, hint):
+                return named
+        return await self._schedulers.find(until_s)
 
     def _left_s(self) -> float:
         return self._deadline_s - monotonic()
 
     async def _try(self, endpoint: Endpoint) -> None:
         schedulers = self._schedulers
-        self._status, self._body = 0, bytearray()
+        self._status, self._body, self._move_to = 0, bytearray(), ""
         self._has_events = self._fell_silent = False
         self._silence_s = self._schedulers.timeouts.first_byte_s(max(self._failures - 1, 0), self._left_s())
         if self._is_accepted:
@@ -180,14 +196,14 @@ class Relay:
         schedulers.in_use[endpoint] += 1
         try:
             left_s = self._left_s() if self._failures else inf  # A scheduler refuses too short a deadline.
-            connect_s = max(self._silence_s, 2 * schedulers.timeouts.admission_s)
+            connect_s = max(self._silence_s, schedulers.connect_limit_s(endpoint, self._left_s()))
             self._upstream = await schedulers.connect(endpoint, min(connect_s, left_s - _ENDING_S))
             self._silence_s = min(self._silence_s, left_s - 2 * _ENDING_S)
             self._sent_s = monotonic()
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
             self._note_failure(endpoint, is_timeout=(is_timeout := isinstance(error, TimeoutError)))
-            is_early = monotonic() < self._http.arrived_s + _STOCK_CONNECT_S
+            is_early = monotonic() < self._http.arrived_s + STOCK_CONNECT_S
             self._fell_silent = is_timeout and (is_early or schedulers.is_link_full(monotonic()))
             return
         finally:
@@ -360,6 +376,7 @@ class Relay:
     def on_body(self, data: bytes) -> None:
         if self._is_done:
             return
+        self._move_to = hint_in(data) or self._move_to
         if not self._has_events:
             self._body += data
         elif self._mode.is_streamed:

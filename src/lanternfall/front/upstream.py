@@ -22,14 +22,16 @@ from lanternfall.client.endpoints import (
     ClientTimeouts,
     Endpoint,
     Endpoints,
+    Hint,
     Search,
     finish_search,
 )
-from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
+from lanternfall.client.probes import note_answer, note_failed_probe, note_probe, probe_request
 from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
 from lanternfall.client.wire import Sending, sending_of
 from lanternfall.front.names import Name
 
+STOCK_CONNECT_S = 5.0  # The stock SDKs wait this long for a look-up and a connection.
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _FULL_FOR_S = 2.0  # After a slow upload has advanced. Uploads are looked at every second, or more often.
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
@@ -152,6 +154,7 @@ class Schedulers:
         self.in_use = Counter[Endpoint]()  # Connections.
         self.pulses = WeakValueDictionary[bytes, Pulse]()  # By scheduler.
         self._ssl = ssl
+        self._connect_took_s: dict[Endpoint, float] = {}
         self._names = {each: Name(urlsplit(each.url).hostname or "") for each in self.endpoints.all}
         self._idle: dict[Endpoint, list[Upstream]] = {
             each: [] for each in self.endpoints.all
@@ -161,8 +164,16 @@ class Schedulers:
 
     async def find(self, until_s: float) -> Endpoint | None:
         """Returns one that has just answered a probe, or else one that may only be slow."""
-        found = await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s))
+        found = await self.search(until_s)
         return found or (self.endpoints.last_hope() if monotonic() < until_s else None)
+
+    async def search(self, until_s: float, hint: Hint | None = None) -> Endpoint | None:
+        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s, hint))
+
+    def connect_limit_s(self, endpoint: Endpoint, left_s: float) -> float:
+        """A slow path is given twice what its last connection took, if that leaves as long for another."""
+        slow_s = min(2 * self._connect_took_s.get(endpoint, 0.0), STOCK_CONNECT_S, left_s / 2)
+        return max(2 * self.timeouts.admission_s, slow_s)
 
     async def connect(self, endpoint: Endpoint, within_s: float) -> Upstream:
         """Raises `OSError`."""
@@ -171,11 +182,17 @@ class Schedulers:
             if not (upstream := idle.pop()).transport.is_closing():
                 return upstream
         async with asyncio.timeout(within_s):
-            *others, last = await self._names[endpoint].addresses()
-            for address in others:
-                with suppress(OSError):
-                    return await self._connect_to(endpoint, address)
-            return await self._connect_to(endpoint, last)
+            addresses, began_s = await self._names[endpoint].addresses(), monotonic()
+            upstream = await self._connect_to_any(endpoint, addresses)
+        self._connect_took_s[endpoint] = took_s = monotonic() - began_s
+        note_answer(endpoint, took_s)
+        return upstream
+
+    async def _connect_to_any(self, endpoint: Endpoint, addresses: list[str]) -> Upstream:
+        for address in addresses[:-1]:
+            with suppress(OSError):
+                return await self._connect_to(endpoint, address)
+        return await self._connect_to(endpoint, addresses[-1])
 
     async def _connect_to(self, endpoint: Endpoint, address: str) -> Upstream:
         url = urlsplit(endpoint.url)

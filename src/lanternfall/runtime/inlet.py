@@ -144,6 +144,14 @@ class TlsInlet(Inlet, asyncio.Transport):
         self._handshake_bytes = self._wasted_bytes = 0
         self._is_for_strangers = context.verify_mode != ssl.CERT_REQUIRED
 
+    def give_up_handshake(self) -> None:
+        """Frees its memory now, since the queue, or a turn of the loop that is far off, may still hold this."""
+        self.settled.set()
+        if not self.is_secure and hasattr(self, "_raw"):
+            self._raw.abort()
+            vars(self).pop("_tls", None)
+            self._incoming = self._outgoing = ssl.MemoryBIO()
+
     # What the event loop calls.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -167,7 +175,7 @@ class TlsInlet(Inlet, asyncio.Transport):
         self._queue.add(self._shake_hands)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.settled.set()
+        self.give_up_handshake()
         protocol, self._protocol = self._protocol, _NOBODY  # It points back here.
         self._before_read = None
         protocol.connection_lost(exc)

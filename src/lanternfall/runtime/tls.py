@@ -181,7 +181,7 @@ class Acceptor:
         self._is_closed = True
         self.stop_accepting()
         for handshake in self._handshakes:
-            handshake.settled.set()
+            handshake.give_up_handshake()
 
     def _on_connection(self) -> None:
         before_s, self._accepted_s = self._accepted_s, monotonic()
@@ -210,7 +210,7 @@ class Acceptor:
         if len(self._handshakes) >= self._limit:
             oldest = next(iter(self._handshakes))
             del self._handshakes[oldest]
-            oldest.settled.set()
+            oldest.give_up_handshake()
         inlet = TlsInlet(self._accept, self._buffer, ssl, self._queue, client)
         self._handshakes[inlet] = None
         transport = None

@@ -1,5 +1,6 @@
 """The levels of limits on tokens, as a scheduler that starts finds them on its disk."""
 
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -54,3 +55,13 @@ async def test_a_damaged_file_or_a_missing_folder_stops_nothing(tmp_path, wall, 
     (tmp_path / "scheduler-0.debts").write_bytes(content)
     assert await used_s_after(tmp_path, "scheduler-0", 5) == 5
     assert await used_s_after(tmp_path / "gone", "scheduler-0", 5) == 5
+
+
+async def test_a_debt_outlasts_a_power_cut(tmp_path, wall, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
+    await used_s_after(tmp_path, "scheduler-0", 500)
+    for path in tmp_path.iterdir():
+        if not {path.stat().st_ino, tmp_path.stat().st_ino} <= synced:
+            path.write_bytes(b"")
+    assert await used_s_after(tmp_path, "scheduler-0") == 500

@@ -91,7 +91,7 @@ class StreamLimits:
         account, request = stream.parsed.account, stream.parsed.request
         if not request.resume:
             self._new[account][stream] = None
-        is_within_limit = account.open_streams - len(self._waiting.get(account, ())) <= account.stream_limit
+        is_within_limit = self._free_places(account) >= 0
         # A resume must not wait for its own earlier connection, which another process at this port may have.
         if is_within_limit or account.runs_elsewhere(request.id) or self._refuse_newest_unadmitted(account):
             self._start(stream)
@@ -99,10 +99,24 @@ class StreamLimits:
             self._waiting[account][stream] = None
             self._count(account)
 
+    def _free_places(self, account: Account) -> float:
+        return account.stream_limit - account.open_streams + len(self._waiting.get(account, ()))
+
     def _start(self, stream: ResponseStream) -> None:
-        self._latest[stream.parsed.request.id] = stream
-        stream.parsed.account.note_request(stream.parsed.request.id, is_running=True)
-        self._scheduler.submit(stream.parsed.request)
+        request = stream.parsed.request
+        self._latest[request.id] = stream
+        stream.parsed.account.note_request(request.id, request.arrived_s, is_running=True)
+        self._scheduler.submit(request)
+
+    def end_superseded(self) -> None:
+        """Ends each connection whose place a resume has taken, at another process of this port."""
+        accounts = {stream.parsed.account for stream in self._latest.values()}
+        over_limit = {account for account in accounts if self._free_places(account) < 0}
+        for stream in [each for each in self._latest.values() if each.parsed.account in over_limit]:
+            account, request = stream.parsed.account, stream.parsed.request
+            is_one_too_many = self._free_places(account) < 0 and not stream.closed
+            if is_one_too_many and account.has_newer_connection_elsewhere(request.id, request.arrived_s):
+                stream.fail(errors.SUPERSEDED, "cancelled")
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
@@ -111,7 +125,7 @@ class StreamLimits:
         self._count(account, -1)
         if self._latest.get(request_id := stream.parsed.request.id) is stream:
             del self._latest[request_id]
-            account.note_request(request_id, is_running=False)
+            account.note_request(request_id, stream.parsed.request.arrived_s, is_running=False)
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
@@ -148,7 +162,7 @@ class StreamLimits:
 
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting.get(account)
-        while waiting and account.open_streams - len(waiting) < account.stream_limit:
+        while waiting and self._free_places(account) > 0:
             stream = next(iter(waiting))
             del waiting[stream]
             self._count(account)

@@ -79,9 +79,13 @@ class Account:
         self._waiting_streams = waiting
         self._publish()
 
-    def note_request(self, request_id: str, *, is_running: bool) -> None:
-        if self.tenant.max_streams:
-            self._port.publish(f" {request_id}", is_running, 0.0)  # No tenant's name has a space.
+    def note_request(self, request_id: str, arrived_s: float, *, is_running: bool) -> None:
+        """Its row has its connection's arrival in place of the time that a tenant has paid until."""
+        if self.tenant.max_streams:  # No tenant's name has a space.
+            self._port.publish(f" {request_id}", is_running, arrived_s if is_running else 0.0)
+
+    def has_newer_connection_elsewhere(self, request_id: str, arrived_s: float) -> bool:
+        return self._port.paid_elsewhere_until_s(f" {request_id}") > arrived_s
 
     def runs_elsewhere(self, request_id: str) -> bool:
         return self._port.streams_elsewhere(f" {request_id}") > 0

@@ -13,6 +13,8 @@ _MAX_CHARGE_S = (
 )
 # Of waiting. Some work cannot be made to wait, and a flood of it must not be paid for long after it has ended.
 _MAX_DEBT_S = 10.0
+_MAX_SLOWDOWN = 10  # Of work on a core that is shared. Any more is a pause.
+_MAX_HELD_UP_DEBT_S = 1.0  # Of waiting, for time in which a caller's work itself waited for a core.
 _RECENT_S = 1.0
 
 
@@ -82,14 +84,19 @@ class CpuBudget:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop.
 
         Work that its caller can make long must also give `cpu_s`, the thread's own time for it. Only that then
-        counts: on a shared core, reading the thread's clock is just when the kernel lets another process run.
+        ranks it: on a shared core, reading the thread's clock is just when the kernel lets another process run.
+        But it pays for all the time that it held the loop, or on half a core a share of a half would be no limit.
         """
         self._refill(started_s)
-        used_s = (cpu_s or min(time.monotonic() - started_s, _MAX_CHARGE_S)) + unmeasured_s
-        self._credit_s = max(
-            self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
-        )
+        held_s = min(time.monotonic() - started_s, _MAX_CHARGE_S + _MAX_SLOWDOWN * cpu_s)
+        used_s = (cpu_s or held_s) + unmeasured_s
+        self._spend(used_s, max(self._share * _MAX_DEBT_S, used_s))
+        if 0 < cpu_s < held_s:
+            self._spend(held_s - cpu_s, self._share * _MAX_HELD_UP_DEBT_S)
         self._recent_s += used_s
+
+    def _spend(self, used_s: float, max_owed_s: float) -> None:
+        self._credit_s = max(self._credit_s - used_s, min(-max_owed_s, self._credit_s))
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""

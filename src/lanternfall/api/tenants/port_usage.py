@@ -57,9 +57,12 @@ class PortUsage:
     def paid_elsewhere_until_s(self, tenant: str) -> float:
         return max(self._elsewhere(tenant, _PAID_UNTIL_S), default=float("-inf"))
 
-    def _elsewhere(self, tenant: str, column: int) -> list[float]:
+    def other_tables(self) -> list[int]:
         cells, now_s = self._cells, time.monotonic()
-        tables = [n for n in range(_TABLES) if n != self._own and abs(now_s - cells[n]) < _MARK_LASTS_S]
+        return [n for n in range(_TABLES) if n != self._own and abs(now_s - cells[n]) < _MARK_LASTS_S]
+
+    def _elsewhere(self, tenant: str, column: int) -> list[float]:
+        cells, tables = self._cells, self.other_tables()
         key = _key_of(tenant) if tables else 0
         return [cells[row + column] for n in tables for row in _rows_for(n, key) if cells[row + _KEY] == key]
 

@@ -74,5 +74,6 @@ async def _keep_saving(buckets: TokenBuckets, files: _Files, left: asyncio.Futur
                     buckets.catch_up(other.used_now_s())
             levels = _Levels(time.time(), buckets.levels(), is_last)
             if levels.used_s or may_list_any:
-                await asyncio.to_thread(write_atomically, files.own, msgspec.msgpack.encode(levels))
+                content = msgspec.msgpack.encode(levels)
+                await asyncio.to_thread(write_atomically, files.own, content, durably=True)
                 may_list_any = bool(levels.used_s)
