@@ -14,9 +14,9 @@ Two more things shut it out beside ten or twenty. Throttling counted only prompt
 
 **Why the rest is given up.** Replies that turn out far longer than their tenant's earlier ones can grow into that room. Reserving all of `max_tokens` was tried. It passes that test, but two idle racks then accepted 18 of 200 ordinary chats that allowed 32,000 tokens, where they accept all. That refuses far more than the bug does. To take memory back would end accepted streams on engines that cannot repeat them.
 
-A tester also saw a light tenant refused after two of three flooded pods died. That was not traced, but waiting recoveries go before every new request, as promised.
+A tester also saw a light tenant refused after two of three flooded pods died. In simulation the flood had 294 accepted streams, and the last pod had room for 116. Recoveries go before every new request, as promised, and take the kept room too, so the light tenant was refused for 30 s, and up to 80 s on other fleets. That is open, and no fix has been tried: any room that is kept from recoveries delays accepted streams.
 
-**Test.** `tests/scheduler/test_floods.py`. The one about replies that turn out longer is expected to fail.
+**Test.** `tests/scheduler/test_floods.py`. The ones about replies that turn out longer, and about lost pods, are expected to fail.
 
 **Cost.** Among several tenants, a busy one stops at 83% of a pod's memory and 88% of its decode time, or 80% of a region's servers. `sim --fleet servers --scale 0.0125 --seed 11 --warmup 30 --seconds 30 --workload peak` was 92.2% good, and 92.4% before the rule covered several tenants. Racks were not measured. `Reply` has a new last field.
 

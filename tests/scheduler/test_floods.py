@@ -155,6 +155,20 @@ def test_so_does_one_whose_replies_turn_out_much_longer_than_its_earlier_ones():
     assert all(client.accepted for client in others)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Recoveries take the room that was kept")
+def test_so_does_one_that_has_lost_most_of_its_pods():
+    rig = Rig(decode=3, memory_bytes=memory_of(1300))
+    for _ in range(300):
+        rig.ask(500, 800, deadline_s=400)
+        rig.run_for(0.025)
+    for pod in "r0-pod-0", "r0-pod-1":
+        rig.cluster.kill(pod)
+    rig.run_for(8)
+    light = rig.ask(1000, 20, tenant="small")
+    rig.run_for(4)
+    assert light.accepted
+
+
 def test_so_do_the_floods_of_two_tenants():
     rig = Rig(decode=2, memory_bytes=memory_of(2000))
     for number in range(400):
