@@ -21,4 +21,4 @@ earlier release, they wait as before.
 
 **Cost.** That script confirms 24 writes, of which about 19 are then on no disk. The store now goes on without those, as it does when the
 two other disks are empty. A backup may have them, and could not be merged into the new store, so `store backup` leaves a key, and a store that has
-it, or cannot tell, still waits for its operator. A backup by an earlier release's command leaves none. It can still be restored, but only in place of the new store. The first version gave up if a peer restarted meanwhile, which a model that tested the fix found. It now tries five times.
+it, or cannot tell, still waits for its operator. So does [one that an earlier release may have backed up](bug-a-self-restore-overlooks-earlier-backups.md). The first version gave up if a peer restarted meanwhile, which a model that tested the fix found. It now tries five times.

@@ -9,8 +9,9 @@
 **Cause.** A failed upload skipped the dropping.
 
 **Fix.** A released file may go whenever the bucket is known to have it. Every wait has a limit, and one failure holds up nothing
-else.
+else. The first fix still dropped files only after each try at the bucket, which is a minute after a failed one, so the script failed in one of two runs.
+Uploading and dropping now run apart.
 
-**Test.** `test_what_a_refusing_bucket_has_makes_room_and_the_rest_stays` in `tests/cluster/store/archive/test_holdings.py`.
+**Test.** `test_what_a_refusing_bucket_has_makes_room_and_the_rest_stays` and the test after it, in `tests/cluster/store/archive/test_holdings.py`.
 
 **Cost.** Files that the bucket lacks still stay, so a long refusal can fill the disk.

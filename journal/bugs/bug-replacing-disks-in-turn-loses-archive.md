@@ -13,6 +13,9 @@ final requests became `unknown`.
 that mark. Holes are filled in slices of three seconds, so a long copy holds up no new message. See [what a copy
 holds](../what-a-copy-holds.md).
 
+The first fix fetched for 3 s and then rested for 2 s, so 641 MB took 129 s over 100 Mbit/s, and over 150 s on crowded cores. A node now rests only when no
+peer was still sending (`test_an_empty_archive_is_filled_with_no_pause_between_looks`).
+
 **Test.** `test_a_node_on_an_empty_disk_is_healthy_only_once_it_has_the_archive` in
 `tests/cluster/store/archive/test_holdings.py`.
 

@@ -26,7 +26,8 @@ def backup(
 
     from lanternfall.cluster.store.archive.places import open_place
     from lanternfall.cluster.store.archive.shelf import Kind
-    from lanternfall.cluster.store.backup import Incomplete, back_up, note_backups
+    from lanternfall.cluster.store.backup import Incomplete, back_up
+    from lanternfall.cluster.store.backup_notes import note_backups
 
     found = find_cluster(state, store, secret_file, tls)
     connection = (store_of(found, secret_file) if isinstance(found, Path) else found).connection()

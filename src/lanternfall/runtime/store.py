@@ -33,6 +33,7 @@ __all__ = [
     "DISK_SIZES",
     "FOUNDING_TABLE",
     "MIN_FREE_BYTES",
+    "NOTES_BACKUPS",
     "NO_MESSAGE",
     "PROBE_S",
     "PURGE_NOTHING",
@@ -54,6 +55,7 @@ _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
 MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 DISK_SIZES = "replicas.disks"  # Each node's keeper answers under its rank.
 UNOPENED = "unopened"  # The first word of the only subject of a stream that is still being made.
+NOTES_BACKUPS = "notes_backups"  # In the founding table's metadata, unless an earlier release made that.
 _RETRY_S = 0.2
 _BATCH = 500
 _WRONG_LAST_SEQUENCE, _KEY_IS_BEING_WRITTEN = 10071, 10164
@@ -106,7 +108,7 @@ async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> No
         if copies > 1:
             new["subjects"] = closed
         if name == FOUNDING_TABLE:
-            new["metadata"] = {"store_id": secrets.token_hex(16)}
+            new["metadata"] = {"store_id": secrets.token_hex(16), NOTES_BACKUPS: "yes"}
         info = await call("CREATE", msgspec.json.encode(new))
         if copies == 1:
             return

@@ -1,6 +1,7 @@
 """A store whose only whole disk was rolled back restores itself, with all that the half-made copies have."""
 
 import asyncio
+import json
 import signal
 
 import pytest
@@ -8,11 +9,13 @@ from msgspec.structs import replace
 
 from lanternfall.cli.stored import backup
 from lanternfall.cluster.store import merging, seed
+from lanternfall.cluster.store.backup_notes import BACKED_UP_KEY
 from lanternfall.cluster.store.disk import LogPosition, read_positions
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
-from lanternfall.runtime.store import Table
+from lanternfall.runtime.archive import ask_archiver
+from lanternfall.runtime.store import StoreAway, Table, store_id_in
 from tests.cluster.live import eventually, small_fleet
-from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy
+from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy, settings_of
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_entries
 
@@ -54,11 +57,55 @@ def test_a_merge_that_was_stopped_counts_only_if_the_data_was_set_aside(tmp_path
     assert (tmp_path / data).exists()
 
 
+async def back_it_up(store, place):
+    await asyncio.to_thread(backup, str(place), store.cluster.state)
+
+
+async def list_files_as_an_earlier_command(store, _):
+    async with store.at(0) as connection:
+        while not (await patiently(ask_archiver, connection, "flush", 0, b"earlier", dict))["listing"]:
+            pass
+        await until_backups_are_noted(connection)
+
+
+async def found_it_as_an_earlier_release(store, _):
+    async def update():
+        info = await connection.ask("$JS.API.STREAM.INFO.control", b"")
+        if "error" not in info:
+            config = info["config"] | {"metadata": {"store_id": store_id_in(info["config"])}}
+            info = await connection.ask("$JS.API.STREAM.UPDATE.control", json.dumps(config).encode())
+        if "error" in info:
+            raise StoreAway
+
+    async with store.at(0) as connection:
+        await patiently(update)
+    configs = [disk / "jetstream/$G/streams/control/meta.inf" for disk in store.disks]
+    eventually(lambda: not any("backups" in each.read_text() for each in configs), within_s=60)
+
+
+async def roll_it_back_and_forward(store, _):
+    with store.stopped(signal.SIGTERM, 1):
+        del (settings := settings_of(store.disks[1]))["server_metadata"]["paces"]
+        (store.disks[1] / "nats.conf").write_text(json.dumps(settings))
+    async with store.at(0) as connection:
+        await until_backups_are_noted(connection)
+
+
+async def until_backups_are_noted(connection):
+    async with asyncio.timeout(120):
+        while not (await patiently(Table(connection, "control").get, BACKED_UP_KEY)).value:
+            await asyncio.sleep(0.2)
+
+
 @pytest.mark.live
-async def test_a_store_that_has_been_backed_up_waits_for_that_backup(start_cluster, tmp_path):
-    store = Store(cluster := start_cluster(small_fleet(regions=1)))
+@pytest.mark.parametrize(
+    "history",
+    [back_it_up, list_files_as_an_earlier_command, found_it_as_an_earlier_release, roll_it_back_and_forward],
+)
+async def test_a_store_that_may_have_been_backed_up_waits_for_that_backup(start_cluster, tmp_path, history):
+    store = Store(start_cluster(small_fleet(regions=1)))
     await store.append(range(1))
-    await asyncio.to_thread(backup, str(tmp_path / "place"), cluster.state)
+    await history(store, tmp_path / "place")
     await leave_a_half_made_copy(store, tmp_path, teacher_is_erased=False)
     eventually(lambda: "a backup may have more" in store.log_of(2), within_s=120)
     store.until_it_asks_for_a_restore(0, "store-0 may have the last copy")

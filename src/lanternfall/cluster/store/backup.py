@@ -7,7 +7,6 @@ archive in turn. It ends when nothing is missing, or when the archives have said
 import asyncio
 import time
 from collections.abc import AsyncIterator
-from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -20,14 +19,12 @@ from lanternfall.cluster.store.archive.service import Extent, Listing, Piece, Si
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.runtime.archive import NEAREST, LiveLog, LiveState, ask_archiver, is_table, stream_names
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import FOUNDING_TABLE, StoreAway, StoreConnection, Table, ask_store_id
+from lanternfall.runtime.store import StoreAway, StoreConnection, ask_store_id
 
 _PATIENCE_S = 30.0  # Spent in pauses and on archives that fail, which outlasts an election.
 _RETRY_S = 0.5
 _FLUSH_S = 20.0  # The next archive is then tried. One that was only slow has less to do at its next turn.
 _MIN_ROUNDS = 3
-_NOTING_S = 10.0
-BACKED_UP_KEY = "backed-up"
 
 
 class Incomplete(Exception):
@@ -42,18 +39,6 @@ class Backup:
     size_bytes: int = 0
     lacking: list[tuple[str, Span]] = field(default_factory=list)  # The archives have lost or dropped these.
     unheard: list[int] = field(default_factory=list)  # The ranks of archives that may have them still.
-
-
-async def note_backups(connection: StoreConnection) -> None:
-    """Tells `merging` that a backup may have what the disks lose. If that fails, the backup still goes on."""
-    table = Table(connection, FOUNDING_TABLE)
-    with suppress(TimeoutError):
-        async with asyncio.timeout(_NOTING_S):
-            while True:
-                with suppress(StoreAway):
-                    if (await table.get(BACKED_UP_KEY)).revision or await table.put(BACKED_UP_KEY, b"1"):
-                        return
-                await rest(_RETRY_S / 5)
 
 
 async def back_up(connection: StoreConnection, place: Place, patience_s: float = _PATIENCE_S) -> Backup:

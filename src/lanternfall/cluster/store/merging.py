@@ -4,7 +4,7 @@ NATS cannot lead from a half-made copy, and to go on from the whole disk would d
 node fetches all that its peers have, and merges it with its own data and its bucket, as `store restore` does. The
 peers set their data aside only once the result is on its disk, and a new store is founded on that. If the sources
 disagree, or one cannot be read, nothing is changed, and the nodes wait for an operator. So they do if the store
-has ever been backed up, since only the operator knows where.
+may have been backed up, since only the operator knows where.
 
 No server runs meanwhile, so the files take the routes' way, where they are paced and have TLS.
 """
@@ -29,7 +29,7 @@ from lanternfall.cluster.local.layout import LOOPBACK
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import shelf
-from lanternfall.cluster.store.backup import BACKED_UP_KEY
+from lanternfall.cluster.store.backup_notes import BACKED_UP_KEY
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, has_last_copy
 from lanternfall.cluster.store.restore import Disagreement, Merge
 from lanternfall.cluster.store.server import StoreSite
@@ -37,7 +37,7 @@ from lanternfall.cluster.store.sources import DiskSource, Source, find_archives
 from lanternfall.cluster.store.survey import POLL_S, Survey
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import FOUNDING_TABLE
+from lanternfall.runtime.store import FOUNDING_TABLE, NOTES_BACKUPS
 from lanternfall.runtime.tls import key_for
 
 log = logging.getLogger(__name__)
@@ -145,7 +145,9 @@ def _fetch_and_merge(order: _Order) -> None:
     merged = Merge(ours, folder, print)
     results = {each.stream: each for each in merged.write_to(root)}
     borrowed = (each for each in ours if each.url.startswith(str(root / _BORROWED)))
-    can_tell = not results[FOUNDING_TABLE].gaps and any(each.config(FOUNDING_TABLE) for each in borrowed)
+    configs = filter(None, (each.config(FOUNDING_TABLE) for each in borrowed))
+    notes_backups = any(NOTES_BACKUPS in config.get("metadata", {}) for config in configs)
+    can_tell = notes_backups and not results[FOUNDING_TABLE].gaps
     if not can_tell or merged.has_key(FOUNDING_TABLE, BACKED_UP_KEY):
         raise InputError("a backup may have more, and could not be merged in later")
     for each in results.values():

@@ -411,6 +411,13 @@ def was_run_by_older_release(disk: Path) -> bool:
     return False
 
 
+def was_run_without_noting_backups(disk: Path) -> bool:
+    """The releases that noted no backups are those that paced no far reader."""
+    with suppress(OSError):
+        return b'"paces"' not in (disk / "nats.conf").read_bytes()
+    return False
+
+
 def store_site(setup: Setup, spec: Spec) -> StoreSite:
     layout, stores = setup.layout, setup.layout.stores
     return StoreSite(

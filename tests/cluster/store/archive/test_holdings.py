@@ -27,6 +27,7 @@ from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
 from lanternfall.runtime.store import Table, table_config
+from tests.cluster.store.archive.conftest import until
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
 
@@ -442,6 +443,33 @@ async def test_what_a_refusing_bucket_has_makes_room_and_the_rest_stays(rig, buc
     with pytest.raises(OSError):
         await node.make_room()
     assert archived(rig, 0)[0].seq == 1040 < (await rig.live.state()).first
+
+
+async def test_dropping_does_not_wait_for_the_next_try_at_a_refusing_bucket(rig, bucket, caplog):  # noqa: F811
+    await rig.append(40)
+    node = await mirrored(rig, "s3://bucket", max_bytes=1)
+    node._timings, bucket.is_refusing = archiver.Timings(copy_every_s=3600, look_every_s=0.01), True
+    await rig.overflow()
+    async with asyncio.TaskGroup() as group:
+        making_room = group.create_task(node.keep_making_room())
+        await until(lambda: "cannot be copied to its bucket" in caplog.text)
+        await release(rig.connection, "log", 2000)
+        await node.flush()
+        await until(lambda: rig.archives[0].shelf("log").files[0].first == 1040)
+        making_room.cancel()
+
+
+async def test_an_empty_archive_is_filled_with_no_pause_between_looks(rig, monkeypatch):
+    monkeypatch.setattr(archiver, "_FILLING_S", 0)
+    monkeypatch.setattr(archiver, "rest", lambda seconds: asyncio.sleep(3600 * seconds))
+    await rig.overflow()
+    await rig.stop(0)
+    shutil.rmtree(rig.disk_of(0))
+    hole = min(rig.written), (await rig.live.state()).first - 1
+    async with asyncio.TaskGroup() as group:
+        archiving = group.create_task((await rig.start(0)).keep_archiving())
+        await until(lambda: not without([hole], rig.archives[0].shelf("log").accounted_for))
+        archiving.cancel()
 
 
 async def test_a_node_tells_how_long_ago_its_bucket_had_everything(rig, totals, tmp_path):

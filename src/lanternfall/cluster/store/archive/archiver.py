@@ -99,11 +99,13 @@ class Archiver:
         self._manifest: Manifest = {}  # As of the last flush.
         self._flushed_at_s = 0.0  # When the last flush that succeeded began.
         self._compared: set[str] = set()  # The tables whose files are known to be of the store's history.
+        self._has_more_to_fetch = False  # A peer was still filling a hole when the time for that ran out.
         self._disk = archive.folder.parents[1]
 
     async def keep_archiving(self) -> None:
         copy_at_s = time.monotonic() + self._timings.copy_every_s
         while True:
+            self._has_more_to_fetch = False
             try:
                 if time.monotonic() < copy_at_s:
                     await self.look()
@@ -114,14 +116,19 @@ class Archiver:
                 pass
             except OSError as error:
                 log.error("the archive cannot be written: %s", error)
-            await rest(self._timings.look_every_s)
+            await rest(0 if self._has_more_to_fetch else self._timings.look_every_s)
 
     async def keep_making_room(self) -> None:
-        """Runs apart from the copying, which a slow bucket must not hold up."""
+        """A bucket that is slow, or refuses, must hold up neither the copying nor the dropping."""
+        async with asyncio.TaskGroup() as group:
+            for step in (self._upload, self._drop_released):
+                group.create_task(self._repeat(step))
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:
             await rest(self._timings.look_every_s)
             try:
-                await self.make_room()
+                await step()
             except (StoreAway, Unreadable):
                 pass
             except OSError as error:
@@ -198,17 +205,23 @@ class Archiver:
     async def make_room(self) -> None:
         """Updates the mirror, and drops the oldest released files that it has while the archive is too large."""
         try:
-            if self._mirror and self._manifest:
-                as_of_s = self._flushed_at_s
-                await self._mirror.update(self._connection, self._manifest)
-                if as_of_s:
-                    with (self._disk / UPLOADED_MARK).open("a") as mark:
-                        os.utime(mark.fileno(), (as_of_s, as_of_s))
+            await self._upload()
         finally:
-            while found := await asyncio.to_thread(self._next_to_drop):
-                async with self._working:
-                    await asyncio.to_thread(self._drop_through, *found)
-            await self._ask_for_releases()
+            await self._drop_released()
+
+    async def _upload(self) -> None:
+        if self._mirror and self._manifest:
+            as_of_s = self._flushed_at_s
+            await self._mirror.update(self._connection, self._manifest)
+            if as_of_s:
+                with (self._disk / UPLOADED_MARK).open("a") as mark:
+                    os.utime(mark.fileno(), (as_of_s, as_of_s))
+
+    async def _drop_released(self) -> None:
+        while found := await asyncio.to_thread(self._next_to_drop):
+            async with self._working:
+                await asyncio.to_thread(self._drop_through, *found)
+        await self._ask_for_releases()
 
     async def _ask_for_releases(self) -> None:
         """Tells each log's reader if all that keeps a full archive's oldest file is that it is not released."""
@@ -390,6 +403,7 @@ class Archiver:
                     await asyncio.to_thread(self._write, name, Span(first, file[-1].seq), file, state)
                     first += len(file)
                 if files and more and time.monotonic() > until_s:
+                    self._has_more_to_fetch = True
                     raise StoreAway
             if not more:
                 return first

@@ -19,6 +19,7 @@ from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
 from lanternfall.cluster.store.archive.ranges import merged, reach
 from lanternfall.cluster.store.archive.shelf import Kind, Span
+from lanternfall.cluster.store.backup_notes import note_backups
 from lanternfall.runtime.archive import (
     BATCH_BYTES,
     NEAREST,
@@ -222,6 +223,8 @@ class Service:
         return _FlushAnswer(done.pop().result() if done else None)
 
     async def _flush_and_list(self, in_pages: bool) -> Listing:
+        if not in_pages:  # The caller is the `store backup` of an earlier release.
+            await note_backups(self._connection)
         return self._library.listing(self._rank, await self._flush(), in_pages)
 
     async def _take(self, kind: Any, handle: Callable[[Any], Awaitable[object]], request: Msg) -> None:
