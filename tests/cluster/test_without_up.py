@@ -171,6 +171,19 @@ def test_a_scheduler_and_its_pod_that_both_restart_without_the_store_find_each_o
     eventually(lambda: bare.get(FIRST, "/health").is_success, within_s=15)
 
 
+def test_a_third_node_introduces_two_that_have_both_moved_while_the_store_is_away(bare):
+    moving, staying = {FIRST: "scheduler", "us-east-pod-0": "decode"}, "us-east-pod-1"
+    for name in moving:
+        saved = bare.folder / "disks" / name / "members.json"
+        eventually(lambda saved=saved: all(each in saved.read_text() for each in (*moving, staying)))
+    for name in ("store", SECOND, *moving):
+        bare.processes[name].kill()
+        bare.processes[name].wait()
+    for name, role in moving.items():
+        bare.node(role, name, "us-east", f"--port={(port := bare.ports.take())}")
+    eventually(lambda: last_port(bare.folder / "disks" / FIRST, "us-east-pod-0") == port, within_s=90)
+
+
 def test_a_replacement_evicts_a_running_node_of_its_name_whose_clock_was_ahead(bare):
     name, url = "us-east-pod-0", f"http://127.0.0.1:{bare.ports.take()}"
     saved = bare.folder / "disks" / name / "members.json"

@@ -62,6 +62,8 @@ class NatsClient(Client):
             return await asyncio.wait_for(waiting, within_s)
         within_s += max(self._sent_by_s - time.monotonic(), 0)
         answer = asyncio.create_task(waiting)
+        # If its reply has just come, it ignores a cancellation, and may fail with nobody waiting for it.
+        answer.add_done_callback(lambda task: task.cancelled() or task.exception())
         try:
             if not (await asyncio.wait([answer], timeout=within_s))[0] and self._is_hearing():
                 await self._await_what_was_sent(answer)

@@ -10,6 +10,7 @@ import time
 from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -17,10 +18,12 @@ import msgspec
 from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.cells import cell_of
+from lanternfall.protocol.members import AskAddress
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
+from lanternfall.runtime.registry.introductions import ask_after, tell_of_caller
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.registry.registration import Registration
 from lanternfall.runtime.registry.visits import StoreVisits
@@ -149,12 +152,18 @@ class NodeRuntime:
     @asynccontextmanager
     async def running(self, node: Node, *, has_recorder: bool = False) -> AsyncIterator[None]:
         """A failure of any background task ends the node: it is better restarted than half alive."""
+        node.handlers[AskAddress] = partial(tell_of_caller, self.io)  # A scheduler's registry knows more.
         node.handlers |= self.registry.handlers
         await self.io.open(node, self.site.bind_host)
         self.registry.start()
         # The fleet file bounds how many pods hold a quota lease or run a recorder.
         stays_connected = self.site.role not in POD_ROLES or self.site.is_dynamic or has_recorder
-        jobs = [*self._membership_jobs(stays_connected), self._remember(), self._give_way()]
+        jobs = [
+            *self._membership_jobs(stays_connected),
+            self._remember(),
+            self._give_way(),
+            self._seek_the_moved(),
+        ]
         if stays_connected:
             jobs.append(self.connection.keep())
         try:
@@ -204,6 +213,12 @@ class NodeRuntime:
             for member in members:
                 if member.role in (*POD_ROLES, "link") and member.region not in summarised:
                     self.io.dial(member.name)
+
+    async def _seek_the_moved(self) -> None:
+        while True:
+            await asyncio.sleep(_INTRODUCE_S)
+            if not (self.in_touch or self.registrar()):
+                ask_after(self.io, self.io.unreached())
 
     def _is_failure_detector(self) -> bool:
         """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""

@@ -198,6 +198,10 @@ class SocketIO:
         outboxes = (*self._outboxes.values(), *self._bulk_outboxes.values())
         return sum(outbox.is_open for outbox in outboxes) + sum(map(len, self._callers.values()))
 
+    def unreached(self) -> set[str]:
+        """Returns the members that this node has lately had something for, and has no connection to."""
+        return {name for name, outbox in self._outboxes.items() if not outbox.is_open}
+
     def caller_named(self, name: str) -> Member | None:
         latest = max(self._callers.get(name, ()), key=lambda channel: channel.heard_at_s, default=None)
         return latest.peer if latest else None
