@@ -8,8 +8,9 @@
 
 **Cause.** By reading, a leader's answers of several megabytes cross the one paced route, and Raft's heartbeats wait behind them.
 
-**Fix.** None has been tried. Every node could read the fleet from its nearest replica, as pods do.
+**Fix.** None has been tried. Every node could read the fleet from a replica, as pods do. That alone would not be enough, since
+[NATS gives such a read to a random replica](../settling-from-afar.md), so two of three answers would still cross a route.
 
-**Test.** None yet.
+**Test.** The last in `tests/cluster/store/test_far_clients.py` is expected to fail. It shows that the leader sends the fleet, and not the outage itself.
 
 **Cost.** None.

@@ -4,18 +4,21 @@ import asyncio
 import os
 import sys
 import time
+from base64 import b64encode
 from contextlib import closing
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.manifest import StoreAccess, retry_in_store
+from lanternfall.cluster.manifest import StoreAccess, fetch, retry_in_store
 from lanternfall.cluster.store import pacer, quota
 from lanternfall.cluster.store.server import ROUTES_ABOVE
 from lanternfall.config.quotas import store_calls_bytes_per_s
+from lanternfall.protocol.node import StoreEntry
 from lanternfall.runtime.relays import Relays
-from lanternfall.runtime.store import Table
+from lanternfall.runtime.store import NO_MESSAGE, StoreConnection, Table
 from tests.cluster.bare import SECRET, BareCluster
 from tests.cluster.live import eventually
 from tests.cluster.store.test_pacer import NARROW
@@ -91,3 +94,20 @@ async def test_a_far_client_that_cannot_reach_the_pacer_is_not_answered_unpaced(
     async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
         await patiently(Table(connection, "control").put, "key", b"")
         assert connection.client.connected_url.port != bare.port
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raft's heartbeats wait behind that answer.")
+def test_a_starting_scheduler_does_not_have_the_leader_send_a_fleet_that_a_replica_has(tmp_path, monkeypatch):
+    async def ask_leader(_, subject, body):
+        sent_by_leader.extend([subject] * (b"last_by_subj" in body))
+        found = {"message": {"data": b64encode(b"fleet"), "seq": 1}}
+        return found if b"last_by_subj" in body else {"error": {"err_code": NO_MESSAGE}}
+
+    sent_by_leader = []
+    monkeypatch.setattr(StoreConnection, "ask", ask_leader)
+    monkeypatch.setattr(StoreConnection, "keep", AsyncMock())
+    monkeypatch.setattr(StoreConnection, "confirm_leader", AsyncMock())
+    monkeypatch.setattr(Table, "get_newer", AsyncMock(return_value=StoreEntry(b"fleet", 1)))
+    monkeypatch.setattr("lanternfall.cluster.manifest.decode_bootstrap", lambda _: SimpleNamespace(serial=0))
+    fetch([], SECRET, None, tmp_path / "copy")
+    assert not sent_by_leader
