@@ -205,6 +205,22 @@ async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, patient, 
     assert resumable == "1" or b"keep-alive\ndata" not in heard.raw
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The sweep skips held endings.")
+async def test_it_gets_them_during_a_long_turn_of_the_loop_too(rig, patient, monkeypatch):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(7))
+    thaw = stall(rig, HOME, FAR)
+    site.core.emit(7)
+    await eventually(lambda: held(site))
+    (stream,), sent = site.api_server.streams.ending, []
+    with monkeypatch.context() as patch:
+        patch.setattr(type(stream.connection), "send", lambda _, data: sent.append(data))
+        site.api_server.streams.sweep(stream.sse_encoder.written_s + 0.3)
+    assert sent == [b": keep-alive\n"]
+    thaw()
+    assert (await heard.until()).ending == "length"
+
+
 async def test_the_latency_that_is_reported_includes_the_wait_of_an_ending(rig, patient):
     site = await rig.start()
     thaw = stall(rig, FAR)

@@ -10,7 +10,7 @@ from lanternfall.protocol.serving import Declined
 from lanternfall_lab.emulation.events import Partition, Pause, Slow
 from lanternfall_lab.fuzz import clients as strict
 from lanternfall_lab.fuzz.run import run_seed
-from tests.scheduler.rig import Rig, pod_of, stall_s, text
+from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 from tests.scheduler.test_accepted_work_first import run_until
 
 SLOW_SERVER = {"engine": "server", "lanes": 1, "prefill_b_ms": 1.0}
@@ -347,3 +347,37 @@ def test_nor_by_one_whose_reply_is_of_unknown_length():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its prefill stays on a pod that crawls.")
 def test_a_resume_leaves_a_prefill_pod_that_has_nearly_stopped():
     assert run_seed(241_011_225).breaches == []
+
+
+@pytest.mark.parametrize("fault", [Slow(factor=1000, for_s=99), Pause(for_s=99)], ids=["crawls", "freezes"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its first attempt holds the memory.")
+def test_a_recovery_is_not_kept_from_its_decode_pod_by_its_own_attempt_whose_prefill_pod(fault):
+    rig = Rig(decode=1, prefill=1, memory_bytes=memory_of(40), **SLOW_SERVER)
+    client = resume(rig, 3500, deadline_s=30)
+    (plan,) = client.placements[1:]
+    assert plan.prefill_pod != plan.decode_pod
+    rig.faults.strike(plan.prefill_pod, fault)
+    run_until(rig, lambda: client.outcome)
+    assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No other pod is considered.")
+def test_a_recovery_is_not_planned_on_a_crawling_pod_for_the_sake_of_its_cache():
+    rig, prefix = Rig(decode=1, prefill=1, engine="server", lanes=1), text(3456)
+    slow = decoding(rig, with_prefix(prefix, 1), 1).placements[0].prefill_pod
+    (sound,) = [pod for host, pod in rig.world.pods() if host.me.name != slow]
+    sound.hardware.evict(1.0)
+    rig.faults.strike(slow, Slow(factor=300, for_s=99))
+    prefills = rig.pod(slow).prefills
+    prefills.slowdown, prefills.measure_slowdown = 300.0, lambda: None
+    rig.run_for(1)
+    client = resume(rig, with_prefix(prefix, 2), deadline_s=30)
+    assert client.placements[1].prefill_pod != slow
+
+
+@pytest.mark.parametrize(
+    "seed", [250_000_560, 250_000_512], ids=["deferred work", "another region's streams"]
+)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That cell is a group by itself.")
+def test_a_cell_whose_only_pod_has_nearly_stopped_does_not_hide_its_neighbours_from(seed):
+    assert run_seed(seed).breaches == []

@@ -1,0 +1,16 @@
+# On a starved scheduler, a stream can get every token and miss its ending
+
+**Status:** open
+
+**Found by:** live runs of `overloaded_servers_miss_deadline`.
+
+**How it showed.** With the whole cluster on one core and 20 requests a second, 2 of 217 accepted streams had every token and no ending. Others waited up to 30 s for theirs, some before any fault.
+
+**Cause.** The script's client leaves a connection that is silent for 1 s, which happened while endings waited for their records. It then gives each resume 1 s for its status line, and never more.
+Of 192 resumes that were traced, 166 timed out before a status line, and none after one. The earlier misses, on two cores, were not recorded in such detail.
+
+One reason for the first silence was found by reading. In a long turn of the loop, a scheduler sends keep-alives between requests, and that sweep left out held endings.
+
+**Fix.** None has been merged, for lack of time.
+
+**Test.** `test_it_gets_them_during_a_long_turn_of_the_loop_too` in `tests/api/test_record_safety.py` covers the keep-alives alone. It is expected to fail.
