@@ -10,6 +10,8 @@
 
 **Fix.** The audit collects no garbage while it runs, and spares the SDK a check of each prompt token. Its limits and workload are the same. It then passed (seed 7303), but the host took only about 5% in that run, so we do not know which change mattered.
 
+Two later runs broke the same check and no other. On three cores that other tests shared (seed 4102), ten calls ended late. Eight had records, and each shows its error sent by 5.52 s. The audit's process was behind, and read one first token 1.9 s after it was sent. On two cores (seed 4104), 45 ended late, and they were not traced.
+
 **Test.** The audit itself.
 
 **Cost.** None.

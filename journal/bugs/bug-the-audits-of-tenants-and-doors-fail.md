@@ -1,6 +1,6 @@
 # The audits of tenants and doors fail on a crowded machine
 
-**Status:** open
+**Status:** open for crowded cores, with two causes fixed
 
 **Found by:** `python -m tools.audit.tenants` and `python -m tools.audit.doors`, on three virtual cores
 
@@ -15,6 +15,10 @@ In the first run, three requests were refused for want of CPU time, which led to
 
 In one run of `doors`, beside four real engines, strangers' unfinished handshakes added 407 MB to a scheduler, where 336 MB are allowed. The next run, without those engines, passed with 320 MB.
 
-**Cause.** It is not known. The host took up to a third of each core during some of those rounds, and other tests shared the cores during part of the second run. Only the round of tiny requests failed both times, so trace its late requests first, on idle cores.
+**Cause.** Two were in the product: [a tenant's share of the CPU did not hold on part of a core](bug-half-a-core-was-no-limit.md), and [dropped handshakes kept their memory](bug-dropped-handshakes-keep-their-memory.md). Three cores are also too few for the cluster and its clients. In a calm round the scheduler waited 8.6 s of 15 for a core, against 0.2 s on six.
 
-**Test.** None but the audits.
+**Fix.** With both fixed, `tenants` kept every round in its one run on six cores (seed 4103). The round of all at once was 99.2% good, and the others 100%.
+
+**What is open.** `tenants` has not been run whole on three cores since. `doors` was run only on one core, where it kept its first six checks and was stopped after 500 s, before it had measured memory.
+
+**Test.** Each of those two bugs has its own.
