@@ -23,8 +23,11 @@ and that of its verdicts. With the lowered time, its settled requests then look 
 | Both, with the lowered time | 12 to 31 | 0 |
 | Both, without it | 1 | 100 |
 
-We undid both fixes, since a bill that is too high is the worse fault. The one run that is left was not traced. By reading,
-the earlier release forgets the time if it loads the page just before the drop.
+We undid both fixes, since a bill that is too high is the worse fault. The real settlers of both releases later showed a
+double bill that is left. The earlier release forgets the time if it loads the page just before the drop, and either release then
+bills a repeated fact again. To store the time in `whole_since_ms` too might prevent that, but would leave unbilled the waiting
+requests of pages that are never dropped. That was not built, so this part is **open**. The last test in `tests/records/test_expiry.py`
+shows it.
 
 **Why it is given up.** That release admits facts by one time for each page, and knows a settled request only by its verdict.
 To carry every verdict would keep 200 of each request's 530 bytes for as long as a trio is silent, so the archive would fill

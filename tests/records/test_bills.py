@@ -290,3 +290,46 @@ async def test_a_sole_try_is_billed_though_an_earlier_release_took_it_for_comple
     checkpoint, _ = await read_checkpoint(rig.table, 0)
     await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, horizons=[]))))
     assert await billed(rig) == [(1, 100, 10, 0)]
+
+
+async def test_a_running_request_is_not_called_waived(rig):
+    answer = await rig.look_up(REF, View([opened(REF)]), running=[opened(REF)])
+    assert answer["status"] == "running" and "waived" not in answer
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])
+@pytest.mark.parametrize("marks_ms", [(1000, 60_000), (60_000,)], ids=["due in turn", "due together"])
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
+    rig, restarts, marks_ms, is_withdrawn
+):
+    runner, later = None if restarts else rig.runner(), request(1, page=4, allowed_ms=10**7)
+    unsent = ended(later, call=CALL, at_ms=DEADLINE_MS - 1000, is_unsent=True)
+    await rig.ship(ended(REF, Resumes.NEVER, "cancelled", call=CALL), unsent)
+    await rig.settle(runner)
+    await rig.mark(DEADLINE_MS - 500)
+    await rig.settle(runner)
+    for after_ms in marks_ms:
+        await rig.mark(DEADLINE_MS + after_ms)
+        if is_withdrawn and after_ms == marks_ms[-1]:
+            await rig.ship(replace(unsent, step=2, ending="cancelled", reason="client_disconnected"))
+        await rig.settle(runner)
+    await rig.settle(runner)
+    assert waived_tries(rig) == ({REF.id: False} if is_withdrawn else {REF.id: True, later.id: False})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first may yet be withdrawn.")
+async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
+    await rig.ship(replace(UNSENT, call=CALL), ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    for at_ms in NOON_MS + 6000, DEADLINE_MS:
+        await rig.mark(at_ms)
+        await rig.settle()
+    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a receipt claims a call.")
+async def test_a_checkpoint_has_the_call_of_each_completion_as_4dbbd817_expects(rig):
+    await rig.ship(replace(UNSENT, call=CALL))
+    await rig.settle()
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    assert CALL in checkpoint.calls

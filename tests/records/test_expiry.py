@@ -214,3 +214,11 @@ async def test_a_hang_up_from_before_a_restore_settles_soon_after_its_deadline(r
     for at_ms in NOON_MS + 60_000, DEADLINE_MS + 60_000:
         await rig.mark(at_ms)
     assert await requests_billed(rig) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 forgets what was released.")
+async def test_nothing_is_billed_again_if_4dbbd817_loaded_a_carried_page_before_its_drop(rig, monkeypatch):
+    await roll_back_after_carrying(rig, monkeypatch)
+    monkeypatch.setattr(OpenPage, "from_store", lambda _: OpenPage(first_sequence=1, whole_since_ms=0))
+    await rig.ship(OLD)
+    assert await requests_billed(rig) == 1

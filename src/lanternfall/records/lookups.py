@@ -238,7 +238,7 @@ def _missing(view: View, found: Outcome, running: Sequence[Fact] = ()) -> list[s
 
 def _unsettled(request: RequestRef, found: Outcome) -> Answer:
     answer = answer_of(request, verdict_of(found), is_final=False)
-    caveats = ("usage_in_doubt", "last_known", "unaccounted_for")
+    caveats = ("usage_in_doubt", "waived", "last_known", "unaccounted_for")
     return {name: value for name, value in answer.items() if name not in caveats}
 
 

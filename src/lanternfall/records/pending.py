@@ -31,6 +31,7 @@ class Pending:
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     completed_ms: int = 0
+    has_completion: bool = False  # Even one with no receipt.
     has_first_leg: bool = False
     may_be_counted: bool = False  # Entries that may have had its verdict were counted, and then lost.
     is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
@@ -46,6 +47,7 @@ class Pending:
         if self.has_claimed:
             return None
         self.call = self.call or fact.call
+        self.has_completion |= fact.ending == "completed"
         is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
         if self.completed_tokens is None and is_whole:
             self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms

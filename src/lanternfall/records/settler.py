@@ -66,6 +66,8 @@ class Settler:
         self.now_ms = self.coverage.newest_ms
         self.covered_ms = 0  # How far every trio's marks have got, though there may be gaps behind that.
         self.open_pages = {number: page.from_store() for number, page in start.open_pages.items()}
+        # A page stays due while it has a completion with no receipt, so any that memory lacks are in these.
+        self._unread_pages = {number for number, page in self.open_pages.items() if not page.covered_ms}
         self.uncounted: list[
             tuple[int, Verdict]
         ] = []  # First verdicts, with their entries' sequence numbers.
@@ -169,6 +171,7 @@ class Settler:
         """Takes a page's facts and verdicts up to `through`, in order."""
         if number in self._pages:
             self._drop(number)
+        self._unread_pages.discard(number)
         unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
         page = self._pages[number] = Page(self.through + 1, since_ms, self.now_ms)
@@ -277,12 +280,13 @@ class Settler:
                 self.covered_ms = max(self.covered_ms, reached_ms)
         if self.covered_ms >= FOREVER_MS:  # Every trio has closed, but one may yet start again.
             self.covered_ms = self.now_ms
-        return [
+        due = [
             number
             for number, opened in self.open_pages.items()
             if self._is_due(opened)
             and max(self._undecidable_before(number), self._counted.through) <= self.through
         ]
+        return sorted(due, key=lambda number: number not in self._unread_pages)
 
     def decide(self, number: int) -> list[Verdict]:
         """Returns the page's verdicts that are due. It returns each once, so the caller must see it appended."""
@@ -445,6 +449,8 @@ class Settler:
             filed += 1
             if claim := pending.note(fact, needs_receipt=needs_receipt):
                 claims.append(claim)
+            elif pending.has_completion and pending.call:
+                self._waivers.expect_claim(request.id, pending.call)
         self._resize(page, _FACT_SIZE * filed)
         return claims
 
@@ -456,6 +462,7 @@ class Settler:
             if verdict.id not in page.settled:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
+                self._waivers.expect_no_claim(verdict.id)
                 if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
@@ -484,6 +491,12 @@ class Settler:
         """Returns the request's verdict, or notes when to look at it again."""
         found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
+        if found.call and found.status != "completed":
+            self._waivers.expect_no_claim(found.deciding.request.id)
+            may_be_repeat = self._unread_pages or self._waivers.may_be_claimed(found.call)
+            if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
+                pending.covered_ms = covered_ms
+                return None
         is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
         if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
@@ -498,7 +511,9 @@ class Settler:
             return verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
-        if covered_ms > self.covered_ms:
+        if found.call and found.lacks_receipt:
+            pending.covered_ms = 0
+        elif covered_ms > self.covered_ms:
             pending.covered_ms = covered_ms
         else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
             pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)

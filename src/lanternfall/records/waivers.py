@@ -111,6 +111,24 @@ class Waivers:
         self._promised_tokens = Counter[str]()
         # By request, the calls that verdicts will claim once they are read back, for want of a receipt.
         self._claiming: dict[str, bytes] = {}
+        # By request, the calls that a completion may yet claim, and how many there are for each call.
+        self._expected: dict[str, bytes] = {}
+        self._expected_calls = Counter[bytes]()
+
+    def expect_claim(self, request_id: str, call: bytes) -> None:
+        if request_id not in self._expected:
+            self._expected[request_id] = call
+            self._expected_calls[call] += 1
+
+    def expect_no_claim(self, request_id: str) -> None:
+        if call := self._expected.pop(request_id, None):
+            self._expected_calls[call] -= 1
+            if not self._expected_calls[call]:
+                del self._expected_calls[call]
+
+    def may_be_claimed(self, call: bytes) -> bool:
+        """Whether a try has completed, but has neither a receipt nor a verdict, and so may yet be withdrawn."""
+        return call in self._expected_calls and not self._is_claimed(call, "")
 
     def claim(self, claim: CallClaim) -> None:
         if not self._is_claimed(claim.call, claim.request_id):
