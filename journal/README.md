@@ -428,7 +428,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After an engine paused, a chat showed its reasoning as its content](bugs/bug-new-reasoning-shown-as-content.md)
 - [A revoked key worked for a moment after `up` renamed its regions](bugs/bug-new-renamed-regions-revive-a-key.md)
 - [Under `up`, a restarted node kept its old certificates](bugs/bug-new-restarted-nodes-keep-old-certificates.md)
-- [Two nodes that restarted while the store was away never found each other](bugs/bug-new-restarted-nodes-lose-each-other.md)
+- [Two nodes that restarted while the store was away never found each other](bugs/bug-new-restarted-nodes-lose-each-other.md) (**given up for two lone nodes**)
 - [A resume could be sent other tokens than an earlier connection was](bugs/bug-new-resume-from-an-earlier-event.md)
 - [A revocation waited for the tenants that were added with it](bugs/bug-new-revocation-waits-for-new-tenants.md)
 - [A compare-and-swap that had lost was given back over the one that had won](bugs/bug-new-a-lost-swap-was-given-back.md)
@@ -616,10 +616,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Found at 4dbbd817, or while fixing those
 
+- [A cancelled call to a far store node logged an exception](bugs/bug-a-cancelled-store-call-logs-an-exception.md)
 - [A checked resume times out while the store or a trio is away](bugs/bug-a-checked-resume-needs-every-trio.md) (**given up**)
+- [A cell whose only decode pod crawls hides the rest of its region](bugs/bug-a-crawling-cell-hides-its-neighbours.md) (**open**)
 - [The error for a deadline can come late](bugs/bug-a-deadlines-error-comes-late.md) (**given up**)
 - [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
-- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up**)
+- [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up, and open for recoveries**)
 - [A retry count that a gateway passed on made our client resume its previous call](bugs/bug-a-forwarded-retry-count-resumes-the-last-call.md)
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
@@ -630,6 +632,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Metrics count a reply twice if it is fetched again after a restart](bugs/bug-a-refetched-reply-is-counted-twice.md) (**given up**)
 - [A page that was reloaded before its verdicts were appended was decided twice](bugs/bug-a-reloaded-page-is-decided-twice.md)
 - [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
+- [A store that restored itself overlooked backups that an earlier release had made](bugs/bug-a-self-restore-overlooks-earlier-backups.md) (**open for a rollback that leaves no trace**)
 - [A look-up got `503` though the store was sound](bugs/bug-a-slow-store-gives-503.md) (**given up for a store that answers no read in time**)
 - [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**given up for what is left**)
 - [Beside a flood, a light tenant was refused for want of CPU time](bugs/bug-a-stall-gets-a-light-tenant-refused.md)
@@ -642,7 +645,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A23: Some of the store's traffic is not paced](bugs/bug-a23-unpaced-store-traffic.md)
 - [A24: More rented pods than `max_pods` exceeded a link's share](bugs/bug-a24-more-pods-than-quotas.md)
 - [A39: A release that cannot adopt the nodes stops the machine](bugs/bug-a39-the-trial-adopts-no-node.md)
-- [A44: A tenant could get more than its limits](bugs/bug-a44-a-burst-takes-several-buckets.md)
+- [A44: A tenant could get more than its limits](bugs/bug-a44-a-burst-takes-several-buckets.md) (**given up for a burst**)
 - [A45: A stream can outlast its scheduler's drain](bugs/bug-a45-a-stream-outlasts-a-drain.md) (**given up**)
 - [A5: A store node could pass the chart's memory limit](bugs/bug-a5-a-slow-disk-fills-a-store-nodes-memory.md)
 - [A6: A flood of bad input was said to restart a store node](bugs/bug-a6-bad-input-starves-the-store.md)
@@ -653,6 +656,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restarted settler could export no lag](bugs/bug-aged-cluster-never-pages-for-silent-recorders.md)
 - [New weights of an alias moved conversations needlessly](bugs/bug-alias-moves-conversations-needlessly.md)
 - [A seeded, greedy or passed-through reply can fail after its client was away](bugs/bug-an-absent-client-gets-a-mismatch.md) (**given up**)
+- [An append that got no answer let a final answer stop being final](bugs/bug-an-unanswered-append-reopens-a-final-answer.md)
+- [Our client and the front copied an unfinished event for each read](bugs/bug-an-unfinished-event-was-copied-for-each-read.md)
 - [A completion's ending was sent though its record was only in memory](bugs/bug-an-unsaved-completion-was-sent.md)
 - [Anthropic's SDK lost the token ids of a stop sequence](bugs/bug-anthropic-sdk-skips-token-ids.md)
 - [The archive believed one witness, in three places](bugs/bug-archive-believed-one-witness.md)
@@ -701,6 +706,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A dead machine's engine was never replaced](bugs/bug-dead-machines-engine-is-never-replaced.md)
 - [A dead recorder never left its peers' lists](bugs/bug-dead-recorder-stays-listed.md)
 - [A frozen store node raised no alert under `up`](bugs/bug-dead-store-node-raises-no-alert.md)
+- [A power cut could forgive tenants' debts of tokens](bugs/bug-debts-were-not-synced.md)
 - [The default deadline allowed for one choice](bugs/bug-default-deadline-forgets-choices.md)
 - [A deferred request was never billed](bugs/bug-deferred-request-is-never-billed.md)
 - [Deleting a table's `.damaged` file emptied later backups](bugs/bug-deleted-damaged-file-empties-backups.md)
@@ -713,6 +719,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A drain cut an upload](bugs/bug-drain-cuts-an-upload.md)
 - [An idle pod's drain took all of its time](bugs/bug-drain-of-idle-pod-waits-out-its-time.md)
 - [A recorder that left in good order was still waited for](bugs/bug-drained-pod-leaves-its-trio-short.md)
+- [Unfinished TLS handshakes kept their memory after they had made way](bugs/bug-dropped-handshakes-keep-their-memory.md)
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
 - [After a stall, a stream that was left before its first token could not be resumed](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md)
 - [A resume from before the first token reported no cache hit](bugs/bug-early-resume-reports-a-null-hit.md)
@@ -724,6 +731,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Envoy never passed on a resume that took over 0.4 s to send](bugs/bug-envoy-never-passes-a-long-resume.md)
 - [Behind Envoy, a scheduler's death failed our client's calls with short deadlines](bugs/bug-envoys-503-fails-our-clients-call.md)
 - [Many equal tenants got a light one refused](bugs/bug-equal-tenants-get-a-light-one-refused.md)
+- [On a starved scheduler, a stream can get every token and miss its ending](bugs/bug-every-token-but-no-ending.md) (**open**)
 - [An old disk made an expired request `unknown` for good](bugs/bug-expired-request-is-reopened.md)
 - [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)
 - [A failed response had no `response.failed`](bugs/bug-failed-response-never-says-failed.md)
@@ -744,12 +752,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The front's own `response.failed` had no id](bugs/bug-front-fails-a-response-with-no-id.md)
 - [The front failed calls that it could repeat](bugs/bug-front-fails-calls-that-it-could-repeat.md)
 - [The front gave up on a slow upload](bugs/bug-front-gives-up-on-a-slow-upload.md)
+- [The front gave up every connection that took over 1.2 s](bugs/bug-front-gives-up-slow-handshakes.md)
 - [The front had a call with several prompts billed twice](bugs/bug-front-has-a-batch-billed-twice.md)
 - [The front was silent while it looked for a scheduler](bugs/bug-front-is-silent-while-it-looks-for-a-scheduler.md)
 - [The front ended streams late while it connected to a silent machine](bugs/bug-front-overruns-deadlines-while-it-connects.md)
 - [Frozen schedulers elsewhere broke sound streams](bugs/bug-frozen-cell-breaks-sound-streams.md)
 - [A full archive never uploaded after a restart](bugs/bug-full-archive-never-uploads-after-a-restart.md)
 - [On a full uplink, the front failed calls that completed without it](bugs/bug-full-uplink-fails-calls-at-the-front.md)
+- [On part of a core, a tenant's share of the CPU was no limit](bugs/bug-half-a-core-was-no-limit.md)
 - [A trio that was half retired blocked verdicts](bugs/bug-half-retired-trio-blocks-verdicts.md)
 - [Hang-ups from before a restore waited six hours](bugs/bug-hang-ups-before-a-restore-wait-unseen.md)
 - [Alerts paged for what the fleet does not have](bugs/bug-healthy-fleet-pages-for-a-controller.md)
@@ -862,7 +872,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`up` did not migrate old disks that were restored](bugs/bug-restored-old-disks-are-not-migrated.md)
 - [A resume without its call key had the call billed twice](bugs/bug-resume-forgets-its-call-key.md)
 - [The resume of a removed model's stream never ended](bugs/bug-resume-of-a-removed-model-never-ends.md)
-- [A resume kept returning to a cut-off region that lacked its model](bugs/bug-resume-returns-to-a-region-without-its-model.md) (**open**)
+- [A resume kept returning to a cut-off region that lacked its model](bugs/bug-resume-returns-to-a-region-without-its-model.md) (**given up for a client with only a balancer's URL**)
 - [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
 - [A resume stays on a crawling prefill pod until its deadline](bugs/bug-resume-stays-on-a-crawling-prefill-pod.md) (**open**)
 - [A request whose resume had failed stayed unknown](bugs/bug-resumed-and-failed-request-stays-unknown.md)
@@ -913,6 +923,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The audits of tenants and doors fail on a crowded machine](bugs/bug-the-audits-of-tenants-and-doors-fail.md) (**open**)
 - [The client could give up before a scheduler would (A37)](bugs/bug-the-client-gives-up-before-a-scheduler-would.md)
 - [Behind a TCP balancer, the front stayed at a frozen scheduler](bugs/bug-the-front-waits-behind-a-balancer.md)
+- [A rollout seemed to refuse requests beside sound pods, and to lose pods](bugs/bug-the-models-scenario-seems-to-lack-pods.md) (**not a bug**)
 - [A limit of `90.000` was 90](bugs/bug-thousands-point-cuts-tenants-limit.md)
 - [Tokens were billed to a client that had hung up during a pause](bugs/bug-tokens-after-a-hang-up-in-a-pause-are-billed.md)
 - [Clients did not recognise our error for a long prompt](bugs/bug-too-long-prompt-is-not-recognised.md)
@@ -922,6 +933,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`truncate_prompt_tokens: -1` cut a prompt that fitted](bugs/bug-truncation-cuts-a-prompt-that-fits.md)
 - [Two agents of one CPU engine killed it](bugs/bug-two-agents-kill-a-cpu-engine.md)
 - [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**given up**)
+- [In a handover, a request on both processes took its tenant past `max_streams`](bugs/bug-two-resumes-at-one-port-pass-max-streams.md) (**open for a paused process**)
 - [Under uvloop, one unanswered name held up our client's other calls](bugs/bug-unanswered-name-stops-our-client-on-uvloop.md)
 - [Tries that never complete are each billed](bugs/bug-unfinished-tries-are-each-billed.md) (**not a bug**)
 - [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)

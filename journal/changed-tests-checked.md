@@ -466,3 +466,14 @@ Models that had written none of these changes read them. They found the others a
 | The test of ranks in virtual time, for T20 | **Not as strict** as the one on vLLM was, since its ranks have one speed |
 
 Nobody else read the dating of a trimmed log in `upheavals.py`, or the count of hits in `tests/real/test_vllm_requests.py`.
+
+## The changes since e35dca9a
+
+A model that had written none of these changes read them. Tests that were only added are left out.
+
+| Change | Verdict |
+|---|---|
+| Four tests of look-ups without the store, in `test_outcomes.py`, `test_true_outcomes.py` and `test_lookups.py`, demand `503` for an ended request that cannot be resumed | As strict about truth, since each now allows one status code. **Looser about answering:** they demanded a `200`, two of them with every field of the final answer, and now compare only `last_known`. That is [the cost of a fix](bugs/bug-an-unanswered-append-reopens-a-final-answer.md), and widens W7 |
+| `test_bills.py` and `records/rig.py` lose `stored_nearby_ms` | As strict. The field went with its code |
+| `test_merging.py` waits for a backup in three more cases | Stricter. The old case keeps its steps and assertions |
+| `protocol/schema.txt` gains `FactsStranded` | As strict. No earlier message changed |

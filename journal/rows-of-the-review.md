@@ -59,9 +59,9 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | W2 | given up | It is [K7](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). |
 | W3 | given up | It is [K12](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | W4 | restored | A key fails once `revoke` has succeeded, also during a hand-over ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
-| W5 | given up | The caveats of 5% and of several tenants are gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| W5 | open | The caveats of 5% and of several tenants are gone, and the rest is K15 ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | W6 | open | It is [K5](bugs/bug-totals-stand-still-in-silence.md). |
-| W7 | cost | A look-up without the store gets `503` where an answer [could contradict a final one](recording-first.md). |
+| W7 | cost | A look-up without the store gets `503` where an answer [could contradict a final one](recording-first.md), which now covers [every request that has ended](bugs/bug-an-unanswered-append-reopens-a-final-answer.md). |
 | W8 | restored | It was K14. |
 | W9 | given up | It is [K11](bugs/bug-new-a-lost-verdict-is-billed-again.md). |
 | W10 | cost | [The first try to complete is billed again](choosing-the-billed-try.md); the caps keep one key from buying free samples. |
@@ -125,7 +125,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K1 | given up | No answer shows a change as small as rounding, so an engine whose files cannot be read stays [unproven](what-proves-an-engine.md). |
 | K2 | given up | No route shows an engine's flags, so one whose process cannot be seen stays [unproven](bugs/bug-engine-with-other-parsers-serves.md). |
 | K3 | fixed | A cold store whose disks are of two histories waits for an operator ([journal](bugs/bug-new-a-later-backup-outvoted-the-store.md)). |
-| K4 | open | Nothing can leave a region that is cut off, which is given up, and [some of its records then wait for the store](bugs/bug-new-a-regions-disks-take-both-copies.md), for which a fix is left to try. |
+| K4 | given up | The whole backlog now leaves once the partition heals, but [nothing can leave a region while it is cut off](bugs/bug-new-a-regions-disks-take-both-copies.md). |
 | K5 | open | [Totals say how far they have counted, and catch up exactly](bugs/bug-totals-stand-still-in-silence.md); whether they keep up at full size takes a fleet that we cannot run. |
 | K6 | given up | A completion is withdrawn or in doubt if its ending was not written, but [a crash can always fall between the two](bugs/bug-new-completed-without-an-ending.md). |
 | K7 | given up | Every accepted request has a record, but [a crash leaves up to 10 s of tokens unbilled](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). |
@@ -136,7 +136,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K12 | given up | [A hang-up and a lost resume leave the same records](bugs/bug-two-lost-disks-leave-outcomes-unknown.md). |
 | K13 | no bug | [A tenant could otherwise stream and hang up for free](bugs/bug-unfinished-tries-are-each-billed.md). |
 | K14 | fixed | A cut-off agent keeps its claim, and [a frozen one claims afresh](bugs/bug-cut-off-agent-loses-its-claim.md). |
-| K15 | given up | Many flooding tenants now leave room for a light one, but replies of unknown length can grow into it, and reserving all of `max_tokens` refused 182 of 200 ordinary chats ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
+| K15 | open | Many flooding tenants now leave room for a light one. Replies of unknown length can grow into it, which is given up, since reserving all of `max_tokens` refused 182 of 200 ordinary chats. A flood's recoveries take it too, and no fix for that has been tried ([journal](bugs/bug-a-flood-keeps-its-streams.md)). |
 | K16 | fixed | Every process at a port confirms a revocation ([journal](bugs/bug-k16-revoked-key-during-a-hand-over.md)). |
 | K17 | fixed | Among several tenants, rendering takes as long as unseen text would. |
 | K18 | given up | A lone engine renders on [one thread](bugs/bug-x3-one-tokenize-stalls-every-engine.md). |
@@ -158,7 +158,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | K34 | fixed | Nodes outlive a new store's other models, and refuse peers that have them ([journal](bugs/bug-new-publish-stopped-every-scheduler.md)). |
 | K35 | given up | A lost `start` and none look alike, and each other choice leaks a machine or ends a serving pod ([bug](bugs/bug-new-a-restored-store-starts-a-pod-twice.md)). |
 | K36 | fixed | Each start claims its incarnation in the store ([journal](bugs/bug-new-a-fast-clock-evicts-a-replacement.md)). |
-| K37 | open | Two lone nodes have no address for each other, which has no fix, and a third node does not yet introduce them ([journal](bugs/bug-new-restarted-nodes-lose-each-other.md)). |
+| K37 | given up | A third node now introduces two that have moved. Two lone nodes have no address for each other, which has no fix ([journal](bugs/bug-new-restarted-nodes-lose-each-other.md)). |
 | K38 | given up | A proxy that can only close hides a break, and our files refuse such a caller ([bug](bugs/bug-h1-two-proxies-end-a-stream-cleanly.md)). |
 | K39 | fixed | In our Envoy file a TCP proxy keeps the client's socket ([bug](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md)). |
 | K40 | given up | Our nginx file passes over a frozen scheduler, and our client leaves one behind a proxy that it knows, but otherwise a freeze looks like an answer that is held back ([bug](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)). |
@@ -216,7 +216,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | A41 | given up | [Both versions that read the log overloaded the store](bugs/bug-a-refetched-reply-is-counted-twice.md). |
 | A42 | fixed | [A resume reports the hit that is billed](bugs/bug-early-resume-reports-a-null-hit.md), or `null` while that is not known. |
 | A43 | fixed | [Totals could stand still with no sign](bugs/bug-totals-stand-still-in-silence.md). |
-| A44 | given up | Debts now outlast a restart and limits cover an interim, but no count is exact through a partition, and a burst still has the 3 s that P114 allows ([bug](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
+| A44 | given up | Debts now outlast a restart and limits cover an interim. Of three prototypes for a burst, two refused tenants that had tokens, and the third held only while nothing failed and made requests wait in a partition ([bug](bugs/bug-a44-a-burst-takes-several-buckets.md)). |
 | A45 | given up | A connection cannot outlive a process that was told to stop ([journal](bugs/bug-a45-a-stream-outlasts-a-drain.md)). |
 
 ## Bugs that were found by reading

@@ -1,6 +1,6 @@
 # A store that restored itself overlooked backups that an earlier release had made
 
-**Status:** fixed
+**Status:** fixed, but open for a rollback that leaves no trace on any disk
 
 **Found by:** a model that reviewed the fix of [L18](bug-l18-teacher-rolled-back.md)
 
