@@ -626,6 +626,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
+- [A lost receipt had a call billed twice](bugs/bug-a-lost-receipt-bills-a-call-twice.md) (**open**)
 - [A metric of requests fell short of the clients' count](bugs/bug-a-metric-falls-short.md) (**no bug**)
 - [A record seemed to name a decode pod that was down](bugs/bug-a-named-pod-was-down.md) (**no bug**)
 - [A reply on a path with long gaps was resumed for ever](bugs/bug-a-path-with-gaps-is-resumed-for-ever.md)
@@ -828,6 +829,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A paused or lost aggregator refilled token buckets](bugs/bug-paused-scheduler-refills-token-limits.md)
 - [A settler that woke counted verdicts twice in its metrics](bugs/bug-paused-settler-counts-verdicts-twice.md)
 - [A sampled passthrough on a CPU engine dies with one of its two agents](bugs/bug-plain-chat-dies-with-one-of-two-agents.md) (**given up**)
+- [A plain chat kills the CPU engines of a model with Mamba layers](bugs/bug-plain-chat-kills-hybrid-engines.md) (**open**)
 - [A chat with no tools skipped the engine's tool parser](bugs/bug-plain-chat-skips-the-tool-parser.md)
 - [Pods took keys that a command had revoked](bugs/bug-pod-doors-take-revoked-keys.md)
 - [Streams timed out after a preemption on crowded cores](bugs/bug-preempted-streams-time-out-on-crowded-cores.md)
@@ -886,12 +888,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
+- [A rollback can bill a repeated call twice](bugs/bug-rollback-forgets-a-calls-first-try.md) (**open**)
 - [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**given up**)
 - [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**given up if only**)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
 - [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)
 - [A pod that could not start kept its GPU after its model was rolled back](bugs/bug-rolled-back-models-pod-keeps-its-gpu.md)
+- [A running request says that it is waived](bugs/bug-running-request-says-waived.md) (**open**)
 - [A restarted scheduler could not resume a removed model's stream](bugs/bug-scheduler-restart-ends-stream-of-removed-model.md)
 - [A schema that refers to itself was refused](bugs/bug-schema-that-refers-to-itself-is-refused.md)
 - [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)
