@@ -626,13 +626,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
-- [A lost receipt had a call billed twice](bugs/bug-a-lost-receipt-bills-a-call-twice.md) (**open**)
+- [A lost receipt had a call billed twice](bugs/bug-a-lost-receipt-bills-a-call-twice.md) (**given up for which of two completed tries is billed**)
 - [A metric of requests fell short of the clients' count](bugs/bug-a-metric-falls-short.md) (**no bug**)
 - [A record seemed to name a decode pod that was down](bugs/bug-a-named-pod-was-down.md) (**no bug**)
 - [A reply on a path with long gaps was resumed for ever](bugs/bug-a-path-with-gaps-is-resumed-for-ever.md)
+- [A record was in doubt though no fact was lost](bugs/bug-a-record-is-in-doubt-with-no-fact-lost.md) (**not a bug**)
 - [Metrics count a reply twice if it is fetched again after a restart](bugs/bug-a-refetched-reply-is-counted-twice.md) (**given up**)
 - [A page that was reloaded before its verdicts were appended was decided twice](bugs/bug-a-reloaded-page-is-decided-twice.md)
 - [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
+- [A running request was called waived](bugs/bug-a-running-request-says-waived.md)
 - [A store that restored itself overlooked backups that an earlier release had made](bugs/bug-a-self-restore-overlooks-earlier-backups.md) (**open for a rollback that leaves no trace**)
 - [A look-up got `503` though the store was sound](bugs/bug-a-slow-store-gives-503.md) (**given up for a store that answers no read in time**)
 - [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**given up for what is left**)
@@ -889,13 +891,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
 - [A rollback can bill a repeated call twice](bugs/bug-rollback-forgets-a-calls-first-try.md) (**open**)
-- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**given up**)
+- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**given up, and open for a double bill**)
 - [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**given up if only**)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
 - [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)
 - [A pod that could not start kept its GPU after its model was rolled back](bugs/bug-rolled-back-models-pod-keeps-its-gpu.md)
-- [A running request says that it is waived](bugs/bug-running-request-says-waived.md) (**open**)
 - [A restarted scheduler could not resume a removed model's stream](bugs/bug-scheduler-restart-ends-stream-of-removed-model.md)
 - [A schema that refers to itself was refused](bugs/bug-schema-that-refers-to-itself-is-refused.md)
 - [The scrub never reached most files](bugs/bug-scrub-never-reaches-most-files.md)

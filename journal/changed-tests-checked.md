@@ -477,3 +477,4 @@ A model that had written none of these changes read them. Tests that were only a
 | `test_bills.py` and `records/rig.py` lose `stored_nearby_ms` | As strict. The field went with its code |
 | `test_merging.py` waits for a backup in three more cases | Stricter. The old case keeps its steps and assertions |
 | `protocol/schema.txt` gains `FactsStranded` | As strict. No earlier message changed |
+| A new test in `test_lookups.py` demands doubt after a resume got `resume_mismatch` | No checker changed, and the campaign still fails seed 230006027. But `docs/api.md` **widened** the meaning of `usage_in_doubt` as that case was [judged no bug](bugs/bug-a-record-is-in-doubt-with-no-fact-lost.md) |
