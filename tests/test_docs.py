@@ -155,9 +155,20 @@ def test_all_that_the_docs_name_exists(check: Callable[[Path], Iterator[str]], p
     assert not problems, "\n".join(problems)
 
 
-def test_the_readme_names_every_known_issue_in_order() -> None:
-    listed = re.findall(r"^### (.*)", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
-    assert listed == re.findall(r"- \[(.*)\]\(docs/known-issues.md#", (ROOT / "README.md").read_text())
+def test_the_readme_names_the_gravest_known_issues_and_counts_the_rest() -> None:
+    gravest, others = list[str](), list[str]()
+    for section in (ROOT / "docs/known-issues.md").read_text().split("\n## ")[1:]:
+        is_grave = section.startswith(("Can give a wrong", "Can lose data"))
+        (gravest if is_grave else others).extend(re.findall(r"^### (.*)", section, re.MULTILINE))
+    readme = (ROOT / "README.md").read_text()
+    assert gravest == re.findall(r"- \[(.*)\]\(docs/known-issues.md#", readme)
+    assert f"[{len(others)} other bugs](docs/known-issues.md)" in readme
+
+
+def test_each_limit_has_its_reason_and_its_test() -> None:
+    limits = re.findall(r"^- .*", (ROOT / "docs/limits.md").read_text(), re.MULTILINE)
+    assert limits
+    assert [limit for limit in limits if "*Why:*" not in limit or "[test](" not in limit] == []
 
 
 def test_each_kind_of_mistake_is_found(tmp_path: Path) -> None:
