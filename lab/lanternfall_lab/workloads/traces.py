@@ -1,6 +1,8 @@
 """Recorded traffic and events: Mooncake's JSONL, Azure's CSV, and our own events files."""
 
+import math
 import re
+from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -28,7 +30,8 @@ from lanternfall_lab.workloads.scenario import (
     with_equal_tenants,
 )
 
-_BLOCK_TOKENS = 512
+_BLOCK_TOKENS = 512  # For each of a line's `hash_ids`, unless the trace shows another size.
+_OPENING_TOKENS = 1024  # Many conversations share a system prompt. Few share this much.
 _LONGEST_LEAD_MS = 3_600_000  # A trace that starts later holds clock times, or was cut from a longer one.
 _UNNAMED_TENANT = "default"
 _AZURE_HEADER = "TIMESTAMP,ContextTokens,GeneratedTokens"
@@ -61,16 +64,16 @@ def replay(
     arrivals, truncated = [], 0
     names = FieldNames(_Line.__struct_fields__, _AZURE_ALIASES)
     lines = _read_trace(path, names)
+    block_tokens, remarks = _block_size(lines)
+    opening_ids = max(_OPENING_TOKENS // block_tokens, 1)
     first_ms = min((line.timestamp for _, line in lines), default=0)
     origin_ms = first_ms if first_ms > _LONGEST_LEAD_MS else 0
     for number, (place, line) in enumerate(lines):
         with _naming(place):
             _check_in_fleet("region", line.region, regions, fleet)
             _check_in_fleet("model", line.model, fleet.model_named, fleet)
-        # Many conversations share a first block, the system prompt. Few share two.
-        session = (
-            line.session_id if line.session_id is not None else tuple(line.hash_ids[:2]) or (number, None)
-        )
+        opening = tuple(line.hash_ids[:opening_ids]) or (number, None)
+        session = opening if line.session_id is None else line.session_id
         home = homes.setdefault(session, line.region or (rng.choice(regions) if spread else regions[0]))
         reply_tokens = min(max(line.output_length, 1), DEFAULT_CONTEXT_TOKENS - _BLOCK_TOKENS)
         prompt_tokens = min(line.input_length, DEFAULT_CONTEXT_TOKENS - reply_tokens)
@@ -81,7 +84,7 @@ def replay(
             tenant=tenants.setdefault(label, f"tenant-{len(tenants)}"),
             tenant_label=label,
             context=(),
-            message=_blocks(line.hash_ids, prompt_tokens, rng),
+            message=_blocks(line.hash_ids, block_tokens, prompt_tokens, rng),
             reply_tokens=reply_tokens,
             flex=line.service_tier == "flex",
             deadline_s=line.deadline_ms / 1000 if line.deadline_ms else default_deadline_s(reply_tokens),
@@ -104,7 +107,8 @@ def replay(
                 yield arrival
 
     duration_s = max(arrivals[-1].at_s, 1.0)
-    ignored = ", ".join(f"`{name}`" for name in names.unknown if name)
+    if ignored := ", ".join(f"`{name}`" for name in names.unknown if name):
+        remarks.append(f"these fields mean nothing here, and are ignored: {ignored}")
     return Scenario(
         with_equal_tenants(fleet, tenants.values()),
         duration_s,
@@ -112,7 +116,7 @@ def replay(
         tenants=list(tenants.values()),
         truncated=truncated,
         exact=True,
-        notices=[f"{path}: these fields mean nothing here, and are ignored: {ignored}"] if ignored else [],
+        notices=[f"{path}: {remark}" for remark in remarks],
     )
 
 
@@ -144,12 +148,40 @@ def _check_in_fleet(field: str, name: str | None, known: Collection[str], fleet:
         raise ValueError(f"`{field}` {name!r} is not in fleet {fleet.name}, which has {', '.join(known)}")
 
 
-def _blocks(hash_ids: list[int], tokens: int, rng: Random) -> Text:
+def _block_size(lines: list[tuple[str, _Line]]) -> tuple[int, list[str]]:
+    """Returns the tokens that each id stands for, and what to tell the user of that.
+
+    A size fits a line that has an id for each whole block, and perhaps one for the rest.
+    """
+    hashed = [(place, line.input_length, line.hash_ids) for place, line in lines if line.hash_ids]
+    least = max((tokens // (len(ids) + 1) + 1 for _, tokens, ids in hashed), default=1)
+    most = min(((tokens - 1) // (len(ids) - 1) for _, tokens, ids in hashed if len(ids) > 1), default=2**62)
+    fitting = range(least, most + 1)
+    if _BLOCK_TOKENS in fitting:
+        return _BLOCK_TOKENS, []
+    likely = [2**bits for bits in range(most.bit_length()) if 2**bits in fitting] or fitting
+    if len(likely) == 1:
+        return likely[0], [f"each of its `hash_ids` is read as {likely[0]:,} tokens, to fit `input_length`"]
+    # Ids beyond a prompt's end are dropped. That is harmless only if it shares no prefix, whatever their size.
+    openings = Counter(ids[0] for _, _, ids in hashed)
+    for place, tokens, ids in hashed:
+        if len(ids) > math.ceil(tokens / _BLOCK_TOKENS) and openings[ids[0]] > 1:
+            raise InputError(
+                f"{place}: {len(ids):,} `hash_ids` are too many for {tokens:,} tokens in blocks of "
+                f"{_BLOCK_TOKENS}, and {'several other sizes fit' if fitting else 'no other size fits'} "
+                "every line. Give one id for each block, with one size throughout"
+            )
+    short = sum(len(ids) < tokens // _BLOCK_TOKENS for _, tokens, ids in hashed)
+    remark = f"`hash_ids` of {_BLOCK_TOKENS} tokens each cover only the start of {short:,} of its prompts"
+    return _BLOCK_TOKENS, [remark] if short else []
+
+
+def _blocks(hash_ids: list[int], block_tokens: int, tokens: int, rng: Random) -> Text:
     """Whatever the ids do not cover is unlike any other prompt."""
     passages = []
-    for n, start in enumerate(range(0, tokens, _BLOCK_TOKENS)):
+    for n, start in enumerate(range(0, tokens, block_tokens)):
         key = mix(hash_ids[n] + 1 & MASK) >> 64 - KEY_BITS if n < len(hash_ids) else rng.getrandbits(KEY_BITS)
-        passages.append((key, min(_BLOCK_TOKENS, tokens - start)))
+        passages.append((key, min(block_tokens, tokens - start)))
     return tuple(passages)
 
 

@@ -7,6 +7,7 @@ from lanternfall_lab.workloads.chat import Rates
 from lanternfall_lab.workloads.scenario import Setting
 
 _SLOWEST_GBPS, _FASTEST_GBPS = 1.0, 20.0
+_LEAST_SHARE = 0.7  # Assumed: how low a link outside that range falls, as a share of its declared rate.
 _STEP_S = 10.0
 _STEP_SIGMA = 0.25  # Assumed: the link measurements that we have are single points in time.
 
@@ -24,16 +25,23 @@ def skewed_rates(setting: Setting, requests_per_s: float) -> Rates:
 
 
 def wandering_links(setting: Setting) -> list[Event]:
-    """Each link's capacity takes a random walk in its logarithm, reflected at 1 and 20 Gb/s."""
+    """Each link's capacity takes a random walk in its logarithm, reflected at 1 and 20 Gb/s.
+
+    That is the range of the links between public clouds. A link that the fleet declares to be faster or slower is
+    of another kind, and stays near its declared rate.
+    """
     events: list[Event] = []
     for link in setting.fleet.links:
         rng = setting.rng("link", link.source, link.target)
-        gbps = min(max(link.emulated_gbps or link.reserved_gbps, _SLOWEST_GBPS), _FASTEST_GBPS)
+        gbps = link.emulated_gbps or link.reserved_gbps
+        is_public = _SLOWEST_GBPS <= gbps <= _FASTEST_GBPS
+        slowest, fastest = (_SLOWEST_GBPS, _FASTEST_GBPS) if is_public else (_LEAST_SHARE * gbps, gbps)
         at_s = 0.0
         events.append(SetLink(source=link.source, target=link.target, gbps=gbps))
         while (at_s := at_s + rng.uniform(0.5, 1.5) * _STEP_S) < setting.duration_s:
             gbps *= math.exp(rng.gauss(0, _STEP_SIGMA))
-            gbps = max(gbps, _SLOWEST_GBPS**2 / gbps)
-            gbps = min(gbps, _FASTEST_GBPS**2 / gbps)
-            events.append(SetLink(at_s=at_s, source=link.source, target=link.target, gbps=round(gbps, 2)))
+            while not slowest <= gbps <= fastest:
+                gbps = (slowest if gbps < slowest else fastest) ** 2 / gbps
+            rounded = round(gbps, 2 if is_public else 6)
+            events.append(SetLink(at_s=at_s, source=link.source, target=link.target, gbps=rounded))
     return sorted(events, key=lambda event: event.at_s)

@@ -1,5 +1,6 @@
 import gzip
 import json
+import math
 from collections import Counter
 
 import pytest
@@ -34,6 +35,39 @@ def test_equal_leading_ids_give_an_equal_prefix_and_no_more(replay):
     one, other = (composer.prompt(call) for call in filter(None, composer.calls(arrivals)))
     assert len(one) == len(other) == 4 * 1100
     assert one[: 4 * 1024] == other[: 4 * 1024] and one[: 4 * 1032] != other[: 4 * 1032]
+
+
+@pytest.mark.parametrize("count", [math.ceil, math.floor], ids=["an id for the rest", "whole blocks only"])
+@pytest.mark.parametrize("block", [1, 16, 48, 64, 256, 512, 2048])
+def test_the_size_of_a_block_is_read_from_the_number_of_ids(replay, block, count):
+    shared = 6144
+    scenario, arrivals = replay(
+        *(
+            {
+                "input_length": tokens,
+                "hash_ids": [n + tokens * (n * block >= shared) for n in range(count(tokens / block))],
+            }
+            for tokens in (9001, 20_011)
+        )
+    )
+    composer = Composer(STAND_IN, exact=True)
+    one, other = (composer.prompt(call) for call in filter(None, composer.calls(arrivals)))
+    assert (len(one), len(other)) == (4 * 9001, 4 * 20_011)
+    assert one[: 4 * shared] == other[: 4 * shared] and one[: 4 * shared + 32] != other[: 4 * shared + 32]
+    assert [f"read as {block:,} tokens" in notice for notice in scenario.notices] == [True] * (block != 512)
+
+
+def test_conversations_with_small_blocks_and_one_system_prompt_spread_over_regions(replay):
+    lines = ({"input_length": 2048, "hash_ids": [*range(8), *[n] * 24]} for n in range(30))
+    assert len({arrival.region for arrival in replay(*lines)[1]}) == 3
+
+
+def test_blocks_of_no_one_size_are_refused_and_too_few_ids_are_remarked_on(replay):
+    with pytest.raises(InputError, match=r"line 2: 18 `hash_ids` are too many.*no other size"):
+        replay({}, {"hash_ids": [*range(1, 19)]})
+    with pytest.raises(InputError, match=r"line 1: 2 `hash_ids` are too many.*several other sizes"):
+        replay(*[{"input_length": 40, "hash_ids": [1, 2]}] * 2)
+    assert "only the start of 1 of" in replay({}, {"input_length": 9000})[0].notices[0]
 
 
 def test_optional_fields_are_obeyed(replay):

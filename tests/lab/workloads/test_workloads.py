@@ -3,9 +3,11 @@ from itertools import islice, pairwise
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
+from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.reference import reply
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.studies.census import take_census
@@ -35,6 +37,14 @@ def test_peak_is_steady_from_its_first_seconds():
     census = take_census(peak(scale=0.2, seconds=20))
     assert census.requests_per_s == pytest.approx(5000, rel=0.1)
     assert census.mean_prompt_tokens == pytest.approx(6000, rel=0.04)
+
+
+@pytest.mark.parametrize("declared_gbps", [0.004, 100])
+def test_a_link_unlike_those_of_public_clouds_stays_near_its_declared_rate(declared_gbps):
+    fleet = load_fleet("small-kv", 0.025)
+    fleet = replace(fleet, links=tuple(replace(link, emulated_gbps=declared_gbps) for link in fleet.links))
+    shares = [event.gbps / declared_gbps for event in prepare(Options(seconds=600), fleet).events]
+    assert 0.7 <= round(min(shares), 3) < 0.75 and max(shares) == 1
 
 
 def test_links_wander_within_their_range():
