@@ -104,11 +104,11 @@ def calling(arguments):
 
 
 @pytest.mark.parametrize("place", PLACES.values(), ids=PLACES)
-@pytest.mark.parametrize("has_real_engines", [False, True])
-def test_json_that_a_template_would_indent_to_many_times_its_size_is_refused(place, has_real_engines):
+@pytest.mark.parametrize("samples", [False, True])
+def test_json_that_a_template_would_indent_to_many_times_its_size_is_refused(place, samples):
     def read(value):
         body = json.dumps(place(value)).encode()
-        return read_options(read_fields(body), len(body), has_real_engines=has_real_engines)
+        return read_options(read_fields(body), len(body), samples=samples)
 
     schema = {"enum": list(range(1000))}
     for _ in range(10):

@@ -124,7 +124,7 @@ async def test_a_loosely_typed_value_is_read(site, fields):
 @pytest.mark.parametrize("value", ["nan", "inf"])
 def test_a_string_cannot_give_an_engine_a_number_that_json_lacks(value):
     with pytest.raises(ApiError):
-        read_options(BODY | {"presence_penalty": value}, 1000, has_real_engines=True)
+        read_options(BODY | {"presence_penalty": value}, 1000, samples=True)
 
 
 OUTSIDE = {"$ref": "urn:other#/a"}
@@ -145,4 +145,4 @@ OUTSIDE = {"$ref": "urn:other#/a"}
 def test_a_schema_may_refer_only_to_itself(schema, is_taken):
     form = {"type": "json_schema", "json_schema": {"name": "order", "schema": schema}}
     with nullcontext() if is_taken else pytest.raises(ApiError):
-        assert read_options(BODY | {"response_format": form}, 1000, has_real_engines=True).needs_relay
+        assert read_options(BODY | {"response_format": form}, 1000, samples=True).needs_relay

@@ -7,12 +7,13 @@ from lanternfall.native.events import digest_of
 from lanternfall.protocol.reply import Ending
 from lanternfall.protocol.request import Request, Resume
 from lanternfall.protocol.tokens import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
+from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.streams.recovery import RecoveryRules
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Running, Stream
 
 ATTEMPT = 7 << 32
-POOL = SimpleNamespace(late=0, rules=RecoveryRules())
+POOL = SimpleNamespace(late=0, rules=RecoveryRules("lanternfall", ServedModels()))
 
 
 def packed(tokens):

@@ -134,7 +134,7 @@ class Preprocessor:
         self._models = models
         self._id_signer = id_signer
         self._wall_s = wall_s
-        self._has_real_engines = config.fleet.has_real_engines
+        self._any_model_samples = any(model.abilities.samples for model in config.fleet.model_named.values())
         self._hasher = PrefixHasher(config.secret)
         self._pages = Pages(scheduler=scheduler)
 
@@ -180,18 +180,17 @@ class Preprocessor:
         fields, echo, may_join, wants_least_effort = (
             dialect.translate(fields) if dialect else Translation(fields)
         )
-        options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
+        options = read_options(fields, len(http.body), samples=self._any_model_samples)
         model = model or self._model_for(http, options, account)
+        samples = model.spec.abilities.samples
         for_model: Fields = {}
         habits = model.template.habits
         if may_join and not habits.takes_later_system_messages:
             for_model["messages"] = with_system_messages_joined(fields["messages"])
         if wants_least_effort and habits.least_effort != options.reasoning_effort:
             for_model["reasoning_effort"] = habits.least_effort
-        if for_model:
-            options = read_options(
-                fields | for_model, len(http.body), has_real_engines=self._has_real_engines
-            )
+        if for_model or samples != self._any_model_samples:
+            options = read_options(fields | for_model, len(http.body), samples=samples)
         return options, model, echo, habits if may_join or wants_least_effort else None
 
     def _most_to_tokenize(self, model: ApiModel) -> int:
@@ -240,10 +239,9 @@ class Preprocessor:
         cut_to_tokens = cut_to_tokens_in(http.headers.get(b"last-event-id", b"")) if is_cut_to_fit else 0
         tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
         terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
-        terms = terms_of(
-            relays := self._has_real_engines and self._models.engines_spell_otherwise(model, chat)
-        )
-        if resumed and self._has_real_engines and not self._is_signed_over(terms, http, account):
+        renders = model.spec.abilities.renders_chats
+        terms = terms_of(relays := renders and self._models.engines_spell_otherwise(model, chat))
+        if resumed and renders and not self._is_signed_over(terms, http, account):
             terms = terms_of(not relays)  # Its first scheduler may have heard more of the engines, or less.
         prompt_tokens = len(tokens) // TOKEN_BYTES
         room_tokens = self._models.window_tokens(model) - prompt_tokens
@@ -296,7 +294,6 @@ class Preprocessor:
             call_seed=call_seed,
             adapter=model.adapter,
             model=model.spec.name,
-            recovery=model.spec.recovery,
             identity=resume_token.stem.identity if resume_token else 0,
             window_tokens=resume_token.stem.window_tokens if resume_token else 0,
             has_stops=bool(options.stops) and not terms.passthrough,
@@ -353,9 +350,10 @@ class Preprocessor:
         max_tokens = self._token_limit(model, options, len(tokens) // TOKEN_BYTES, chat, is_resume)
         if rendered and rendered.max_tokens:
             max_tokens = min(max_tokens, rendered.max_tokens)
-        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
+        samples = model.spec.abilities.samples
+        ignore_eos = options.ignore_eos if samples else _ignores_eos(options, max_tokens)
         sampling, passthrough, is_hidden = None, None, False
-        if self._has_real_engines:
+        if samples:
             parses_reasoning = model.spec.engines_parse_reasoning or bool(
                 rendered and rendered.parses_reasoning
             )
@@ -374,9 +372,7 @@ class Preprocessor:
             sampling,
         )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        return _ReplyTerms(
-            max_tokens, ignore_eos, self._has_real_engines, passthrough, fingerprint, is_hidden
-        )
+        return _ReplyTerms(max_tokens, ignore_eos, samples, passthrough, fingerprint, is_hidden)
 
     def _resume_from(
         self, token: ResumeToken, http: HttpRequest, options: RequestOptions, model: ApiModel, arrived_ms: int
@@ -405,7 +401,7 @@ class Preprocessor:
         An engine prints today's date, but what else it says of a prompt holds for yesterday's too.
         """
         said = [rendered or RenderedPrompt(b"")]
-        if self._has_real_engines and not rendered:
+        if model.spec.abilities.renders_chats and not rendered:
             said.append(RenderedPrompt(b"", parses_reasoning=True))
         clocks: list[Moment] = [arrived_s, *model.template.clocks_elsewhere(arrived_s)]
         for clock in clocks:
@@ -452,7 +448,7 @@ class Preprocessor:
     ) -> int:
         """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
         field = "messages" if chat else "prompt"
-        if not self._has_real_engines:
+        if not model.spec.abilities.reports_limits:
             return _max_tokens(options, prompt_tokens, field, model.spec.window_tokens)
         asked = options.max_completion_tokens or options.max_tokens
         window_tokens = model.spec.window_tokens if is_resume else self._models.window_tokens(model)

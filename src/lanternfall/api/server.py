@@ -151,7 +151,7 @@ class ApiServer:
         outcome_route = outcomes.OutcomeRoute(services, self._task_pool, self.streams.running)
         self._rendering = (
             EngineRendering(scheduler, self._preprocessor, self._task_pool)
-            if fleet.has_real_engines
+            if any(model.abilities.renders_chats for model in fleet.model_named.values())
             else None
         )
         self._rendered_metrics, self._rendered_s = b"", float("-inf")

@@ -11,6 +11,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
+from lanternfall.config.abilities import REAL, SIMULATED
 from lanternfall.config.aliases import Split
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
 from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Sha256, Size, Url
@@ -22,7 +23,6 @@ from lanternfall.config.models import (
     Lineage,
     Model,
     ModelSpec,
-    Recovery,
     first_deal,
     salt_of,
 )
@@ -35,7 +35,6 @@ from lanternfall.config.tenants import Tenant
 BYTES_PER_S_PER_GBPS = 125_000_000
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
-_REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
 
 class Region(Struct, frozen=True, kw_only=True):
@@ -219,7 +218,7 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
         return ModelSpec(
             **asdict(model),
             profile=profile,
-            recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
+            abilities=REAL if self.has_real_engines else SIMULATED,
             salt=salt_of(model.name, self.first_model or self.served_models[0].name),
         )
 
@@ -280,14 +279,9 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
         """How long that tenant's request may wait for its first token."""
         return self.objectives_of(tenant).ttft_s((model or self.default_model).profile, prompt_tokens)
 
-    def admission_wait_s(self, objectives: Objectives) -> float:
-        """How long a request may wait for a pod. Clients of real engines are used to being queued."""
-        if (wait_ms := objectives.admission_wait_ms) is not None:
-            return wait_ms / 1000
-        return _REAL_ENGINES_ADMISSION_WAIT_S if self.has_real_engines else 0.0
-
     @cached_property
     def has_real_engines(self) -> bool:
+        """Says how pods are started and identified. To serve a request, ask its model's `abilities`."""
         return self.rents_engines or self.discovers_engines or any(region.engines for region in self.regions)
 
     @cached_property

@@ -1,11 +1,11 @@
 """The models that a fleet serves."""
 
-from enum import IntEnum
 from hashlib import sha256
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
+from lanternfall.config.abilities import Abilities
 from lanternfall.config.cost_model import (
     DEFAULT_CONTEXT_TOKENS,
     MAX_CONTEXT_TOKENS,
@@ -14,6 +14,7 @@ from lanternfall.config.cost_model import (
     Profile,
 )
 from lanternfall.config.fields import Sha256, Size
+from lanternfall.config.objectives import Objectives
 
 DEFAULT_MODEL = "lanternfall"
 DEFAULT_PROFILE = "default"
@@ -23,16 +24,6 @@ _FIRST_POOL_PODS = 4
 ModelName = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f]{1,256}\Z")]
 # For each name that clients use: the models or adapters that it stands for, each with its weight.
 Aliases = dict[ModelName, dict[str, NotNegative]]
-
-
-class Recovery(IntEnum):
-    """What becomes of a reply whose KV cache is lost, which depends on the model's engines."""
-
-    # Every engine makes the same reply to a request, so a new attempt takes the delivered tokens as its context.
-    CONTINUE = 0
-    # An engine may make another reply, so a new attempt begins at the first token and must repeat what was
-    # delivered. Only plain sampling with no seed may be continued.
-    REGENERATE = 1
 
 
 class Model(Struct, frozen=True, kw_only=True):
@@ -84,14 +75,19 @@ class ModelSpec(Model, frozen=True, kw_only=True):
 
     # Its latency limits are stated in this profile's prefill time.
     profile: Profile = field(name="cost_profile")
-    recovery: Recovery
+    abilities: Abilities
     salt: int  # The reference state of an empty context, which makes each simulated model's replies its own.
 
     @property
     def window_tokens(self) -> int:
         """The most tokens in a prompt and its reply. Real engines may report a smaller window."""
-        is_simulated = self.recovery is Recovery.CONTINUE
-        return self.max_context_tokens or (DEFAULT_CONTEXT_TOKENS if is_simulated else MAX_CONTEXT_TOKENS)
+        default_tokens = MAX_CONTEXT_TOKENS if self.abilities.reports_limits else DEFAULT_CONTEXT_TOKENS
+        return self.max_context_tokens or default_tokens
+
+    def admission_wait_s(self, objectives: Objectives) -> float:
+        """How long a request may wait for a pod."""
+        wait_ms = objectives.admission_wait_ms
+        return self.abilities.admission_wait_s if wait_ms is None else wait_ms / 1000
 
 
 class Lineage(Struct, frozen=True, kw_only=True):

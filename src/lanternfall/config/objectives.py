@@ -27,7 +27,7 @@ class Objectives(Struct, frozen=True, kw_only=True, dict=True):
 
     ttft_base_ms: Milliseconds = 500.0
     ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
-    # How long a request that no pod can serve on time may queue. For the default, see `Fleet.admission_wait_s`.
+    # How long a request that no pod can serve on time may queue. For the default, see `config.abilities`.
     # It is off only with simulated engines. Gain: a burst is served and not refused. Live, on one CPU engine, all
     # 128 prompts were served, where a wait of 2 s refused 66 to 82. Why off: a wait costs goodput as an overload
     # begins, and without one the simulated figures do not move. Turn on: if callers would rather be late than

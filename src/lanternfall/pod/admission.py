@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from math import inf
 from typing import Any
 
+from lanternfall.config.abilities import Recovery
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.config.models import Recovery
 from lanternfall.engine.interface import Engine
 from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler

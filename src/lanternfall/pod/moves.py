@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from operator import attrgetter
 
-from lanternfall.config.models import Recovery
+from lanternfall.config.abilities import Recovery
 from lanternfall.pod.state import DecodeStream, PodNode
 from lanternfall.protocol.serving import Migrate, Mobility, Offer, Urgency
 from lanternfall.protocol.tokens import TOKEN_BYTES, reusable_blocks

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack
 
-from lanternfall.config.models import Recovery
+from lanternfall.config.abilities import Recovery
 from lanternfall.pod.frames import FRAME_BYTES
 from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Message

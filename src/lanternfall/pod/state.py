@@ -12,9 +12,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfall.config.abilities import Recovery
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.models import Recovery
 from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler

@@ -7,7 +7,6 @@ from typing import Any
 
 from msgspec import Struct
 
-from lanternfall.config.models import Recovery
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import (
@@ -145,7 +144,6 @@ class Request:
     )
     may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
     model: str = ""  # A key of `Fleet.model_named`.
-    recovery: Recovery = Recovery.CONTINUE  # That model's.
     # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.
     identity: int = 0
     window_tokens: int = 0  # The real engines' window that it was accepted under. A resume brings it too.

@@ -15,7 +15,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from lanternfall.config.models import DEFAULT_MODEL, Recovery
+from lanternfall.config.abilities import Recovery
+from lanternfall.config.models import DEFAULT_MODEL
 from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure

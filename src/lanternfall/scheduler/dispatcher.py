@@ -33,7 +33,6 @@ from lanternfall.scheduler.routing.constraints import size_failure
 from lanternfall.scheduler.routing.grants import placement_of, with_prefill_on
 from lanternfall.scheduler.routing.offers import Offers
 from lanternfall.scheduler.routing.terms import RESUME_YIELDS_S, Terms
-from lanternfall.scheduler.streams.recovery import may_continue, may_contradict
 from lanternfall.scheduler.streams.stream import PendingOffer, Rival, Running, Stream
 
 _RESUME_WAITS_S = 1.0  # Once a resume has given way for this long, its tenant's new requests give way to it.
@@ -73,7 +72,7 @@ class Dispatcher:
 
     def _recover(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> None:
         request = stream.request
-        may_start = not may_contradict(stream)
+        may_start = not stream.rules.may_contradict(stream)
         if not (may_start or stream.hedge):
             self._lifecycle.fail(stream, UNKNOWN_EXTENT)
             return
@@ -265,7 +264,7 @@ class Dispatcher:
             stream.failed_at_position = stream.engine_failures = 0
             self.fail_over(stream, None)
             return True
-        if not (stream.accepted and may_continue(stream)):
+        if not (stream.accepted and stream.rules.may_continue(stream)):
             return False
         if (resume := stream.request.resume) and stream.silent_until:
             self._sequencer.take(stream, 0, resume.tokens, GOES_ON, self._io.now_s())

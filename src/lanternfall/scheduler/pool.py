@@ -6,6 +6,7 @@ Every stream names its pool. What all models have in common is in `Shared`.
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
+from operator import attrgetter
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
@@ -28,7 +29,7 @@ from lanternfall.scheduler.state.availability import Availability
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.reachability import Reachability
 from lanternfall.scheduler.streams.lifecycle import Lifecycle
-from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
+from lanternfall.scheduler.streams.recovery import RECOVERY_RULES, RecoveryRules
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -48,6 +49,13 @@ class Shared:
     fleet_state: FleetState
     reachability: Reachability
     pools: dict[str, "Pool"]  # By model. One that was removed stays for as long as it has pods or streams.
+
+    def rules_of(self, pod_name: str) -> RecoveryRules:
+        """The rules of the model that a pod serves. Until that is known here, the most careful of any model's."""
+        pod = self.fleet_state.pods.get(pod_name)
+        if pod and (pool := self.pools.get(pod.load.model_name)):
+            return pool.rules
+        return max((pool.rules for pool in self.pools.values()), key=attrgetter("attempts_may_differ"))
 
 
 class Pool:
@@ -70,9 +78,9 @@ class Pool:
         )
         self.late = 0
         self.waiting_recoveries = 0  # Accepted streams that have found no room, and will ask again.
-        self.rules = RECOVERY_RULES[model.recovery]
         self.planner = planner
         self.cluster_state = state = planner.cluster_state
+        self.rules = RECOVERY_RULES[model.abilities.recovery](model.name, state.models)
         self.availability = Availability(node.io, state)
         self.unserved = UnservedQueue(node.io, self.availability)
         self.reachability = shared.reachability
@@ -86,7 +94,9 @@ class Pool:
         self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
         # A decode pod's memory, by region. External engines declare none, and report a context window instead.
         fleet = state.fleet
-        declared = [each.name for each in fleet.regions if each.quota_pods and not fleet.has_real_engines]
+        declared = [
+            each.name for each in fleet.regions if each.quota_pods and not model.abilities.reports_limits
+        ]
         self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._fleet_state = shared.fleet_state

@@ -241,11 +241,10 @@ class Scheduler(Node):
     # Calls from the API server.
 
     def submit(self, request: Request) -> None:
-        fleet = self.config.fleet
         pool = self._pool_of(request.model) if request.model else self.pool
         objectives = self.tenants.objectives_of(request.tenant)
         limit_s = request.arrived_s + objectives.ttft_s(pool.profile, len(request.tokens) // TOKEN_BYTES)
-        wait_s = fleet.admission_wait_s(objectives)
+        wait_s = pool.model.admission_wait_s(objectives)
         stream = Stream(request, pool, limit_s, Waiting(request.arrived_s + wait_s))
         self.watch.add(stream)
         if request.resume:
@@ -296,9 +295,8 @@ class Scheduler(Node):
         self.reachability.probe_other_regions()
 
     def engines_repeat_themselves(self, model: str) -> bool:
-        state = self.fleet_state.of_model.get(model)
-        served = state.models.named.get(model) if state else None
-        return served is not None and served.repeats_itself
+        pool = self.pools.get(model)
+        return pool is not None and pool.rules.engines_repeat_themselves()
 
     def incarnation_of(self, name: str) -> int:
         """The member list leaves out the pods of other cells."""
@@ -337,7 +335,7 @@ class Scheduler(Node):
         self.dispatcher.on_declined(sender, declined)
 
     def _on_migrate(self, sender: str, migrate: Migrate) -> None:
-        if self.pool.rules.attempts_may_differ:
+        if self._shared.rules_of(sender).attempts_may_differ:
             self.frame_batcher.flush(sender)
             self.moves.on_migrate(sender, migrate)
         else:
@@ -350,7 +348,7 @@ class Scheduler(Node):
     def on_peer_down(self, name: str) -> None:
         """Gives a pod up. If its replies may never be made again, that takes a second broken connection."""
         if pod := self.fleet_state.pods.get(name):
-            is_patient = self.pool.rules.attempts_may_differ
+            is_patient = self._shared.rules_of(name).attempts_may_differ
             if is_patient and not pod.up:  # Streams may still be waiting for it.
                 self.losses.on_lost(name, is_certain=True)
             self.state_sync.lose(pod, is_certain=not is_patient)

@@ -193,7 +193,7 @@ _TYPES = {
 }
 
 
-def read_options(fields: Fields, size_bytes: int, *, has_real_engines: bool = False) -> RequestOptions:
+def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> RequestOptions:
     """Checks the fields of a body of that size. None of them may be null."""
     given = {name: _in_its_type(name, value) for name, value in fields.items() if name not in _DERIVED}
     if given.get("model") == "":
@@ -209,12 +209,12 @@ def read_options(fields: Fields, size_bytes: int, *, has_real_engines: bool = Fa
         if not is_neutral(given[name], _PASSED_ON[name])
     ]
     for name in asking:
-        if not (has_real_engines or name in _LIMITS_ON_REASONING):
+        if not (samples or name in _LIMITS_ON_REASONING):
             raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
     options = convert(given, RequestOptions)
     if options.chat_field or options.messages:
         _refuse_deep_json(options, size_bytes + _FREE_LEVELS)
-    if has_real_engines:
+    if samples:
         unknown = given.keys() - KNOWN_FIELDS
         _refuse_places(given, unknown)
         unknown |= given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.

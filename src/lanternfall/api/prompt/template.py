@@ -132,13 +132,14 @@ def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
     files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
     source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
     is_known = source is not None
+    engine_renders = fleet.default_model.abilities.renders_chats
     if source is None:
-        if not fleet.has_real_engines:
+        if not engine_renders:
             return ChatTemplate(encoder)
         source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
     files.check_special_tokens(source)
     try:
-        template = ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
+        template = ModelTemplate(encoder, source, files.special_tokens, engine_renders)
     except TemplateError as error:
         raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
     if not is_known:
@@ -171,10 +172,10 @@ class ModelTemplate:
     """
 
     def __init__(
-        self, encoder: Encoder, source: str, special_tokens: dict[str, str], has_real_engines: bool = False
+        self, encoder: Encoder, source: str, special_tokens: dict[str, str], engine_renders: bool = False
     ) -> None:
         """Raises `TemplateError` if the source does not compile."""
-        self._has_real_engines = has_real_engines
+        self._engine_renders = engine_renders
         formats = [pattern or "%c" for _, pattern in _CLOCK_CALL.findall(source)]
         self._clock_format = " ".join(formats) or "%c" * ("strftime_now" in source)
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
@@ -192,8 +193,8 @@ class ModelTemplate:
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
         clocks = [utc + timedelta(hours=hours) for hours in _ZONES_H]
         if (
-            self._has_real_engines
-        ):  # One reads its own clock, a little later. Its zone is most likely one of two.
+            self._engine_renders
+        ):  # It reads its own clock, a little later. Its zone is most likely one of two.
             likeliest = [each + timedelta(seconds=lag_s) for lag_s in _ENGINE_LAGS_S for each in (here, utc)]
             clocks = [*likeliest, *clocks, *(each + timedelta(seconds=1) for each in clocks)]
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}

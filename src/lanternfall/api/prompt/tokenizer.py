@@ -279,7 +279,7 @@ class Tokenizer:
     def warm(self, fleet: Fleet) -> None:
         """Builds all that an API server needs, so that it reads no file again, and forked servers share it."""
         _ = self.digest, self.encoder, self.stop_tokens  # With the text of every id.
-        if fleet.has_real_engines:
+        if any(model.abilities.renders_chats for model in fleet.model_named.values()):
             _ = self.leaves_text_to_engine(b""), self.added_tokens_checksum
 
     def decode(self, tokens: Tokens | list[int]) -> str:

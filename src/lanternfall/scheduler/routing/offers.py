@@ -212,7 +212,7 @@ class Offers:
             give_up_in_s=request.give_up_s - now_s - rtt_s,
             waited_s=now_s - request.arrived_s,
             tenant=request.tenant if self._admission.tenants.has_several else "",
-            recovery=request.recovery,
+            recovery=stream.pool.model.abilities.recovery,
             attempt_number=stream.pending.attempt_number if stream.pending else None,
             window_tokens=request.window_tokens,
             names_a_sample=request.names_a_sample,

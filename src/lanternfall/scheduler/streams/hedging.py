@@ -16,7 +16,6 @@ from lanternfall.protocol.tokens import (
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S
-from lanternfall.scheduler.streams.recovery import may_continue
 from lanternfall.scheduler.streams.stream import Hedge, PendingOffer, Stream
 
 _FIRST_ASKING_INTERVAL_S = 0.7
@@ -150,7 +149,7 @@ class Hedging:
         ):
             is_stuck = declined.failure == DIVERGED and stream.failovers >= _AFRESH_AFTER_FAILOVERS
             has_sent_tokens = self._sequencer.api_server.has_sent_tokens(stream.request)
-            if is_stuck and (not has_sent_tokens or may_continue(stream)):
+            if is_stuck and (not has_sent_tokens or stream.rules.may_continue(stream)):
                 hedge.placement = None
                 self._lifecycle.drop_hedge(stream, hedge)
             else:

@@ -13,7 +13,6 @@ from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.offers import Offers
 from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.state.pods import PodState
-from lanternfall.scheduler.streams.recovery import mobility_of
 from lanternfall.scheduler.streams.stream import Hedge, Stream, StreamState
 
 MAX_HOLD_S = 1.5  # With the frames before and after it, the client's pause stays under 2 s.
@@ -31,7 +30,7 @@ class Moves:
             stream = self._sequencer.find(attempt)
             if stream and stream.live == attempt and (leaving := stream.pool.cluster_state.pods.get(sender)):
                 is_flowing = self._sequencer.position(stream) and not stream.silent_until
-                if is_flowing and stream.state is StreamState.RUNNING and mobility_of(stream):
+                if is_flowing and stream.state is StreamState.RUNNING and stream.rules.mobility_of(stream):
                     self._begin(stream, leaving, is_last_chance=migrate.is_last_chance)
 
     def _begin(self, stream: Stream, leaving: PodState, *, is_last_chance: bool) -> None:
@@ -52,6 +51,6 @@ class Moves:
 def _plan(stream: Stream, leaving: PodState, attempt: int, routing: RoutingRequest) -> Plan | None:
     """Only a reply that may go on from any token can do without its KV cache."""
     planner = stream.pool.planner
-    if mobility_of(stream) is Mobility.AT_ANY_TOKEN:
+    if stream.rules.mobility_of(stream) is Mobility.AT_ANY_TOKEN:
         return planner.plan_migration(routing, leaving, attempt)
     return planner.plan_handover(routing, leaving, attempt)

@@ -1,4 +1,4 @@
-"""The rules for replacing a lost attempt, which follow from the model's `Recovery` mode.
+"""One model's rules for replacing a lost attempt. They follow from its `Recovery` mode, and what its engines show.
 
 If every attempt makes the same reply, a new one simply continues from the delivered tokens. If attempts may differ,
 a new one starts from the prompt and must repeat them, and may fail to. A running attempt is then precious, so it is
@@ -9,13 +9,14 @@ from random import Random
 
 from msgspec.structs import replace
 
-from lanternfall.config.models import Recovery
+from lanternfall.config.abilities import Recovery
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
     Mobility,
     Reply,
 )
 from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, reusable_blocks
+from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.streams.stream import Stream
 
 
@@ -24,6 +25,26 @@ class RecoveryRules:
 
     attempts_may_differ = False
     awaits_resume_s = 3.0  # How long an attempt runs on after a hang-up, for a resume to claim it.
+
+    def __init__(self, model: str, served: ServedModels) -> None:
+        self._model, self._served = model, served
+
+    def engines_repeat_themselves(self) -> bool:
+        """Whether its engines have shown that they give the same reply to a request in any batch."""
+        model = self._served.named.get(self._model)
+        return model is not None and model.repeats_itself
+
+    def mobility_of(self, stream: Stream) -> Mobility:
+        """Where a reply may be moved to another pod while its old attempt is held."""
+        return Mobility.NOWHERE
+
+    def may_contradict(self, stream: Stream) -> bool:
+        """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
+        return False
+
+    def may_continue(self, stream: Stream) -> bool:
+        """Whether a reply that could not be made again may go on from its last token instead."""
+        return False
 
     def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
         """How long its attempt should outlive its client's connection. 0 cancels it at once."""
@@ -60,7 +81,7 @@ class RegenerateRules(RecoveryRules):
 
     def given_tokens(self, stream: Stream, position: int) -> int:
         """A greedy move is given its whole blocks and one more token, which an engine computes as a decode step."""
-        if _continues(stream, position):
+        if self._continues(stream, position):
             return position
         if not stream.is_moving:
             return 0
@@ -69,59 +90,51 @@ class RegenerateRules(RecoveryRules):
 
     def adapt(self, stream: Stream, reply: Reply, rng: Random) -> Reply:
         position = len(reply.so_far) // TOKEN_BYTES
-        reply = replace(reply, mobility=mobility_of(stream))
-        if _continues(stream, position) and reply.sampling:
+        reply = replace(reply, mobility=self.mobility_of(stream))
+        if self._continues(stream, position) and reply.sampling:
             # The old seed would draw the reply's first random numbers again.
             return replace(reply, continues=True, sampling=replace(reply.sampling, seed=rng.getrandbits(56)))
         if (resume := stream.request.resume) and stream.silent_until:
             return replace(reply, resumed=(*resume.furthest, resume.digest_key))
         return replace(reply, moved_tokens=self.given_tokens(stream, position))
 
+    def _continues(self, stream: Stream, position: int) -> bool:
+        """Whether the next attempt draws a new sample after the delivered tokens."""
+        if stream.hedge:
+            return stream.is_moving and self.mobility_of(stream) is Mobility.AT_ANY_TOKEN
+        return stream.accepted and stream.running.continues_at == position
 
-RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules(), Recovery.REGENERATE: RegenerateRules()}
+    def mobility_of(self, stream: Stream) -> Mobility:
+        request, model = stream.request, self._served.named.get(self._model)
+        if not (model and request.sampling) or self.may_contradict(stream):
+            return Mobility.NOWHERE
+        if request.sampling.is_plainly_greedy(model.defaults):
+            return Mobility.AT_BLOCKS
+        # Where engines repeat themselves, a resume takes every attempt for the same sample.
+        has_one_sample = model.repeats_itself and request.may_resume
+        return Mobility.AT_ANY_TOKEN if self.may_continue(stream) and not has_one_sample else Mobility.NOWHERE
+
+    def may_contradict(self, stream: Stream) -> bool:
+        resume, model = stream.request.resume, self._served.named.get(self._model)
+        if not (resume and model):
+            return False
+        has_all = stream.running.was_replayed and not stream.silent_until
+        return not (resume.is_sure or has_all or model.repeats_itself)
+
+    def may_continue(self, stream: Stream) -> bool:
+        """Its client must have asked for no particular sample, and no client may have a later token.
+
+        A resume knows that if it is sure or has taken a running attempt over. It also needs the tokens, from a pod
+        or from its client.
+        """
+        request, model = stream.request, self._served.named.get(self._model)
+        has_furthest = not (resume := request.resume) or (
+            (stream.running.took_over or (resume.is_sure and not resume.has_ended))
+            and (not stream.silent_until or bool(resume.tokens and not resume.sent))
+        )
+        if request.names_a_sample or not (has_furthest and request.sampling and model):
+            return False
+        return request.sampling.is_plain(model.defaults)
 
 
-def _continues(stream: Stream, position: int) -> bool:
-    """Whether the next attempt draws a new sample after the delivered tokens."""
-    if stream.hedge:
-        return stream.is_moving and mobility_of(stream) is Mobility.AT_ANY_TOKEN
-    return stream.accepted and stream.running.continues_at == position
-
-
-def mobility_of(stream: Stream) -> Mobility:
-    request = stream.request
-    model = stream.pool.cluster_state.models.named.get(request.model)
-    if not (model and request.sampling) or may_contradict(stream):
-        return Mobility.NOWHERE
-    if request.sampling.is_plainly_greedy(model.defaults):
-        return Mobility.AT_BLOCKS
-    # Where engines repeat themselves, a resume takes every attempt for the same sample.
-    has_one_sample = model.repeats_itself and request.may_resume
-    return Mobility.AT_ANY_TOKEN if may_continue(stream) and not has_one_sample else Mobility.NOWHERE
-
-
-def may_contradict(stream: Stream) -> bool:
-    """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
-    resume = stream.request.resume
-    model = stream.pool.cluster_state.models.named.get(stream.request.model)
-    if not (resume and model):
-        return False
-    has_all = stream.running.was_replayed and not stream.silent_until
-    return not (resume.is_sure or has_all or model.repeats_itself)
-
-
-def may_continue(stream: Stream) -> bool:
-    """Whether a reply that could not be made again may go on from its last token instead.
-
-    Its client must have asked for no particular sample. And no client may have a later token. A resume knows that
-    if it is sure or has taken a running attempt over, and it needs the tokens, from a pod or its client.
-    """
-    request = stream.request
-    model = stream.pool.cluster_state.models.named.get(request.model)
-    has_furthest = not (resume := request.resume) or (
-        (stream.running.took_over or (resume.is_sure and not resume.has_ended))
-        and (not stream.silent_until or bool(resume.tokens and not resume.sent))
-    )
-    if request.names_a_sample or not (has_furthest and request.sampling and model):
-        return False
-    return request.sampling.is_plain(model.defaults)
+RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules, Recovery.REGENERATE: RegenerateRules}

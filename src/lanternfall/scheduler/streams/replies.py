@@ -29,7 +29,6 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.terms import RESUME_YIELDS_S
 from lanternfall.scheduler.streams.hedging import Hedging
-from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
 from lanternfall.scheduler.streams.resumes import Resumes
 from lanternfall.scheduler.streams.sequencer import Table
 from lanternfall.scheduler.streams.stream import Stream
@@ -44,7 +43,7 @@ class Replies:
         self._lifecycle = shared.lifecycle
         self._counters = shared.counters
         self._reachability = shared.reachability
-        self._rules = RECOVERY_RULES[shared.node.config.fleet.default_model.recovery]
+        self._rules_of = shared.rules_of
         self._dispatcher = dispatcher
         self._hedging = hedging
         self._resumes = resumes
@@ -74,7 +73,7 @@ class Replies:
             # The grant of an attempt that is on offer may be just behind its first token.
             is_offered = stream and stream.pending and stream.pending.attempt == attempt
             # Soon after a restart it may be a predecessor's, whose client is resuming elsewhere.
-            rules = self._rules
+            rules = self._rules_of(sender)
             may_be_inherited = rules.attempts_may_differ and now_s < self._started_s + rules.awaits_resume_s
             if not (is_offered or may_be_inherited or attempt in self._resumes.left_running):
                 self._io.send(sender, Cancel(attempt))
