@@ -1,14 +1,19 @@
 """Answers as a cluster's processes would give them, at any size."""
 
+from urllib.parse import parse_qsl, urlsplit
+
+import msgspec
 from msgspec.structs import replace
 
 from lanternfall.api.observe.stats import PodStats, RegionStats, StatsSnapshot
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.snapshot import Answers
+from lanternfall.dashboard.view import ClusterView, PageQuery
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.node import POD_ROLES, starting_nodes
 from lanternfall.protocol.sizing import Instance, LaunchOrder, Listing, Quote
+from lanternfall.records.usage import Export, Query, Row
 
 
 def stats(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> StatsSnapshot:
@@ -44,3 +49,26 @@ def with_a_failing_pod(answers: Answers) -> Answers:
         if view := each.regions.get("us-east"):
             view.pods[0] = replace(view.pods[0], open=False, fault="its engine is away")
     return answers
+
+
+def serve_view(page, view: ClusterView, age_s: float = 0) -> None:
+    """Answers the page's polls from the view, as the dashboard's process does."""
+
+    def answer(route):
+        query = msgspec.convert(dict(parse_qsl(urlsplit(route.request.url).query)), PageQuery, strict=False)
+        route.fulfill(body=msgspec.json.encode(view.for_page(query, view.picture["at_s"] + age_s, True)))
+
+    page.route("**/api/picture*", answer)
+
+
+def usage_pages(requests_by_hour: dict[int, dict[str, int]], asked: list[int] | None = None):
+    """Returns an export with a page for each hour, which notes in `asked` the hours that were read."""
+
+    async def pages(query: Query):
+        for hour, requests in requests_by_hour.items():
+            if query.from_s <= 3600 * hour < query.to_s:
+                (asked if asked is not None else []).append(hour)
+                rest = [0] * (len(Row.__struct_fields__) - 5)
+                yield Export(data=[Row("", name, "m", n, 10 * n, *rest) for name, n in requests.items()])
+
+    return pages

@@ -1,12 +1,10 @@
 """The page in a real browser, used as a person would use it."""
 
 import re
-import shutil
 
-import msgspec
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from lanternfall.api.observe.stats import _tenant
 from lanternfall.api.tenants.accounts import Account
@@ -14,33 +12,13 @@ from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.tenants import Tenant
 from lanternfall.controller.policy import Decision, Snapshot
-from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.rates import ModelFigures
-from lanternfall.dashboard.server import history_point
 from lanternfall.dashboard.snapshot import SnapshotBuilder
+from lanternfall.dashboard.view import ClusterView
 from tests.cluster.live import eventually, fetch
-from tests.dashboard.rig import answers_of, with_a_failing_pod
+from tests.dashboard.rig import answers_of, serve_view, with_a_failing_pod
 
-CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
-TIMEOUT_MS = 60_000
-
-pytestmark = [pytest.mark.live, pytest.mark.skipif(not CHROMIUM, reason="no chromium is on the PATH")]
-
-
-@pytest.fixture
-def page():
-    """Fails the test if a script throws, or if the page reaches for anything beyond this machine."""
-    troubles = []
-    expect.set_options(timeout=TIMEOUT_MS)
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=CHROMIUM).new_page(
-            viewport={"width": 1366, "height": 768}
-        )
-        page.set_default_timeout(TIMEOUT_MS)
-        page.on("pageerror", lambda error: troubles.append(error))
-        page.on("request", lambda sent: sent.url.startswith("http://127.0.0.1:") or troubles.append(sent.url))
-        yield page
-    assert not troubles
+pytestmark = [pytest.mark.live]
 
 
 def link_to(cluster) -> str:
@@ -49,10 +27,14 @@ def link_to(cluster) -> str:
     return link
 
 
-def show(page, snapshot, age_s=0):
-    extras = {"history": [history_point(snapshot)], "changes": [], "unlocked": True, "age_s": age_s}
-    body = msgspec.json.encode(picture_of(snapshot) | extras)
-    page.route("**/api/picture", lambda route: route.fulfill(body=body))
+@pytest.fixture
+def show(page, tmp_path):
+    def show(snapshot, age_s=0):
+        view = ClusterView(tmp_path)
+        view.note(snapshot, [])
+        serve_view(page, view, age_s)
+
+    return show
 
 
 def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_schedulers(
@@ -94,9 +76,10 @@ def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, 
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_enabled()
     page.get_by_label("Find a tenant").fill("default")
     expect(page.locator("#tenants tbody tr")).to_have_count(1)  # Earlier tests may have added tenants.
-    expect(page.locator("#tenants tbody tr")).to_contain_text(re.compile(r"default\s+\d"))
+    expect(page.locator("#tenants .name")).to_have_text("default")
+    expect(page.locator("#tenants .today")).to_have_text(re.compile(r"^\d"))
 
-    page.route("**/api/picture", lambda route: route.abort())
+    page.route("**/api/picture*", lambda route: route.abort())
     expect(page.locator("#health")).to_contain_text("No answer")
 
 
@@ -118,7 +101,7 @@ def test_a_chat_is_stopped_or_replaced_and_is_found_again_and_counted(cluster, p
     expect(page.locator("#requests")).to_contain_text("None has been seen")
 
 
-def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_healthy(cluster, page):
+def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_healthy(cluster, page, show):
     answers = answers_of(load_fleet("laptop"))
     rented = answers.listing.instances
     rented += [
@@ -126,35 +109,35 @@ def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_
         for each in rented
     ]
     snapshot = SnapshotBuilder(load_fleet("laptop")).build(answers)
-    show(page, snapshot)
+    show(snapshot)
     page.goto(link_to(cluster))
     expect(page.locator("#health")).to_have_text("● 9 of 18 pods serving")
-    show(page, snapshot, age_s=40)
+    show(snapshot, age_s=40)
     expect(page.locator("#health")).to_have_text("● The cluster was last seen 40 s ago")
 
 
-def test_a_tenants_limits_on_tokens_are_shown(cluster, page):
+def test_a_tenants_limits_on_tokens_are_shown(cluster, page, show):
     answers = answers_of(load_fleet("laptop"))
     limited = Tenant(name="acme", max_tokens_per_min=900, model_tokens_per_min={"coder": 50, "lifted": None})
     tenants = {
         each.name: _tenant(Account(each, None, None, None), 0) for each in (limited, Tenant(name="free"))
     }
     answers.snapshots = {name: replace(each, tenants=tenants) for name, each in answers.snapshots.items()}
-    show(page, SnapshotBuilder(load_fleet("laptop")).build(answers))
+    show(SnapshotBuilder(load_fleet("laptop")).build(answers))
     page.goto(link_to(cluster))
     expect(page.locator("#tenants .limits")).to_have_text(["900 tokens/min, 50 tokens/min of coder", "none"])
 
 
-def test_nothing_is_said_of_replies_while_no_scheduler_answers(cluster, page):
+def test_nothing_is_said_of_replies_while_no_scheduler_answers(cluster, page, show):
     answers = answers_of(load_fleet("laptop"))
     answers.snapshots = {}
-    show(page, SnapshotBuilder(load_fleet("laptop")).build(answers))
+    show(SnapshotBuilder(load_fleet("laptop")).build(answers))
     page.goto(link_to(cluster))
     expect(page.locator("#figures")).to_contain_text("No scheduler answers")
     expect(page.locator("#figures")).not_to_contain_text("No reply ended")
 
 
-def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
+def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page, show):
     fleet = load_fleet("lanternfall")
     launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
     decisions = Decision(1, launches, []), Decision(2, [], ["<img src=x>"])
@@ -163,7 +146,7 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
         controller=Snapshot("c", {}, {}, decisions),
         models=[ModelFigures(name, 1, 0, 0, 0, None, None) for name in ("<i>a</i>", "b")],
     )
-    show(page, snapshot)
+    show(snapshot)
     page.goto(link_to(cluster))
     expect(page.locator("#pools .pod")).to_have_count(480)
     expect(page.locator("#health")).to_contain_text("Cannot serve: us-east-pod-0")

@@ -68,6 +68,15 @@ def test_a_link_shows_the_gates_belief_beside_the_truth():
     assert (link.estimated_gbps, link.true_gbps, link.used_gbps, link.cache_gbps) == (4, 3, 1, 0.8)
 
 
+def test_status_does_not_call_a_link_cut_for_want_of_an_estimate(capsys):
+    answers = answers_of(LAPTOP)
+    links = answers.snapshots["us-east-scheduler-1"].regions["us-east"].links
+    links[0] = replace(links[0], capacity_bytes_per_s=0)
+    print_status(SnapshotBuilder(LAPTOP).build(answers))
+    said = capsys.readouterr().out
+    assert "unanswered" in said and "cut" not in said and "since `up` started" in said
+
+
 def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
     answers = answers_of(LAPTOP)
     rented, heard = (

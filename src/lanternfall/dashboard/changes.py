@@ -47,4 +47,7 @@ class Changes:
                 states[pod.name] = self._states.get(pod.name, pod.state)
             else:
                 states[pod.name] = _SILENT if pod.state == "silent" else pod.state
+        for link in snapshot.links:
+            name = f"{link.source} → {link.target}"
+            states[name] = self._states.get(name, "carrying") if link.health == "unknown" else link.health
         return states | dict.fromkeys(snapshot.down, _SILENT)

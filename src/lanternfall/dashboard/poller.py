@@ -142,12 +142,15 @@ class Poller:
 
     async def usage(self, query: Query) -> Export:
         """Returns every page of the export as one. The first was counted least far."""
-        page = first = await self._usage_page(query)
-        rows = page.data
-        while page.next_from:
-            page = await self._usage_page(query._replace(from_s=read_time_s(page.next_from, "next_from")))
-            rows += page.data
+        first, *others = [page async for page in self.usage_pages(query)]
+        rows = [row for page in (first, *others) for row in page.data]
         return Export(data=rows, counted_through=first.counted_through)
+
+    async def usage_pages(self, query: Query) -> AsyncIterator[Export]:
+        yield (page := await self._usage_page(query))
+        while page.next_from:
+            query = query._replace(from_s=read_time_s(page.next_from, "next_from"))
+            yield (page := await self._usage_page(query))
 
     async def _usage_page(self, query: Query) -> Export:
         parameters = {"from": _iso_time(query.from_s), "to": _iso_time(query.to_s)}

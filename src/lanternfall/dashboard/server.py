@@ -34,22 +34,17 @@ from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
-from lanternfall.dashboard.changes import Changes
-from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
-from lanternfall.dashboard.snapshot import ClusterSnapshot
+from lanternfall.dashboard.view import ClusterView, PageQuery
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import Tokens
-from lanternfall.records.usage import Query
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.tls import key_for
 
 PAGE = Path(__file__).parent / "page"
-HISTORY_S = 180.0
 _WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
 _WATCHED_FOR_S = 30.0
-_DAY_S = 86_400
 _MAX_POLLING_CORES = 0.25  # So a very large fleet is polled less often.
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
@@ -267,10 +262,10 @@ class Dashboard:
         self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
-        self._picture: dict[str, Any] = {}
-        self._history: deque[dict[str, Any]] = deque()
-        self._changes = Changes()
-        self._watched_s = float("-inf")
+        self._view = ClusterView(setup.state)
+        self._watched_s = self._unlocked_s = float(
+            "-inf"
+        )  # When a page last asked, and when one with the key did.
         app.on_response_prepare.append(_add_headers)
         app.add_routes(
             [
@@ -278,7 +273,6 @@ class Dashboard:
                 web.static("/page", PAGE),
                 web.get("/api/picture", self._guarded(self._show_snapshot, needs_key=False)),
                 web.get("/api/requests/{id}", self._guarded(self._show_request)),
-                web.get("/api/today/{tenant}", self._guarded(self._show_today)),
                 web.post("/api/{order:event|preempt}", self._guarded(self._tell_emulation)),
                 web.post("/api/traffic", self._guarded(self._switch_traffic)),
                 web.post("/api/chat", self._guarded(self._chat)),
@@ -291,11 +285,12 @@ class Dashboard:
         async with open_poller(self._where) as self._poller, asyncio.TaskGroup() as group:
             self._traffic = BackgroundTraffic(self._poller, self._setup.alphabet)
             group.create_task(self._traffic.run())
+            group.create_task(self._view.usage.keep_fresh(self._poller.usage_pages, self._is_usage_wanted))
             while True:
                 started_s = time.monotonic()
                 cpu_s = time.thread_time()
                 with suppress(InputError):  # The cluster manifest goes just before this process does.
-                    self._keep(await self._poller.snapshot())
+                    self._view.note(await self._poller.snapshot(), self._poller.manifest.nodes)
                 least_s = (time.thread_time() - cpu_s) / _MAX_POLLING_CORES
                 while time.monotonic() < started_s + max(self._poll_s(), least_s):
                     await asyncio.sleep(0.1)
@@ -303,12 +298,8 @@ class Dashboard:
     def _poll_s(self) -> float:
         return _WATCHED_POLL_S if time.monotonic() < self._watched_s + _WATCHED_FOR_S else _UNWATCHED_POLL_S
 
-    def _keep(self, snapshot: ClusterSnapshot) -> None:
-        self._picture = picture_of(snapshot)
-        self._changes.note(snapshot, self._poller.manifest.nodes)
-        self._history.append(history_point(snapshot))
-        while self._history[0]["at_s"] < snapshot.at_s - HISTORY_S:
-            self._history.popleft()
+    def _is_usage_wanted(self) -> bool:
+        return time.monotonic() < self._unlocked_s + _WATCHED_FOR_S
 
     def _has_key(self, request: web.Request) -> bool:
         offered = request.headers.get("Authorization", "").removeprefix("Bearer ").encode(errors="replace")
@@ -319,7 +310,7 @@ class Dashboard:
             host = request.host.lower().partition(":")[0]
             if not self._has_key(request) and (needs_key or host not in self._hosts):
                 return json_response({"error": "this needs the key in the dashboard's link"}, 401)
-            if not self._picture:
+            if not self._view.picture:
                 return json_response({"error": "the cluster is starting"}, 503)
             try:
                 return await handle(request)
@@ -331,24 +322,13 @@ class Dashboard:
         return guard
 
     async def _show_snapshot(self, request: web.Request) -> web.Response:
+        query = msgspec.convert(dict(request.query), PageQuery, strict=False)
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        extras = {
-            "age_s": time.time() - self._picture["at_s"],
-            "history": list(self._history),
-            "changes": list(self._changes.newest_first),
-            "traffic": self._traffic.on,
-            "unlocked": unlocked,
-            "requests": self._poller.recent_requests(request.query.get("requests", "")) if unlocked else [],
-            "tenants": self._picture["tenants"] if unlocked else [],
-        }
-        return json_response(self._picture | extras)
-
-    async def _show_today(self, request: web.Request) -> web.Response:
-        rows = (
-            await self._poller.usage(Query(request.match_info["tenant"], time.time() // _DAY_S * _DAY_S))
-        ).data
-        tokens = sum(row.prompt_tokens + row.completion_tokens for row in rows)
-        return json_response({"requests": sum(row.requests for row in rows), "tokens": tokens})
+        shown = self._view.for_page(query, time.time(), unlocked) | {"traffic": self._traffic.on}
+        if unlocked:
+            self._unlocked_s = self._watched_s
+            shown["requests"] = self._poller.recent_requests(query.requests)
+        return json_response(shown)
 
     async def _show_request(self, request: web.Request) -> web.Response:
         return json_response(await self._poller.look_up(request.match_info["id"]))
@@ -373,21 +353,6 @@ class Dashboard:
                     await response.prepare(request)
                     await response.write(msgspec.json.encode(part) + b"\n")
         return response
-
-
-def history_point(snapshot: ClusterSnapshot) -> dict[str, Any]:
-    """What the page draws over time."""
-    drawn: tuple[str, ...] = (
-        "offered_per_s",
-        "good_per_s",
-        "ttft_p50_ms",
-        "ttft_p99_ms",
-        "itl_p50_ms",
-        "itl_p99_ms",
-    )
-    drawn += ("hit_ratio", "host_hit_ratio")
-    point = {name: getattr(snapshot.figures, name) for name in drawn}
-    return point | {"at_s": snapshot.at_s, "usd_per_hour": snapshot.usd_per_hour}
 
 
 async def _show_page(request: web.Request) -> web.FileResponse:

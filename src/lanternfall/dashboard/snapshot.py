@@ -40,6 +40,8 @@ _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
 PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent", "unknown"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
 Activity = Literal["decode", "prefill", "idle"]
+# Only an emulator knows that a link is cut. A gate's probes also go unanswered when either end is starved of CPU.
+LinkHealth = Literal["carrying", "cut", "unanswered", "unknown"]
 
 
 @dataclass
@@ -98,6 +100,7 @@ class LinkSnapshot(Struct, frozen=True):
     cache_gbps: float | None
     backlog_s: float | None
     true_gbps: float | None  # 0 when cut.
+    health: LinkHealth
 
 
 class ClusterSnapshot(Struct, frozen=True):
@@ -124,6 +127,7 @@ class ClusterSnapshot(Struct, frozen=True):
     settlers: dict[str, list[SettlerStatus]] = {}  # By the node that runs them.
     models: list[ModelFigures] = []
     waiting_stores: list[str] = []  # `storage_troubles` says what each waits for.
+    account: int | None = None  # The cloud's, to which `spent_usd` belongs. Each run of `up` has its own.
 
 
 class SnapshotBuilder:
@@ -154,6 +158,7 @@ class SnapshotBuilder:
             figures=overall,
             tpot_objective_ms=next((stats.tpot_objective_ms for stats in answers.snapshots.values()), None),
             spent_usd=spent_usd,
+            account=answers.listing.account if answers.listing else None,
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
             regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
@@ -301,6 +306,10 @@ def _link(
         if region_stats
         else None
     )
+    true_gbps = (0.0 if reading.cut else reading.gbps) if reading else None
+    health: LinkHealth = (
+        "unknown" if not state else "carrying" if state.capacity_bytes_per_s else "unanswered"
+    )
     return LinkSnapshot(
         link.source,
         link.target,
@@ -310,7 +319,8 @@ def _link(
         carried_bytes_per_s and carried_bytes_per_s / BYTES_PER_S_PER_GBPS,
         state.used_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
         state.backlog_s if state else None,
-        (0.0 if reading.cut else reading.gbps) if reading else None,
+        true_gbps,
+        "cut" if true_gbps == 0 else health,
     )
 
 

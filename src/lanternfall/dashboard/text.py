@@ -76,7 +76,7 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"Prefix cache {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
         f"Cost         {_or_dash(snapshot.usd_per_hour, '${:,.0f}')} an hour, "
         f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good, "
-        f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} so far"
+        f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} since `up` started"
     )
     if settlers := snapshot.settlers:
         pending = sum(each.pending_requests for some in settlers.values() for each in some)
@@ -256,8 +256,8 @@ def in_runs(names: list[str]) -> str:
 def _link(link: LinkSnapshot | None, snapshot: ClusterSnapshot) -> str:
     if link is None:
         return ""
-    if link.estimated_gbps == 0:
-        return "cut"
+    if link.health in ("cut", "unanswered"):
+        return link.health
     rates = (
         link.used_gbps if snapshot.is_emulated else link.cache_gbps,
         link.estimated_gbps,

@@ -46,6 +46,7 @@ const FORMATS = [0, 1, 2, 3, 4].map(
 const fixed = (value, digits) => FORMATS[digits].format(value);
 
 export const whole = orDash((value) => fixed(value, 0));
+export const compact = orDash(new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format);
 export const number = orDash((value) => fixed(value, value === 0 || value >= 100 ? 0 : value < 1 ? 2 : 1));
 export const percent = orDash((share) => `${fixed(100 * share, (share > 0.99 && share < 1) || (share > 0 && share < 0.01) ? 1 : 0)}%`);
 export const dollars = orDash((usd) => `$${fixed(usd, usd >= 100 ? 0 : usd < 0.1 ? 4 : 2)}`);

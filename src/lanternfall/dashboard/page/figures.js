@@ -33,7 +33,7 @@ export function drawFigures({ figures, history, ...snapshot }) {
       spark(history, "--violet", "hit_ratio", tiered && "host_hit_ratio")),
     card("Cost", dollars(snapshot.usd_per_hour), "an hour",
       html`${snapshot.usd_per_million_good != null && `${dollars(snapshot.usd_per_million_good)} per million good · `}
-        ${dollars(snapshot.spent_usd)} so far`,
+        <span title="Since midnight UTC, over every run on this state">${dollars(snapshot.today_usd)} today</span>`,
       spark(history, "--amber", "usd_per_hour")),
     mix(figures),
   ]);

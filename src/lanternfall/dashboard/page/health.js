@@ -6,13 +6,13 @@ import { podsIn } from "./pools.js";
 const MAX_NAMED_DOWN = 3;
 const MIN_GOOD = 0.95;
 const MIN_SERVING = 0.9;
-const TONES = { "not answering": "bad", failing: "bad", serving: "good", answering: "good", booting: "dim" };
+const TONES = { "not answering": "bad", failing: "bad", serving: "good", answering: "good", booting: "dim", cut: "bad", carrying: "good" };
 
 export function drawHealth(snapshot) {
   const { regions, waiting_stores, needs_restart } = snapshot;
   const pods = regions.flatMap((region) => region.pods);
   const down = [...new Set([...snapshot.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
-  const cut = snapshot.links.filter((link) => link.estimated_gbps === 0).length;
+  const [cut, unanswered] = ["cut", "unanswered"].map((health) => snapshot.links.filter((link) => link.health === health).length);
   const who = down.length > MAX_NAMED_DOWN ? count(snapshot.not_answering, "node") : down.join(", ");
   const failing = pods.filter((pod) => pod.state === "failing");
   const serving = podsIn(regions, "serving", "slow");
@@ -33,8 +33,10 @@ export function drawHealth(snapshot) {
   const isShort = serving > 0 && serving + unknown < MIN_SERVING * podsIn(regions);
   draw("health", html`${troubles.length
     ? html`<span class="pill bad" title="${details.join("\n")}">● ${troubles.join(" · ")}</span>`
-    : !isShort && html`<span class="pill good">● Healthy</span>`}
+    : !isShort && !unanswered && html`<span class="pill good">● Healthy</span>`}
     ${isShort && html`<span class="pill warn">● ${whole(serving)} of ${count(podsIn(regions), "pod")} serving</span>`}
+    ${unanswered > 0 && html`<span class="pill warn" title="Plans avoid such a link. It may be down, or a gate at either end may be short of CPU">
+      ● Probes unanswered on ${count(unanswered, "link")}</span>`}
     ${needs_restart.length > 0 && html`<span class="pill warn" title="${needs_restart.join("\n")}">
       ${count(needs_restart.length, "node")} to restart for the published fleet</span>`}`);
 }

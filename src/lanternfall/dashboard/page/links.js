@@ -10,9 +10,9 @@ const MAP = { width: 340, height: 220, bow: 9 };
 const idOf = (link) => `${link.source} → ${link.target}`;
 
 /** By the link gate's estimate, since that is what plans are made from. */
-function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
-  if (estimated_gbps == null) return "dim";
-  if (estimated_gbps === 0) return "bad";
+function toneOf({ health, estimated_gbps, usual_gbps, reserved_gbps }) {
+  if (health === "cut") return "bad";
+  if (health === "unknown") return "dim";
   return estimated_gbps < NARROW_SHARE * Math.min(usual_gbps, reserved_gbps) ? "warn" : "";
 }
 
@@ -38,7 +38,7 @@ function matrix(regions, links, chosen) {
     if (!link) return html`<td>`;
     const along = (gbps) => `${(100 * Math.min((gbps ?? 0) / link.reserved_gbps, 1)).toFixed(1)}%`;
     return html`<td><button class="link ${link === chosen && "picked"}" data-link="${idOf(link)}" title="${idOf(link)}: ${describe(link)}">
-      <b class="${toneOf(link)}">${link.estimated_gbps === 0 ? "cut" : number(link.estimated_gbps)}</b>
+      <b class="${toneOf(link)}">${["cut", "unanswered"].includes(link.health) ? link.health : number(link.estimated_gbps)}</b>
       <small>of ${Math.round(10 * link.reserved_gbps) / 10}</small>
       <span class="gauge reserved"><i class="estimated" style="width:${along(link.estimated_gbps)}"></i><i class="used"
         style="width:${along(link.used_gbps ?? link.cache_gbps)}"></i>${link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span></button>`;

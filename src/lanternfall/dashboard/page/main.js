@@ -8,14 +8,15 @@ import { drawChanges, drawHealth } from "./health.js";
 import { drawLinks } from "./links.js";
 import { drawController, drawPools, podsIn } from "./pools.js";
 import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
-import { drawEngines, drawModels, drawTenants, refreshToday } from "./tables.js";
+import { drawEngines, drawModels } from "./tables.js";
+import { drawTenants } from "./tenants.js";
 
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
 const STALE_S = 15;
 const LISTED_CHATS = 5;
 
-const picked = { pod: null, link: null, request: null };
+const picked = { pod: null, link: null, request: null, tenantPage: 0 };
 const chats = []; // This tab's own, which the sample of recent requests may miss.
 let snapshot = null;
 let isPointingAtRequests = false;
@@ -56,11 +57,20 @@ function markStale(why, tone = "bad") {
   draw("health", html`<span class="pill ${tone}">● ${why}</span>`);
 }
 
+const query = () => String(new URLSearchParams({
+  requests: byId("request-filter").value.trim(),
+  tenants: byId("tenant-filter").value.trim(),
+  tenant_order: byId("tenant-order").value,
+  tenant_page: picked.tenantPage,
+}));
+
 /** Returns the error, if there was no snapshot to be had. */
 async function refreshSnapshot() {
   try {
-    const requests = byId("request-filter").value.trim();
-    snapshot = await get(requests ? `picture?${new URLSearchParams({ requests })}` : "picture");
+    const asked = query();
+    const answer = await get(`picture?${asked}`);
+    if (asked !== query()) return; // A newer call is on its way.
+    snapshot = answer;
   } catch (error) {
     markStale(error.status ? error.message : "No answer from the dashboard's process", error.status === 503 ? "warn" : "bad");
     if (error.status === 401) byId("unlock").hidden = false;
@@ -104,6 +114,11 @@ async function breakSomething(path, body, words) {
 const CLICKS = {
   pod: ({ pod }) => (picked.pod = pod),
   link: ({ link }) => (picked.link = link),
+  turn({ turn }) {
+    picked.tenantPage = +turn;
+    byId("tenants").scrollTop = 0;
+    refreshSnapshot();
+  },
   request({ request }) {
     pickRequest(request);
     byId("request-card").scrollIntoView({ block: "nearest", behavior: "smooth" });
@@ -130,6 +145,8 @@ byId("traffic").addEventListener("change", ({ target: { checked } }) => {
   order("traffic", checked, checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off");
 });
 
+for (const id of ["tenant-filter", "tenant-order"]) byId(id).addEventListener("input", () => CLICKS.turn({ turn: 0 }));
+byId("request-filter").addEventListener("input", refreshSnapshot);
 byId("stop").addEventListener("click", () => chat.stop?.());
 byId("requests").addEventListener("pointerenter", () => (isPointingAtRequests = true));
 byId("requests").addEventListener("pointerleave", () => (isPointingAtRequests = false));
@@ -170,4 +187,3 @@ drawNoRequest("Send a chat message or pick a recent request, to see its timeline
 drawChat();
 keepDoing(refreshSnapshot);
 keepDoing(refreshRequests);
-keepDoing(() => snapshot?.unlocked && refreshToday(snapshot));

@@ -44,12 +44,18 @@ function detail({ event, scheduler, source_pod, decode_pod, reason }) {
   return { length: "at its length limit", stop: "at a natural stop" }[reason] ?? reason;
 }
 
+/** A plan can lose though it is cheaper, as when it would be late. */
+function difference(share) {
+  const size = `${Math.abs(100 * share).toFixed(Math.abs(share) < 0.1 ? 1 : 0)}%`;
+  return size === "0.0%" ? "the same" : `${size} ${share < 0 ? "cheaper" : "dearer"}`;
+}
+
 function choice(won, index) {
   const parts = [["reuse", won.reused_tokens, "cached"], ["ship", won.moved_tokens, "transferred"], ["recompute", won.recomputed_tokens, "computed"]];
   const row = (plan) => html`<tr><td>${plan.prefill_pod !== plan.decode_pod && `${plan.prefill_pod} → `}${plan.decode_pod}
       <span class="dim"><i class="${plan.transport}"></i>${plan.transport}</span>
     <td>${duration(plan.predicted_s)}<td>${dollars(plan.cost_usd)}
-    <td>${plan === won ? html`<b class="good">won</b>` : won.cost_usd > 0 && `+${percent(Math.max(plan.cost_usd / won.cost_usd - 1, 0))}`}`;
+    <td>${plan === won ? html`<b class="good">won</b>` : won.cost_usd > 0 && difference(plan.cost_usd / won.cost_usd - 1)}`;
   return html`<h3>${index ? "The plan after a failover or migration" : "The plan, and those that lost"}</h3><p>${won.reason[0]?.toUpperCase()}${won.reason.slice(1)}.</p>
     <table class="plans"><thead><tr><th>Prefill → decode<th title="For the next token, as predicted">Wait
       <th title="Lane time at congestion prices, egress and delay">Cost<th></thead>
