@@ -348,7 +348,8 @@ async def test_a_response_that_fails_says_so_in_its_own_event_and_then_in_an_err
     *_, failed, error = (await heard.until()).events
     response = failed["response"]
     assert (failed["type"], response["id"], response["status"]) == ("response.failed", heard.id, "failed")
-    assert response["error"]["code"] == error["code"] == "deadline_exceeded"
+    assert response["error"]["type"] == error["code"] == "deadline_exceeded"
+    assert sdk_types.ResponseFailedEvent.model_validate(failed).response.model == "lanternfall"
     numbers = [event["sequence_number"] for event in heard.events]
     assert numbers == sorted(set(numbers))
 

@@ -1,5 +1,6 @@
 """Every option that the installed SDK can send is honoured, or refused by name."""
 
+import pytest
 from openai.types.chat import (
     ChatCompletionAssistantMessageParam,
     ChatCompletionContentPartTextParam,
@@ -10,7 +11,8 @@ from openai.types.chat.completion_create_params import CompletionCreateParamsStr
 from openai.types.completion_create_params import CompletionCreateParamsStreaming as Completion
 
 from lanternfall.api.options.conversation import ChatMessage, TextPart
-from lanternfall.api.options.fields import KNOWN_FIELDS, StreamOptions
+from lanternfall.api.options.fields import KNOWN_FIELDS, StreamOptions, read_options
+from tests.api.test_front import BODIES
 
 
 def test_every_field_of_the_sdk_is_known_here():
@@ -90,3 +92,23 @@ async def test_a_truncated_prompt_of_ids_is_echoed_whole(site):
     cut = body | {"truncate_prompt_tokens": 2}
     whole = (await site.run(body | {"echo": True})).text.removesuffix((await site.run(body)).text)
     assert (await site.run(cut | {"echo": True})).text == whole + (await site.run(cut)).text
+
+
+@pytest.mark.parametrize("route", [*BODIES, "messages/count_tokens", "responses/input_tokens"])
+@pytest.mark.parametrize(
+    ("name", "narrow", "wide"),
+    [
+        ("inference_geo", "eu", "global"),
+        ("data_residency", "eu", "global"),
+        ("allowed_model_region", "eu", "global"),
+        ("storage_routing", {"routing_key": "eu"}, {}),
+        ("prompt_cache_retention", "none", "in_memory"),
+    ],
+)
+async def test_a_limit_on_where_content_goes_is_refused_alike_on_every_route(site, route, name, narrow, wide):
+    body, path = BODIES.get(route) or BODIES[route.partition("/")[0]], f"/v1/{route}"
+    refused = (await site.open(body | {name: narrow}, path=path)).response
+    assert (refused.status_code, site.core.last) == (400, None)
+    assert refused.json()["error"]["param"] == name
+    assert (await site.open(body | {name: wide}, path=path)).response.status_code == 200
+    assert not read_options({"prompt": "Hi", name: wide}, 100, has_real_engines=True).needs_relay

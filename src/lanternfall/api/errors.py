@@ -109,8 +109,10 @@ class ErrorFormat:
     def body(self, error: ApiError) -> bytes:
         return self._in_own_names(error).body
 
-    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
-        """Returns what ends a stream. `number` is its place there, for a dialect that counts events."""
+    def event(
+        self, error: ApiError, number: int = 0, request_id: str = "", created_s: int = 0, model: str = ""
+    ) -> bytes:
+        """Returns what ends a stream. The rest is for a dialect that numbers its events, and names their reply."""
         return b"data: %b\n\n" % self.body(error)
 
     def _in_own_names(self, error: ApiError) -> ApiError:

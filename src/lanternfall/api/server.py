@@ -52,7 +52,7 @@ from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
-from lanternfall.api.resume.unread import UnreadResumes
+from lanternfall.api.resume.unread import UnreadResumes, last_event
 from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -375,6 +375,8 @@ class ApiServer:
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
         if account and has_body:
             if route.makes_reply and http.headers.get(b"last-event-id"):
+                ending = partial(last_event, self._models, http.style.errors, http.headers)
+                http.style = http.style._replace(last_event=ending)
                 routed.last_call = self._last_call_for(account, http)
                 routed.on_refused = partial(self._unread_resumes.on_refused, account)
                 routed.is_upload_timed = b"x-proxy-takes-heartbeats" in http.headers

@@ -15,6 +15,7 @@ DEADLINE_ERROR = {
 _MAX_PROXY_503S = 4
 DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
+SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
@@ -176,6 +177,11 @@ class EventSieve:
         for event in self._events_ended_by(data):
             fields = fields_of(event)
             said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
+            if fields.get(b"event") == b"response.failed":  # It has no id, and an `error` event follows it.
+                # OpenAI's SDK would complain of a missing `response.created`, and never read the error.
+                is_unopened = self._resumed_from.endswith(b"-")
+                self._unconfirmed += b"" if is_unopened else event + b"\n\n"
+                continue
             failed = is_error(said)
             if failed and DRAINING_CODE in said and not self.is_last_try:
                 break  # The response ends here, and so looks like any other that was cut short.
@@ -183,9 +189,7 @@ class EventSieve:
             if self._resumed_from and said and not failed:
                 if place_of(event_id) != place_of(self._resumed_from):
                     self.is_over = self.is_spoiled = True
-                    return refusal_event(
-                        "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
-                    )
+                    return refusal_event(SPOILED)
                 self._resumed_from = b""
             if not event_id and self._has_finish_reason and finishes(said):
                 continue  # A resume is told again, for a client that keeps nothing but the id.

@@ -3,8 +3,10 @@
 import re
 from collections.abc import Callable
 
+import msgspec
+
 from lanternfall.api.reply.writer import END_OF_COMMENT, KEEP_ALIVE
-from lanternfall.client.events import EventSieve, place_of, text_of
+from lanternfall.client.events import EventSieve, fields_of, place_of, text_of
 
 _MAX_EVENTS_KEPT = 1024  # The text of more would not fit in a header.
 _OWN_LINES = (b"id:", b"status:", b":")
@@ -46,6 +48,8 @@ class PlainEvents(EventSieve):
         if data == KEEP_ALIVE and not self.has_part_of_a_line:
             return self.keep_alive()
         lines = self.sift(data).splitlines(keepends=True)
+        if self.is_spoiled:  # The front says so in the reply's own dialect.
+            return b""
         if not (events := b"".join([line for line in lines if not line.startswith(_OWN_LINES)])):
             return b""
         self._count += events.count(b"\n\n")
@@ -62,6 +66,13 @@ class PlainEvents(EventSieve):
     def next_number(self) -> int:
         """One above that of every event so far, for a dialect that numbers them. A resume skips some."""
         return self._count + sum(int(position, 16) for position in place_of(self.event_id)[1:])
+
+    @property
+    def created_s_and_model(self) -> tuple[int, str]:
+        """As the first event of a stream of Responses gave them, if there has been one."""
+        data = fields_of(b"".join(self._delivered[:1]).partition(b"\n\n")[0]).get(b"data", b"")
+        response = msgspec.json.decode(data).get("response", {}) if data.startswith(b"{") else {}
+        return response.get("created_at", 0), response.get("model", "")
 
     def after_held(self, events: bytes) -> bytes:
         held, self._held = self._held, b""

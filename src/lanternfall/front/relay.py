@@ -26,7 +26,7 @@ from lanternfall.client.endpoints import (
     is_worth_moving,
     take_turn,
 )
-from lanternfall.client.events import DRAINING_CODE, ends_whole, fields_of, hint_in
+from lanternfall.client.events import DRAINING_CODE, SPOILED, ends_whole, fields_of, hint_in
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
@@ -297,9 +297,9 @@ class Relay:
             self._answer(error.status, spelling.body(error))
         else:
             self._is_done = True
-            self._client.end_events(
-                self._events.after_held(spelling.event(error, self._events.next_number, self._request_id))
-            )
+            events = self._events
+            ending = spelling.event(error, events.next_number, self._request_id, *events.created_s_and_model)
+            self._client.end_events(events.after_held(ending))
 
     def keep_client_alive(self, now_s: float) -> None:
         """Sends the keep-alive that no scheduler has sent."""
@@ -381,7 +381,11 @@ class Relay:
             self._body += data
         elif self._mode.is_streamed:
             data = self._events.plain(data)
-            if self._events.is_over:
+            if self._events.is_spoiled:
+                self._fail(
+                    replace(_NOT_RESUMED, message=f"The reply could not be resumed: {SPOILED}").for_a_resume()
+                )
+            elif self._events.is_over:
                 self._is_done = True
                 self._client.end_events(data)
             elif data:

@@ -69,6 +69,7 @@ class Reader:
         elif kind == "response.failed":
             failed = event["response"]
             _require(failed["id"] == self.id and failed["error"], "a failure lacks its id or its error")
+            _require(failed["model"] == self.model, "a failure names another model")
         elif kind == "message_delta":
             self.usage = {"completion_tokens": event["usage"]["output_tokens"]}
         elif reply := event.get("message") or event.get("response"):

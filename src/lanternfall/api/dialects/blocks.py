@@ -67,6 +67,11 @@ class _Schema(Struct):
     properties: dict[str, Any] = {}
 
 
+def read_mark(mark: str) -> tuple[int, bool, list[Block]]:
+    """Reads a `BlockEncoder.mark`. Raises `ValueError` if it is none."""
+    return msgspec.msgpack.decode(urlsafe_b64decode(mark + "=="), type=tuple[int, bool, list[Block]])
+
+
 class BlockEncoder(ABC):
     """Decides when blocks begin and end. A dialect only spells them."""
 
@@ -81,9 +86,7 @@ class BlockEncoder(ABC):
         self._has_calls = False  # That its client should run.
         self._token_ids = b',"token_ids":[%b]' % HOLE if options.with_token_ids else b""
         if options.mark:
-            packed = urlsafe_b64decode(options.mark + "==")
-            known = msgspec.msgpack.decode(packed, type=tuple[int, bool, list[Block]])
-            self.tokenless_events, self._has_calls, self._blocks = known
+            self.tokenless_events, self._has_calls, self._blocks = read_mark(options.mark)
 
     @property
     def mark(self) -> str:

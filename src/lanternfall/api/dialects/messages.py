@@ -36,7 +36,6 @@ _REFUSED = CHAT_ONLY | {
     ),
     **dict.fromkeys(("fallbacks", "fallback_credit_token"), Refused("only the named model answers", ([],))),
     "billing_policy": Refused("all requests are billed alike"),
-    "inference_geo": Refused("a request may be served in any region", ("global",)),
     "server_timeout_minutes": Refused("send `X-Deadline-Ms` instead"),
     "speed": Refused("there is one speed", ("standard",)),
 }
@@ -367,7 +366,9 @@ class _Errors(ErrorFormat):
         kind = _ERROR_TYPES.get(error.status, "api_error" if error.status >= 500 else "invalid_request_error")
         return to_json({"error": self._in_own_names(error).details | {"type": kind}, "type": "error"})
 
-    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
+    def event(
+        self, error: ApiError, number: int = 0, request_id: str = "", created_s: int = 0, model: str = ""
+    ) -> bytes:
         return b"event: error\n" + super().event(error)
 
 

@@ -28,9 +28,7 @@ from lanternfall.protocol.reply import Finish, ReplyEvent, Usage
 
 _NOT_STORED = "nothing is stored, so send the whole conversation as `input`"
 _REFUSED = CHAT_ONLY | {
-    **dict.fromkeys(
-        ("previous_response_id", "conversation", "prompt", "storage_routing"), Refused(_NOT_STORED)
-    ),
+    **dict.fromkeys(("previous_response_id", "conversation", "prompt"), Refused(_NOT_STORED)),
     **dict.fromkeys(("background", "background_options"), Refused("no response is stored", (False,))),
     **dict.fromkeys(
         ("previous_input_messages", "enable_response_messages"),
@@ -346,7 +344,8 @@ _RESPONSE = (
     b'"previous_response_id":null,"truncation":"disabled","service_tier":"%b",%b'
 )
 # The least that typed clients take in place of those fields of a request which a response repeats.
-_NO_ECHO = to_json({name: _REPEATED[name] for name in ("parallel_tool_calls", "tool_choice", "tools")})
+_LEAST_ECHO = {name: _REPEATED[name] for name in ("parallel_tool_calls", "tool_choice", "tools")}
+_NO_ECHO = to_json(_LEAST_ECHO)
 
 
 def _event(name: bytes, members: bytes) -> bytes:
@@ -504,16 +503,28 @@ def _custom_input(arguments: str) -> str:
     return arguments
 
 
+def _failure_code(error: ApiError) -> str:
+    """The SDKs list the codes of a response's error. OpenAI also sends one for the window, which Codex acts on."""
+    if error.code == "context_length_exceeded":
+        return error.code
+    return "invalid_prompt" if error.code == "engine_rejected" else "server_error"
+
+
 class _Errors(ErrorFormat):
-    def event(self, error: ApiError, number: int = 0, request_id: str = "") -> bytes:
+    def event(
+        self, error: ApiError, number: int = 0, request_id: str = "", created_s: int = 0, model: str = ""
+    ) -> bytes:
         """Codex reads only `response.failed`. OpenAI's SDKs raise only at an event with a chat's `error` object."""
         details = self._in_own_names(error).details
         response = {
             "id": request_id,
             "object": "response",
+            "created_at": created_s,
+            "model": model,
             "status": "failed",
-            "error": details,
+            "error": details | {"code": _failure_code(error), "type": error.code},
             "output": [],
+            **_LEAST_ECHO,
         }
         failed = {"type": "response.failed", "response": response, "sequence_number": number}
         event = {"error": details, **details, "type": "error", "sequence_number": number + 1}

@@ -178,9 +178,9 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         if (routed := self._serving) and routed.on_refused and not self.responder:
             error = routed.on_refused(error, not isinstance(routed.serve, ApiError))
-        if error.ends_stream_of:
+        if error.ends_stream_of and self._style.last_event:
             self.begin_events(error.ends_stream_of, b"", b"")
-            self.end_events(self._style.errors.event(error, request_id=error.ends_stream_of))
+            self.end_events(self._style.last_event(error))
         else:
             self.respond(error.status, self._style.errors.body(error), request_id, error.headers)
 

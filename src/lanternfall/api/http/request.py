@@ -21,6 +21,8 @@ class ResponseStyle(NamedTuple):
 
     errors: ErrorFormat = ErrorFormat()
     headers: bytes = b""
+    # For a resume: spells an error that `ends_stream_of` its request, before it has become a stream.
+    last_event: Callable[[ApiError], bytes] | None = None
 
 
 PLAIN_STYLE = ResponseStyle()

@@ -76,11 +76,20 @@ _REFUSED = {
         Refused("a reply does not describe its prompt, which /tokenize shows", (False, 0)),
     ),
     **dict.fromkeys(("moderation", "web_search_options"), Refused("only the named model is run")),
+    # Anthropic's name for a geography, the name in OpenAI's SDKs, and LiteLLM's.
+    **dict.fromkeys(
+        ("inference_geo", "data_residency", "allowed_model_region"),
+        Refused("a request may be served in any region", ("global",)),
+    ),
+    "storage_routing": Refused("no response is stored", ({},)),
     "logprob_token_ids": Refused("vLLM would change the top logprobs of other callers' requests", ([],)),
     "priority": Refused(
         "tenants' shares decide the order. Work that can wait may use `service_tier: flex`", (0,)
     ),
     "prompt_cache_options": Refused("every prefix is cached", ({}, {"mode": "implicit"})),
+    "prompt_cache_retention": Refused(
+        "a prefix stays in memory until its room is needed", ("in_memory", "in-memory", "24h")
+    ),
     "prompt_logprobs": Refused(_PROMPT_LOGPROBS),
     "sampling_seed": Refused("use `seed`"),
     "stop_regex": Refused("use `stop`", ([],)),
@@ -91,7 +100,7 @@ _FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "
 # These change no reply. `parallel_tool_calls` matters only with tools, and is passed on with them.
 LABELS = {
     *("user", "metadata", "safety_identifier", "session_id", "store", "parallel_tool_calls"),
-    *("prompt_cache_key", "prompt_cache_retention", "prediction", "stream_interval"),  # Hints about speed.
+    *("prompt_cache_key", "prediction", "stream_interval"),  # Hints about speed.
     "verbosity",  # vLLM gives it to no template.
 }
 

@@ -153,7 +153,8 @@ class EventWriter:
         parsed = self._parsed
         told = error.for_a_resume() if parsed.resume_token else error
         if parsed.streamed:
-            self.end(parsed.dialect.errors.event(told, self.sse_encoder.number, parsed.request.id))
+            names = parsed.request.id, parsed.reply_options.created_s, parsed.model.name
+            self.end(parsed.dialect.errors.event(told, self.sse_encoder.number, *names))
         else:
             self.end(b"status: %d\ndata: %b\n\n" % (told.status, parsed.dialect.errors.body(told)))
 

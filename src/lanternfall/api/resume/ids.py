@@ -162,6 +162,12 @@ def cut_to_tokens_in(event_id: bytes) -> int:
     return _read_stem(parts).cut_to_tokens if parts else 0
 
 
+def place_in(event_id: bytes) -> tuple[int, str]:
+    """The position and the dialect's mark that an event id claims. Only its body could prove them."""
+    parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
+    return (int(parts["mark"].partition(".")[0], 16), parts["dialect"]) if parts else (0, "")
+
+
 def model_tag_in(event_id: bytes) -> int | None:
     """Which model an event id claims to be of. Its signature can be checked only with that model's tokenizer."""
     parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())

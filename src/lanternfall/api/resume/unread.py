@@ -1,11 +1,15 @@
-"""Records the resumes that are timed out before their bodies have been read, and so never have a stream."""
+"""Ends and records the resumes that time out before their bodies are read, and so never have a stream."""
 
 import asyncio
 import random
 import time
+from contextlib import suppress
 
-from lanternfall.api.errors import DEADLINE, ApiError
+from lanternfall.api.dialects.blocks import read_mark
+from lanternfall.api.errors import DEADLINE, ApiError, ErrorFormat
+from lanternfall.api.models import ModelDirectory
 from lanternfall.api.reply.services import ReplyServices
+from lanternfall.api.resume.ids import model_tag_in, place_in, read_unverified
 from lanternfall.api.resume.resolver import UNSETTLED_FOR_S, reading_cpu_s
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.records.facts import Fact, RequestRef, Resumes
@@ -14,6 +18,22 @@ from lanternfall.records.outcome import outcome
 _MAX_AT_ONCE = 20_000
 _PACE_S = 0.5  # Between two records of one request.
 _VIEW_CPU_S = 0.0005
+
+
+def last_event(
+    models: ModelDirectory, spelling: ErrorFormat, headers: dict[bytes, bytes], error: ApiError
+) -> bytes:
+    """Spells the ending of such a resume as its stream would have, from its headers alone."""
+    if headers.get(b"x-resumable-whole", b"").strip() == b"1":
+        return b"event: error\nstatus: %d\ndata: %b\n\n" % (error.status, spelling.body(error))
+    event_id, request = headers[b"last-event-id"], read_unverified(error.ends_stream_of)
+    assert request
+    number, mark = place_in(event_id)
+    with suppress(ValueError):  # Only a dialect with blocks has such a mark.
+        number += read_mark(mark)[0]
+    tag = model_tag_in(event_id)
+    model = next((each.name for each in models.loaded if each.tag == tag), "")
+    return spelling.event(error, number, request.id, request.arrived_ms // 1000, model)
 
 
 class UnreadResumes:
