@@ -624,7 +624,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up, and open for recoveries**)
 - [A retry count that a gateway passed on made our client resume its previous call](bugs/bug-a-forwarded-retry-count-resumes-the-last-call.md)
 - [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
-- [A late resume ends the live stream](bugs/bug-a-late-resume-ends-the-live-stream.md) (**open**)
+- [A late resume ends the live stream](bugs/bug-a-late-resume-ends-the-live-stream.md)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)
 - [A lost receipt had a call billed twice](bugs/bug-a-lost-receipt-bills-a-call-twice.md) (**given up for which of two completed tries is billed**)
@@ -939,7 +939,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`truncate_prompt_tokens: -1` cut a prompt that fitted](bugs/bug-truncation-cuts-a-prompt-that-fits.md)
 - [Two agents of one CPU engine killed it](bugs/bug-two-agents-kill-a-cpu-engine.md)
 - [Two lost disks of a trio leave outcomes unknown](bugs/bug-two-lost-disks-leave-outcomes-unknown.md) (**given up**)
-- [In a handover, a request on both processes took its tenant past `max_streams`](bugs/bug-two-resumes-at-one-port-pass-max-streams.md) (**open for a paused process**)
+- [In a handover, a request on both processes took its tenant past `max_streams`](bugs/bug-two-resumes-at-one-port-pass-max-streams.md)
 - [Under uvloop, one unanswered name held up our client's other calls](bugs/bug-unanswered-name-stops-our-client-on-uvloop.md)
 - [Tries that never complete are each billed](bugs/bug-unfinished-tries-are-each-billed.md) (**not a bug**)
 - [A model with no pod raised no alert](bugs/bug-unserved-model-raises-no-alert.md)

@@ -1,14 +1,15 @@
 """While two processes serve one scheduler's port, a tenant's limits at that scheduler cover both."""
 
 import asyncio
+import socket
 import tempfile
 
 import pytest
 
 from lanternfall.api.tenants import port_usage
 from lanternfall.api.tenants.port_usage import PortUsage
-from tests.api.rig import completion, eventually, tenant
-from tests.api.test_quotas import begun, finish
+from tests.api.rig import completion, eventually, expected, tenant
+from tests.api.test_quotas import BODY, begun, finish, head, hung_up
 
 
 @pytest.fixture
@@ -107,7 +108,6 @@ async def test_within_the_limit_a_request_keeps_its_connections_to_both(both):
     assert [(await each.until()).ending for each in (first, resume)] == ["length"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused process looks like a dead one")
 async def test_a_process_that_wakes_leaves_its_tenant_within_the_limit(both, monkeypatch):
     streams = [await begun(both[0], "narrow")]
     with monkeypatch.context() as paused:
@@ -116,3 +116,55 @@ async def test_a_process_that_wakes_leaves_its_tenant_within_the_limit(both, mon
     for site in both:
         site.api_server.streams.limits.end_superseded()
     assert sum(len(site.core.jobs) for site in both) == 1
+
+
+@pytest.mark.parametrize("is_streamed", [True, False])
+async def test_a_stream_that_cannot_be_resumed_then_waits_and_loses_nothing(both, monkeypatch, is_streamed):
+    old = await begun(both[0], "narrow")
+    with monkeypatch.context() as paused:
+        paused.setattr(both[0].api_server.port_usage, "mark", lambda: None)
+        both[0].api_server.port_usage._cells[both[0].api_server.port_usage._own] -= 60
+        new = asyncio.create_task(both[1].open(completion(stream=is_streamed), "narrow", x_resumable="0"))
+        await eventually(lambda: both[1].core.jobs and both[1].core.last.client.accepted)
+    stream = both[1].core.last.client
+    await eventually(lambda: stream.is_held)
+    finish(both[1])
+    assert not (stream.sse_encoder.position or stream.closed)
+    finish(both[0])
+    assert (await old.until()).ending == "length"
+    new = await new
+    tokens = (await new.until()).tokens if is_streamed else new.response.json()["choices"][0]["token_ids"]
+    assert tokens == expected([1, 2, 3], 20)
+
+
+@pytest.mark.parametrize("late_site", [0, 1], ids=["at the same process", "at the other"])
+async def test_a_try_that_was_given_up_and_arrives_late_does_not_end_the_live_stream(both, late_site):
+    event_id = await hung_up(both[0])
+    live = await begun(both[0], "narrow", last_event_id=event_id, x_sent_before="1")
+    await eventually(lambda: both[0].core.jobs)
+    late = await begun(both[late_site], "narrow", last_event_id=event_id)
+    await late.until(lambda heard: b"keep-alive" in heard.raw)
+    assert sum(len(site.core.jobs) for site in both) == 1
+    finish(both[0])
+    assert (await live.until()).ending == "length"
+
+
+async def test_the_next_try_takes_the_place_of_the_live_one_and_not_of_one_that_waits(both):
+    site, event_id = both[0], await hung_up(both[0])
+    tries = []
+    for number in "102":
+        tries.append(await begun(site, "narrow", last_event_id=event_id, x_sent_before=number))
+    assert (await tries[0].until()).ending == "superseded"
+    await eventually(lambda: site.core.jobs)
+    assert [request.client.parsed.tries_before for request in site.core.jobs] == [2]
+
+
+async def test_an_uncounted_try_whose_client_has_left_ends_nothing(both):
+    site, event_id = both[0], await hung_up(both[0])
+    live = await begun(site, "narrow", last_event_id=event_id)
+    with socket.create_connection(("127.0.0.1", int(site.url.rpartition(":")[2]))) as late:
+        late.sendall(head(key="narrow", length=len(BODY), more=f"Last-Event-ID: {event_id}\r\n") + BODY)
+        late.shutdown(socket.SHUT_WR)
+        assert await asyncio.to_thread(late.recv, 100)
+    finish(site)
+    assert (await live.until()).ending == "length"

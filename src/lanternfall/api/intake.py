@@ -97,6 +97,11 @@ class ParsedRequest:
         return self.dialect.repeats_reply and self.streamed
 
     @property
+    def tries_known(self) -> int:
+        """Orders a request's connections as their client sent them, whichever arrived first. The first has -1."""
+        return max(self.resume_token.stem.rank, self.tries_before) if self.resume_token else -1
+
+    @property
     def held_bytes(self) -> int:
         """What its stream keeps of the request, beyond the few kilobytes that any stream takes."""
         passthrough = self.request.sampling and self.request.sampling.passthrough

@@ -131,7 +131,12 @@ class ApiServer:
         services = ReplyServices(scheduler, self._id_signer, records, self.kept)
         self._unread_resumes = UnreadResumes(services)
         self.streams = scheduler.api_server = OutputProcessor(
-            scheduler, services, self._metrics, self._tracer, TokenLimits(scheduler.token_buckets)
+            scheduler,
+            services,
+            self._metrics,
+            self._tracer,
+            TokenLimits(scheduler.token_buckets),
+            self.port_usage,
         )
         scheduler.tenants.watchers.append(self._on_tenants_changed)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)

@@ -27,6 +27,7 @@ from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.reply.transcript import Transcript
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
+from lanternfall.api.tenants.port_usage import PortUsage
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.native.events import SseEncoder, write_rows, written_before
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
@@ -83,13 +84,14 @@ class OutputProcessor:
         metrics: Metrics,
         tracer: Tracer,
         token_limits: TokenLimits,
+        port_usage: PortUsage,
     ) -> None:
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
         self.open: dict[SseEncoder, ResponseStream] = {}
         self.ending: dict[ResponseStream, None] = {}  # Those that have closed, and whose endings are held.
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
-        self.limits = StreamLimits(scheduler, token_limits)
+        self.limits = StreamLimits(scheduler, token_limits, port_usage)
         self.running = RunningLegs(services.node, self._running_here)
         self.counter = ReplyCounter(metrics, EndingClaims(services.node, self._running_here))
         self._scheduler = scheduler
@@ -121,10 +123,8 @@ class OutputProcessor:
             raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.
         if parsed.resume_token and self._services.records.writer.is_full:
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
-        earlier = self._open_streams_of(request.id)
-        # A resume must not wait for its own earlier connection, which may be dead without our knowing.
-        if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
-            earlier[0].fail(errors.SUPERSEDED, "cancelled")
+        if others := self._open_streams_of(request.id):
+            self._make_way(connection, parsed, others)
         self.limits.open(connection, parsed)
         stream = request.client = make(self, self._services, connection, parsed)
         connection.responder = stream.responder
@@ -138,6 +138,24 @@ class OutputProcessor:
             self._resume(stream)
         else:
             self.limits.submit(stream)
+
+    def _make_way(
+        self, connection: HttpConnection, resume: ParsedRequest, others: list[ResponseStream]
+    ) -> None:
+        """A resume must not wait for its own earlier connection, which may be dead without our knowing.
+
+        But it may be a try that its client gave up, and that has arrived after the one which the client now reads.
+        """
+        if connection.has_hung_up():
+            raise replace(errors.HUNG_UP)
+        others.sort(key=lambda each: each.parsed.tries_known)
+        if len(others) >= MAX_CONNECTIONS_PER_REQUEST:
+            others.pop(0).fail(errors.SUPERSEDED, "cancelled")
+        if not self.limits.has_free_place(resume.account):
+            for other in others:
+                if other.parsed.tries_known <= resume.tries_known and not self.limits.is_waiting(other):
+                    other.fail(errors.SUPERSEDED, "cancelled")
+                    break
 
     def _resume(self, stream: ResponseStream) -> None:
         self._metrics.resumes += 1

@@ -11,9 +11,12 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.tenants.port_usage import PortUsage
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.protocol.interfaces import SchedulerInterface
+from lanternfall.protocol.reply import TAKEN_OVER
 from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.records.facts import Resumes
 
 
 class StreamLimits:
@@ -25,13 +28,17 @@ class StreamLimits:
     admission could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
     """
 
-    def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits) -> None:
+    def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits, port: PortUsage) -> None:
+        self._port = port
         self.tokens = tokens
         self._scheduler = scheduler
         self._latest: dict[str, ResponseStream] = {}  # The last of each request's connections to start.
         self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
             dict
         )  # Resumes, oldest first.
+        self._held: set[ResponseStream] = (
+            set()
+        )  # Those among them that had started, and that the core still has.
         # The requests that may still be waiting for admission, oldest first.
         self._new: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
 
@@ -91,25 +98,50 @@ class StreamLimits:
         account, request = stream.parsed.account, stream.parsed.request
         if not request.resume:
             self._new[account][stream] = None
+        if (
+            stream in self._held
+        ):  # Its resolver is trying again, and its hold already keeps it within the limit.
+            self._scheduler.submit(request)
+            return
         is_within_limit = self._free_places(account) >= 0
         # A resume must not wait for its own earlier connection, which another process at this port may have.
-        if is_within_limit or account.runs_elsewhere(request.id) or self._refuse_newest_unadmitted(account):
+        if (
+            is_within_limit
+            or account.has_earlier_try_elsewhere(request.id, stream.parsed.tries_known)
+            or self._refuse_newest_unadmitted(account)
+        ):
             self._start(stream)
         else:
-            self._waiting[account][stream] = None
-            self._count(account)
+            self._queue(stream)
+
+    def _queue(self, stream: ResponseStream) -> None:
+        self._waiting[stream.parsed.account][stream] = None
+        self._count(stream.parsed.account)
+
+    def is_waiting(self, stream: ResponseStream) -> bool:
+        return stream in self._waiting.get(stream.parsed.account, ())
+
+    def has_free_place(self, account: Account) -> bool:
+        return self._free_places(account) > 0
 
     def _free_places(self, account: Account) -> float:
         return account.stream_limit - account.open_streams + len(self._waiting.get(account, ()))
 
     def _start(self, stream: ResponseStream) -> None:
-        request = stream.parsed.request
+        if stream in self._held:
+            self._held.remove(stream)
+            stream.release()
+            return
+        parsed, request = stream.parsed, stream.parsed.request
         self._latest[request.id] = stream
-        stream.parsed.account.note_request(request.id, request.arrived_s, is_running=True)
+        parsed.account.note_request(request.id, request.arrived_s, parsed.tries_known, is_running=True)
         self._scheduler.submit(request)
 
     def end_superseded(self) -> None:
-        """Ends each connection whose place a resume has taken, at another process of this port."""
+        """Ends each connection whose place a resume has taken, at another process of this port.
+
+        If such a process has woken from a pause, this one also takes back the places that it gave away meanwhile.
+        """
         accounts = {stream.parsed.account for stream in self._latest.values()}
         over_limit = {account for account in accounts if self._free_places(account) < 0}
         for stream in [each for each in self._latest.values() if each.parsed.account in over_limit]:
@@ -117,15 +149,40 @@ class StreamLimits:
             is_one_too_many = self._free_places(account) < 0 and not stream.closed
             if is_one_too_many and account.has_newer_connection_elsewhere(request.id, request.arrived_s):
                 stream.fail(errors.SUPERSEDED, "cancelled")
+        if self._port.has_another_woken():
+            for account in over_limit:
+                self._take_back_places(account)
+
+    def _take_back_places(self, account: Account) -> None:
+        """The newest streams wait, as resumes do. The other process ends any connection that one has superseded."""
+        started = [each for each in self._latest.values() if each.parsed.account is account]
+        streams = [
+            each
+            for each in started
+            if not account.has_earlier_try_elsewhere(each.parsed.request.id, each.parsed.tries_known)
+        ]
+        # Beyond what the other has, it is over the limit only because that was lowered.
+        excess = min(-self._free_places(account), account.streams_elsewhere) - len(started) + len(streams)
+        while excess > 0 and self._refuse_newest_unadmitted(account):
+            excess -= 1
+        running = [each for each in reversed(streams) if not (each.is_over or self.is_waiting(each))]
+        for stream in running[: max(int(excess), 0)]:
+            if stream.accepted and stream.outcome.leg.resumes is Resumes.SAME_REPLY:
+                stream.break_off(TAKEN_OVER)  # Its resume will wait, and its pod is free meanwhile.
+            else:  # It might never be made again, so its pod goes on, and only its client waits.
+                stream.hold()
+                self._held.add(stream)
+                self._queue(stream)
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         self._waiting.get(account, {}).pop(stream, None)
+        self._held.discard(stream)
         self._count(account, -1)
         if self._latest.get(request_id := stream.parsed.request.id) is stream:
             del self._latest[request_id]
-            account.note_request(request_id, stream.parsed.request.arrived_s, is_running=False)
+            account.note_request(request_id, 0.0, 0, is_running=False)
         self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
@@ -139,7 +196,7 @@ class StreamLimits:
 
     def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may be serving, or that waits here."""
-        if waiting := self._waiting.get(stream.parsed.account):
+        if (waiting := self._waiting.get(stream.parsed.account)) and stream not in self._held:
             waiting.pop(stream, None)
             self._count(stream.parsed.account)
         self._scheduler.cancel(stream.parsed.request)
@@ -166,5 +223,5 @@ class StreamLimits:
             stream = next(iter(waiting))
             del waiting[stream]
             self._count(account)
-            if not stream.is_over:
+            if not stream.is_over or stream in self._held:
                 self._start(stream)

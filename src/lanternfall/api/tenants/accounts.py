@@ -79,16 +79,25 @@ class Account:
         self._waiting_streams = waiting
         self._publish()
 
-    def note_request(self, request_id: str, arrived_s: float, *, is_running: bool) -> None:
-        """Its row has its connection's arrival in place of the time that a tenant has paid until."""
+    def note_request(self, request_id: str, arrived_s: float, tries: int, *, is_running: bool) -> None:
+        """Its row has its connection's arrival in place of the time that a tenant has paid until.
+
+        A second row has that connection's `tries_known`, in place of a count of streams.
+        """
         if self.tenant.max_streams:  # No tenant's name has a space.
             self._port.publish(f" {request_id}", is_running, arrived_s if is_running else 0.0)
+            self._port.publish(f" {request_id} tries", max(tries, 0) * is_running, 0.0)
 
     def has_newer_connection_elsewhere(self, request_id: str, arrived_s: float) -> bool:
         return self._port.paid_elsewhere_until_s(f" {request_id}") > arrived_s
 
-    def runs_elsewhere(self, request_id: str) -> bool:
-        return self._port.streams_elsewhere(f" {request_id}") > 0
+    def has_earlier_try_elsewhere(self, request_id: str, tries: int) -> bool:
+        elsewhere = self._port.streams_elsewhere
+        return elsewhere(f" {request_id}") > 0 and elsewhere(f" {request_id} tries") <= tries
+
+    @property
+    def streams_elsewhere(self) -> int:
+        return self._port.streams_elsewhere(self.name)
 
     def _publish(self) -> None:
         if self.tenant.max_streams or self.tenant.max_requests_per_s:
@@ -107,11 +116,7 @@ class Account:
     def stream_limit(self) -> float:
         """What the other processes at this port leave of `max_streams`."""
         limit = self.tenant.max_streams
-        return inf if limit is None else limit - self._port.streams_elsewhere(self.name)
-
-    @property
-    def is_at_stream_limit(self) -> bool:
-        return self.open_streams >= self.stream_limit
+        return inf if limit is None else limit - self.streams_elsewhere
 
     def check_streams(self, more: int = 1) -> None:
         if self.open_streams + more > self.stream_limit:

@@ -2,7 +2,8 @@
 
 Limits at each scheduler cover them all. One burst can reach two of them at once, so they share memory and not
 messages. Each writes only its own table, so none ever waits for another. A table counts for as long as its owner
-marks it, since a process that is dead or frozen serves nobody, and its streams are about to be resumed.
+marks it, since a process that is dead or frozen serves nobody, and its streams are about to be resumed. If it
+wakes, the process that gave its places away takes them back.
 
 Neighbouring releases share this layout. To change it, give the memory another address in `cluster/handover.py`.
 """
@@ -33,6 +34,7 @@ class PortUsage:
 
     def _use(self, memory: mmap.mmap) -> None:
         self._cells = memoryview(memory).cast("d")
+        self._silent: set[int] = set()  # The tables whose owners have been taken for dead.
         self._own = min(range(_TABLES), key=self._cells.__getitem__)
         if self._cells[self._own]:
             start, end = 8 * _row_at(self._own, 0), 8 * _row_at(self._own + 1, 0)
@@ -59,7 +61,15 @@ class PortUsage:
 
     def other_tables(self) -> list[int]:
         cells, now_s = self._cells, time.monotonic()
-        return [n for n in range(_TABLES) if n != self._own and abs(now_s - cells[n]) < _MARK_LASTS_S]
+        used = [n for n in range(_TABLES) if cells[n] and n != self._own]
+        self._silent.update([n for n in used if abs(now_s - cells[n]) >= _MARK_LASTS_S])
+        return [n for n in used if abs(now_s - cells[n]) < _MARK_LASTS_S]
+
+    def has_another_woken(self) -> bool:
+        """Whether a process that was taken for dead has marked its table again, since the last call."""
+        woken = self._silent.intersection(self.other_tables())
+        self._silent -= woken
+        return bool(woken)
 
     def _elsewhere(self, tenant: str, column: int) -> list[float]:
         cells, tables = self._cells, self.other_tables()
