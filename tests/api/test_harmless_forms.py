@@ -128,6 +128,7 @@ def test_a_string_cannot_give_an_engine_a_number_that_json_lacks(value):
 
 
 OUTSIDE = {"$ref": "urn:other#/a"}
+LATEST_DRAFT, SHOP = "https://json-schema.org/draft/2020-12/schema", "https://shop.example"
 
 
 @pytest.mark.parametrize(
@@ -140,9 +141,40 @@ OUTSIDE = {"$ref": "urn:other#/a"}
         ({"properties": {"a": {"$ref": "#/%65xamples/0"}}, "examples": [OUTSIDE]}, False),
         ({"x": {"schema": {"$id": "urn:other", "items": OUTSIDE}}}, False),
         ({"$id": "urn:other", **OUTSIDE}, False),
+        ({"$schema": LATEST_DRAFT, "$id": "urn:other", "a": {}, **OUTSIDE}, True),
+        ({"$defs": {"b": {"$id": "urn:other"}}, "items": OUTSIDE}, True),
+        ({"$id": "urn:other", "$ref": "#/$defs/b", "$defs": {"b": {"items": OUTSIDE}}}, True),
+        ({"anyOf": [{"$id": "urn:other#"}, OUTSIDE]}, True),
+        ({"$id": f"{SHOP}/order", "$defs": {"b": {"$id": "parts/b"}}, "items": {"$ref": "/parts/b"}}, True),
+        ({"$id": f"{SHOP}/a/order", "items": {"$ref": "../a/order#/items"}}, True),
+        ({"$defs": {"b": {"$id": "Node"}}, "items": {"$ref": "Node"}}, True),
+        ({"$schema": "http://json-schema.org/draft-04/schema#", "id": "urn:other", "items": OUTSIDE}, True),
+        ({"properties": {"schema": {"$ref": "http://json-schema.org/draft-07/schema#"}}}, True),
+        ({"properties": {"schema": {"$ref": LATEST_DRAFT}}}, True),
+        ({"items": {"$ref": f"{LATEST_DRAFT}/../../other"}}, False),
+        ({"id": "urn:other", "items": OUTSIDE}, False),
+        ({"$id": f"{SHOP}/order", "items": {"$ref": "secret"}}, False),
+        ({"default": {"$id": "urn:other"}, "items": OUTSIDE}, False),
+        ({"x": {"$id": "urn:other"}, "items": OUTSIDE}, False),
+        ({"properties": {"$id": "urn:other"}, "items": OUTSIDE}, False),
+        ({"$id": "http://[", "items": {"$ref": "a"}}, False),
     ],
 )
 def test_a_schema_may_refer_only_to_itself(schema, is_taken):
-    form = {"type": "json_schema", "json_schema": {"name": "order", "schema": schema}}
-    with nullcontext() if is_taken else pytest.raises(ApiError):
-        assert read_options(BODY | {"response_format": form}, 1000, samples=True).needs_relay
+    tag = {"type": "structural_tag", "format": {"content": {"type": "json_schema", "json_schema": schema}}}
+    for fields in (
+        {"response_format": {"type": "json_schema", "json_schema": {"name": "order", "schema": schema}}},
+        {"response_format": tag},
+        {"response_format": {"type": "structural_tag", "structures": [{"schema": schema}]}},
+        {"structured_outputs": {"json": json.dumps(schema)}},
+        {"structured_outputs": {"structural_tag": json.dumps(tag)}},
+        {"tools": [{"type": "function", "function": {"name": "order", "parameters": schema}}]},
+    ):
+        with nullcontext() if is_taken else pytest.raises(ApiError):
+            assert read_options(BODY | fields, 1000, samples=True).needs_relay
+
+
+def test_one_tools_id_is_not_anothers():
+    tools = [{"function": {"name": "f", "parameters": each}} for each in ({"$id": "urn:other"}, OUTSIDE)]
+    with pytest.raises(ApiError):
+        read_options(BODY | {"tools": tools}, 1000, samples=True)

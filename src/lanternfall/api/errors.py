@@ -10,7 +10,6 @@ from typing import Any
 
 import msgspec
 
-_PROMPT_FIELDS = (None, "prompt", "messages", "input")
 _RETRY_AFTER_MS = (1000, 3000)
 _OUTCOME_NOT_KNOWN = (
     "An earlier connection may have been sent the whole reply. `GET /v1/requests/{id}` has the outcome."
@@ -44,10 +43,8 @@ class ApiError(Exception):
 
     @property
     def details(self) -> dict[str, Any]:
-        # Common clients know this error by its words, and then shorten the conversation.
-        is_too_long = self.code == "context_length_exceeded" and self.param in _PROMPT_FIELDS
         error: dict[str, Any] = {
-            "message": self.message + " The prompt is too long." * is_too_long,
+            "message": self.message,
             "type": self._type,
             "param": self.param,
             "code": self.code,

@@ -38,6 +38,7 @@ from lanternfall.api.prompt.building import (
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.window import limit_too_large, prompt_too_long
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
@@ -161,13 +162,18 @@ class Preprocessor:
             messages_of(options), template_inputs(options)
         elif not isinstance(one_prompt(options.prompt), str):
             return model, None
+        window_tokens = self._models.window_tokens(model)
+        if b"last-event-id" not in http.headers:
+            # The engine would refuse such a limit in words that no client knows, before it counted the prompt.
+            for name in options.given.keys() & {"max_tokens", "max_completion_tokens"}:
+                options.given[name] = min(options.given[name], window_tokens)
         body = body_to_render(options)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
         if len(body) > (most_tokens := self._most_to_tokenize(model)):
             tokens = model.tokenizer.encoder.encode(body.decode())
             if len(tokens) > most_tokens * TOKEN_BYTES:
                 field = "prompt" if options.messages is None else "messages"
-                raise invalid(field, "is far too long", "context_length_exceeded")
+                raise prompt_too_long(field, None, window_tokens)
         return model, Render(0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits)
 
     def _read(
@@ -182,7 +188,7 @@ class Preprocessor:
         fields = read_fields(http.body)
         for name in read_elsewhere:
             fields.pop(name, None)
-        fields, echo, may_join, wants_least_effort = (
+        fields, echo, may_join, wants_least_effort, only_prefills = (
             dialect.translate(fields) if dialect else Translation(fields)
         )
         options = read_options(fields, len(http.body), samples=self._any_model_samples)
@@ -196,6 +202,10 @@ class Preprocessor:
             for_model["reasoning_effort"] = habits.least_effort
         if for_model or samples != self._any_model_samples:
             options = read_options(fields | for_model, len(http.body), samples=samples)
+        if only_prefills:
+            if options.stream:
+                raise invalid("max_tokens", "must be at least 1 in a stream")
+            options.max_tokens = 0
         return options, model, echo, habits if may_join or wants_least_effort else None
 
     def _most_to_tokenize(self, model: ApiModel) -> int:
@@ -441,7 +451,9 @@ class Preprocessor:
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
         if len(tokens) > self._most_to_tokenize(model):
-            raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
+            raise prompt_too_long(
+                "messages" if chat else "prompt", len(tokens), self._models.window_tokens(model)
+            )
         if dialect:
             return b'{"input_tokens":%d}' % len(tokens)
         texts = [model.tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
@@ -459,8 +471,7 @@ class Preprocessor:
         window_tokens = model.spec.window_tokens if is_resume else self._models.window_tokens(model)
         _check_prompt_length(prompt_tokens, field, window_tokens)
         if asked and asked > window_tokens:
-            problem = f"is above the model's context window of {window_tokens} tokens"
-            raise invalid(_limit_field(options), problem, "context_length_exceeded")
+            raise limit_too_large(_limit_field(options), prompt_tokens, asked, window_tokens)
         # As in vLLM, a smaller limit is allowed even if the window will end the reply first.
         room = model.spec.window_tokens - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
@@ -515,6 +526,7 @@ def _reply_options(
         is_resumable=request.may_resume,
         echo=echo,
         service_tier="" if options.service_tier == "auto" else options.served_tier,
+        only_prefills=options.max_tokens == 0,
     )
 
 
@@ -565,8 +577,7 @@ def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str, 
     room = window_tokens - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
     if limit > room and options.truncate_prompt_tokens != -1:
-        problem = f"is too large for this prompt: {_window_rule(prompt_tokens, window_tokens)}"
-        raise invalid(_limit_field(options), problem, "context_length_exceeded")
+        raise limit_too_large(_limit_field(options), prompt_tokens, limit, window_tokens)
     return min(limit, room)
 
 
@@ -574,13 +585,7 @@ def _check_prompt_length(prompt_tokens: int, field: str, window_tokens: int) -> 
     if not prompt_tokens:
         raise invalid(field, "is empty")
     if prompt_tokens >= window_tokens:
-        raise invalid(
-            field, f"is too long: {_window_rule(prompt_tokens, window_tokens)}", "context_length_exceeded"
-        )
-
-
-def _window_rule(prompt_tokens: int, window_tokens: int) -> str:
-    return f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
+        raise prompt_too_long(field, prompt_tokens, window_tokens)
 
 
 def _limit_field(options: RequestOptions) -> str:

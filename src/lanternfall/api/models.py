@@ -201,6 +201,15 @@ class ModelDirectory:
         return [self.card(name) for name in {**self._offering.named, **self._offering.aliases}]
 
     def card(self, name: str) -> dict[str, object]:
+        """Has what OpenAI's, vLLM's and Anthropic's clients each look for."""
+        card, created = (
+            self._own_card(name),
+            time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self._created_s)),
+        )
+        anthropics = {"type": "model", "display_name": name, "created_at": created, "lifecycle": "active"}
+        return card | anthropics | {"max_input_tokens": card["max_model_len"]}
+
+    def _own_card(self, name: str) -> dict[str, object]:
         named, aliases, _ = self._offering
         card = {"id": name, "object": "model", "created": self._created_s, "owned_by": "lanternfall"}
         if weights := aliases.get(name):

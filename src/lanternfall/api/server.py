@@ -495,7 +495,9 @@ class ApiServer:
             Batch(connection, requests).start(self.streams.begin)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        connection.respond(200, msgspec.json.encode({"object": "list", "data": self._models.cards()}))
+        cards = self._models.cards()
+        page = {"has_more": False, "first_id": cards[0]["id"], "last_id": cards[-1]["id"]} if cards else {}
+        connection.respond(200, msgspec.json.encode({"object": "list", "data": cards, **page}))
 
     def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         name = unquote(http.target.removeprefix(_MODEL_PATH))  # SDKs escape the slash in a model's name.

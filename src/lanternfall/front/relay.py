@@ -50,6 +50,7 @@ _OWN_HEADERS = _HOP_HEADERS | {
     b"content-type",
     b"cache-control",
     b"x-accel-buffering",
+    b"request-id",
     b"x-request-id",
     b"x-early-heartbeats",
 }

@@ -7,6 +7,7 @@ import pytest
 
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from tests.api.rig import TOKENIZER, completion, eventually
+from tests.api.test_window import ROUTES, asking, check_is_known, numbers_in, refusal
 from tests.engine.vllm.agents import HISTORY, QUESTION, TOOLS, added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
@@ -183,3 +184,11 @@ async def test_a_text_that_waits_for_its_models_first_pod_is_reported_as_demand(
         core.pool.unserved.join("ada", lambda: None, lambda: True)
         core.demand.report(1.0)
     assert [each.unserved for each in sent[0].models.values()] == [1]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+async def test_an_engines_refusal_of_a_long_prompt_is_put_in_the_words_that_clients_know(rig, route):
+    rig.set_all(checks_window=True)
+    check_is_known(error := await refusal(await rig.start(), route, asking(route, "word " * 5000)))
+    prompt_tokens, most_tokens = numbers_in(error)
+    assert most_tokens < prompt_tokens <= 5000

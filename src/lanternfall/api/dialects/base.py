@@ -28,6 +28,7 @@ class Translation(NamedTuple):
     # Whether later system messages join the first, for a chat template that takes no others.
     may_join_system_messages: bool = False
     wants_least_effort: bool = False  # Only the model's chat template says which `reasoning_effort` that is.
+    only_prefills: bool = False  # It fills the cache, and wants no token. Its `max_completion_tokens` is 1.
 
 
 class ReplyOptions(NamedTuple):
@@ -51,6 +52,7 @@ class ReplyOptions(NamedTuple):
     # For one of a call's several prompts: the id of the call, and the index of this prompt's first choice.
     batch_id: str = ""
     first_choice: int = 0
+    only_prefills: bool = False  # The one token that a pod must make is neither sent nor billed.
 
 
 class Frame(NamedTuple):

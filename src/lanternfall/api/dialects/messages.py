@@ -9,7 +9,15 @@ from msgspec import Meta, Struct
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
 from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
-from lanternfall.api.options.body import Fields, Refused, check_refused, convert, read_json, without_nulls
+from lanternfall.api.options.body import (
+    Fields,
+    Refused,
+    check_refused,
+    convert,
+    is_neutral,
+    read_json,
+    without_nulls,
+)
 from lanternfall.api.options.conversation import (
     call_fields,
     check_callers,
@@ -29,7 +37,8 @@ _KEEP_ALL_THINKING = [
 ]
 _REFUSED = CHAT_ONLY | {
     **dict.fromkeys(("container", "mcp_servers"), Refused("no tool runs on the server", ([],))),
-    **dict.fromkeys(("thread", "resumption", "diagnostics"), Refused("no conversation is stored")),
+    **dict.fromkeys(("thread", "resumption"), Refused("no conversation is stored")),
+    "diagnostics": Refused("no earlier message is stored", ({}, {"previous_message_id": None})),
     **dict.fromkeys(
         ("context_management", "compaction"),
         Refused("the server never edits a conversation", ({}, {"edits": []}, *_KEEP_ALL_THINKING)),
@@ -42,6 +51,7 @@ _REFUSED = CHAT_ONLY | {
 _LABELS = ("cache_control", "user_profile_id", "workspace_id", "betas")  # Every prefix is cached anyway.
 # Claude Code begins its instructions with such a line. It differs in each request, so no prefix would be found.
 _ATTRIBUTION = "x-anthropic-billing-header"
+_LEAST_TOP_P = 1e-9  # vLLM refuses 0. This too leaves only the likeliest token.
 
 
 class _Text(Struct, tag="text"):
@@ -100,7 +110,7 @@ class _ToolChoice(Struct):
 
 
 class _ThinkingConfig(Struct):
-    type: Literal["enabled", "disabled", "adaptive"]
+    type: Literal["enabled", "disabled", "adaptive", "between_tools"]
     budget_tokens: Annotated[int, Meta(ge=0)] | None = None
 
 
@@ -152,17 +162,24 @@ def _translate(fields: Fields) -> Translation:
             "type": form.type,
             "json_schema": {"name": form.type, "schema": form.schema},
         }
-    if is_disabled := bool(body.thinking and body.thinking.type == "disabled"):
+    # Newer models take only `between_tools` for thinking that is off. A chat's model has no such middle setting.
+    if is_disabled := bool(body.thinking and body.thinking.type in ("disabled", "between_tools")):
         chat["reasoning_effort"] = "none"
     elif body.thinking:
         chat["thinking_token_budget"] = body.thinking.budget_tokens
     has_later_system = any(message.role == "system" for message in body.messages)
     schemas = {tool.name: tool.input_schema for tool in body.tools if body.stop_sequences or "stop" in fields}
+    chat = with_other_fields(chat, fields, OWN_FIELDS)
+    if only_prefills := is_neutral(chat.get("max_tokens", 1), (0,)):
+        chat["max_completion_tokens"] = 1
+    if is_neutral(chat.get("top_p", 1), (0,)):
+        chat["top_p"] = _LEAST_TOP_P
     return Translation(
-        with_other_fields(chat, fields, OWN_FIELDS),
+        chat,
         echo=to_json(schemas),
         may_join_system_messages=has_later_system,
         wants_least_effort=is_disabled,
+        only_prefills=only_prefills,
     )
 
 
@@ -298,6 +315,7 @@ class MessagesEncoder(BlockEncoder):
 
     def _whole_body(self, blocks: list[tuple[Block, str]], finish: Finish, usage: Usage) -> bytes:
         why = self._why_stopped(finish)
+        blocks = [] if self._options.only_prefills else blocks
         content = [_content(block, text) for block, text in blocks]
         for each, (block, text) in zip(content, blocks, strict=True):
             if block.kind is Kind.CALL:

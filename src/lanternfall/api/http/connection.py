@@ -95,6 +95,9 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
+        self._is_anthropics = (
+            False  # Whether its client is one of Anthropic's, which read another header for the id.
+        )
         self._was_paused = False  # Whether we have stopped reading during the incoming request.
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
@@ -224,6 +227,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self.responses += 1
         self._keep_alive &= not self._listener.draining
         name = request_id.encode() or b"%032x" % random.getrandbits(128)
+        if self._is_anthropics:
+            headers += b"Request-Id: %b\r\n" % name
         close = b"" if self._keep_alive else b"Connection: close\r\n"
         return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (
             STATUS_LINES[status],
@@ -284,6 +289,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._keep_alive = request.keep_alive
         self._frame_for(request)
         self._style = request.style
+        self._is_anthropics = b"anthropic-version" in request.headers
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
         if routed.skips_queue:

@@ -19,7 +19,7 @@ from lanternfall.api.options.conversation import ChatMessage, arguments_of
 from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 
-MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
+MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 32_768, 16, 256
 MAX_CHOICES = 128
 NO_SEED = -1  # vLLM treats this as no seed.
 # Templates print JSON indented, so 12 KB of deep arrays made 16 MB. The depths of a body's values may add up to its
@@ -153,7 +153,7 @@ class RequestOptions(Struct):
     # `flex`. Gain: with a distant deadline, it runs on idle pods. Simulated over three short days, a million good
     # requests cost 11% less, and urgent ones missed 0.17% of the time against 0.09%. Why off: it gives up the
     # TTFT and TPOT SLOs. Turn on: for work that can wait. See journal/letting-the-reserve-earn.md.
-    service_tier: Literal["auto", "default", "flex", "scale", "priority"] = "auto"
+    service_tier: Literal["auto", "default", "flex", "scale", "priority", "fast", "ultrafast"] = "auto"
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: Share | None = None
     min_p: Share | None = None

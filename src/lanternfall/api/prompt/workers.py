@@ -28,6 +28,7 @@ from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.models import ApiModel
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
+from lanternfall.api.window import OVERFLOW, overflow, prompt_too_long
 from lanternfall.protocol.serving import Render, Rendered
 
 if TYPE_CHECKING:
@@ -334,7 +335,7 @@ class EngineRendering:
         state = self._scheduler.fleet_state.of_model.get(model)
         if size_bytes > most_bytes and state and len(state.pods) == 1:
             problem = f"Tenants share one engine, so a text may have {most_bytes} bytes. Send token ids."
-            raise ApiError(400, "context_length_exceeded", problem)
+            raise overflow(problem, None)
 
     def _release_when_done(self, ask_id: int, renders: asyncio.Semaphore) -> None:
         """Otherwise a caller with a deadline of a millisecond could queue any amount at the engines."""
@@ -383,7 +384,14 @@ class EngineRendering:
                 if answer.prompt or answer.habits:
                     return answer
                 failures += 1
-                if (failure := answer.failure) and (failure.is_permanent or failures >= _MAX_FAILURES):
+                if (failure := answer.failure) and failure.code == OVERFLOW:
+                    field = "messages" if ask.is_for_chat_route else "prompt"
+                    declared = self._scheduler.config.fleet.model_named.get(ask.model)
+                    known = self._scheduler.engine_window_tokens(ask.model)
+                    raise prompt_too_long(
+                        field, None, min(known, declared.window_tokens if declared else known)
+                    )
+                if failure and (failure.is_permanent or failures >= _MAX_FAILURES):
                     raise ApiError(failure.status, failure.code, failure.message, failure.param)
                 await asyncio.sleep(_POLL_S * failures)
             had_pod_s = time.monotonic()

@@ -29,6 +29,7 @@ from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.port_usage import PortUsage
 from lanternfall.api.tenants.token_limits import TokenLimits
+from lanternfall.api.window import OVERFLOW, overflow
 from lanternfall.native.events import SseEncoder, write_rows, written_before
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
@@ -410,7 +411,8 @@ class OutputProcessor:
             param = (
                 "messages" if failure.param == "prompt" and stream.parsed.dialect.is_chat else failure.param
             )
-            self._fail(stream, errors.ApiError(failure.status, failure.code, failure.message, param))
+            error = errors.ApiError(failure.status, failure.code, failure.message, param)
+            self._fail(stream, overflow(error.message, param) if error.code == OVERFLOW else error)
 
     def _fail(self, stream: ResponseStream, error: errors.ApiError) -> None:
         if resolver := self._resolvers.get(stream):

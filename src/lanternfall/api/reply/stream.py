@@ -32,7 +32,7 @@ from lanternfall.api.resume.ids import Outline
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.placement import Placement
-from lanternfall.protocol.reply import ReplyEvent, Text
+from lanternfall.protocol.reply import Finish, ReplyEvent, Text, WholeReply
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 from lanternfall.records.facts import Ending, Resumes
@@ -468,6 +468,8 @@ class ResponseStream(Staged):
 
     def _write_whole(self) -> None:
         reply, connection = self.source.whole(), self.connection
+        if self.parsed.reply_options.only_prefills:
+            reply = WholeReply(_NO_TEXT.tokens, _NO_TEXT, Finish("length"))
         body = self._encoder.whole(reply, self.outcome.usage(len(reply.tokens), self.source.reasoning_tokens))
         if not connection.reserve_unread(len(body)):  # Before it is on record as completed.
             self.fail(UNREAD, "cancelled")
