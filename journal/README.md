@@ -832,7 +832,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A paused or lost aggregator refilled token buckets](bugs/bug-paused-scheduler-refills-token-limits.md)
 - [A settler that woke counted verdicts twice in its metrics](bugs/bug-paused-settler-counts-verdicts-twice.md)
 - [A sampled passthrough on a CPU engine dies with one of its two agents](bugs/bug-plain-chat-dies-with-one-of-two-agents.md) (**given up**)
-- [A plain chat kills the CPU engines of a model with Mamba layers](bugs/bug-plain-chat-kills-hybrid-engines.md) (**open**)
+- [A plain chat kills the CPU engines of a model with Mamba layers](bugs/bug-plain-chat-kills-hybrid-engines.md)
 - [A chat with no tools skipped the engine's tool parser](bugs/bug-plain-chat-skips-the-tool-parser.md)
 - [Pods took keys that a command had revoked](bugs/bug-pod-doors-take-revoked-keys.md)
 - [Streams timed out after a preemption on crowded cores](bugs/bug-preempted-streams-time-out-on-crowded-cores.md)

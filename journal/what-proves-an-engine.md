@@ -13,7 +13,7 @@ A record gains whatever a later engine shows and the first did not, or two engin
 | vLLM's `system_fingerprint` | Not used. By its source it includes the version, the path and the parallelism, so sound engines differ, and it covers no weights, template or parser. |
 | The command line, found by the listening port | Used. It takes 0.1 to 0.7 s on a crowded machine, and gives the start time too. A container beside the pod is hidden, so the chart passes its arguments in the URL. |
 | Rendered chats, and one-token chats | Used. They show the template, its default variables, the limits on a reply, and whether there are parsers. |
-| Logprobs that agree to the last bit | Used for KV cache alone, as below. |
+| Logprobs that agree to the last bit | Used, as below. |
 
 These are the logprobs after two prompts of 192 tokens, each sent alone, on vLLM's CPU build in bfloat16 (live):
 
@@ -33,8 +33,18 @@ and sound engines on other hardware, or with other parallelism, would differ.
 KV cache passes between two proven engines, or two with the same exact answers. An export carries its engine's proofs, and a pod that shares none computes the prompt.
 The comparison is between the two, and not with the record, so a fleet that moves to other GPUs gets its hand-offs back.
 
-Plain unseeded sampling still goes on at any engine that passed, since two sound engines must carry each other's streams though their pods can read nothing.
-`status` names those pods as unproven. A greedy or seeded reply is made again from its start, so it is one engine's own in any case.
+At first, exact answers decided nothing else, and any engine that passed the ordinary examination served. But the README's first deployment leaves remote engines
+unproven, so one slip gave wrong replies. Now the record holds exact answers too, and an engine that differs from them is refused, unless both are proven or its URL says `trust=1`.
+
+| How to tell an unlike engine from a busy one | Result |
+|---|---|
+| It gives one answer twice | Not enough. A steady load can round both calls alike, and such an answer in the record would refuse every idle engine. |
+| Its metrics show no request before or after, and no token but ours | Used. A request that shared a step has made a token, or is still there. An engine that counts nothing is never judged. |
+| Keep a busy engine out until it is idle | Not used. One that has other clients might never serve. It is asked again whenever its pod has been quiet for 3 s. |
+
+A trusted engine neither sets the record's exact answers nor is held to them. A record never joins one engine's proof to another's exact answers unchecked, or the order of
+arrival could let both serve. An engine that is refused is asked again every 10 s, in case it repeated an answer by chance. No GPU has been tried, and one whose kernels are tuned
+afresh at each start would need `trust=1`.
 
 **The costs.** The planner does not know of proofs, so between two strangers a shipped prompt is computed twice. An engine that other clients never leave alone may have no exact answers.
 

@@ -207,8 +207,12 @@ def test_a_hybrid_model_is_exact_computed_once_and_followed(
         )
         assert computed < 7100 and reply.tokens == ask(engine, "", long, 20).tokens
         assert expected_and_real_hit(long + reply.tokens + prompt_of(9, 300)) == (6912, 6912)
-        for length in (5000, 5120):  # Each must be cached before its seeded request, or the engine would die.
+        # Each must be cached before its seeded request, or the engine would die.
+        for length in (128, 129, 256, 311, 1153, 5000, 5120):
             assert len(through(cluster, prompt_of(length, length), 20, temperature=1, seed=3).tokens) == 20
+            whole = {"prompt": prompt_of(length + 1, length), "max_tokens": 3, "logprobs": 0, "n": 2}
+            url, key = cluster.nodes("scheduler")[0].url, {"Authorization": f"Bearer {cluster.api_key}"}
+            httpx2.post(f"{url}/v1/completions", json=whole, headers=key, timeout=60).raise_for_status()
         for seed in range(1, 9):
             ask(engine, "", prompt_of(seed, 7000), 1)
         assert expected_and_real_hit(long) == (0, 0)

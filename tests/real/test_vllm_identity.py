@@ -3,18 +3,27 @@
 import hashlib
 import json
 import shutil
+import socket
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from select import select
+from socketserver import BaseRequestHandler, ThreadingTCPServer
+from threading import Event, Thread
 from urllib.error import HTTPError
+from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.engine.remote.exact_answers import RETAKE_S
+from lanternfall.engine.remote.health import QUIET_S
 from lanternfall.engine.vllm.metrics import READY, STARTED, Metrics
 from tests.cluster.live import eventually
-from tests.engine.vllm.rig import ask, counted, wrapping
-from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
+from tests.engine.vllm.rig import ask, counted, plan_of, wrapping
+from tests.real.servers import CPU_ENGINE, prompt_of, up_with, vllm_servers
 
 pytestmark = pytest.mark.timeout(1200)
 
@@ -90,3 +99,83 @@ def test_an_engine_with_development_routes_serves_only_on_a_promise(tools, model
     with vllm_servers(tools, model, tmp_path / "log", [], VLLM_SERVER_DEV_MODE="1") as (url,):
         refused, promised = verdicts(start_cluster(wrapping([url, f"{url}?weights=fixed"], CPU_ENGINE)))
     assert ("VLLM_SERVER_DEV_MODE" in refused, promised) == (True, "")
+
+
+@pytest.fixture(scope="module")
+def afar(tools, model, tmp_path_factory) -> Iterator[list[str]]:
+    """Two like engines, and one with RoPE scaled by 1.0001. No pod is to read their files, as on other machines."""
+    scaled = (
+        '--hf-overrides={"rope_parameters": {"rope_type": "linear", "factor": 1.0001, "rope_theta": 10000.0}}'
+    )
+    log, half = tmp_path_factory.mktemp("afar") / "log", "--dtype=bfloat16"
+    flags = [[half], [half], [half, scaled]]
+    with vllm_servers(tools, model, log, *flags) as pids, ExitStack() as stack:
+        yield [stack.enter_context(forwarded(url)) + "?model_dir=&device=cpu" for url in pids]
+
+
+@contextmanager
+def forwarded(url: str) -> Iterator[str]:
+    """Hides the server's process, and so its flags, behind another port."""
+
+    class Forwarder(BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", urlsplit(url).port)) as server, suppress(OSError):
+                other = {server: self.request, self.request: server}
+                while data := (ready := select(list(other), [], [])[0][0]).recv(2**16):
+                    other[ready].sendall(data)
+
+    with ThreadingTCPServer(("127.0.0.1", 0), Forwarder) as proxy:
+        proxy.daemon_threads = True
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{proxy.server_address[1]}"
+        proxy.shutdown()
+
+
+@contextmanager
+def kept_busy(urls: list[str], streams: int = 3) -> Iterator[None]:
+    def keep_asking(url):
+        while not is_over.is_set():
+            ask(url.partition("?")[0], "", [5, 6], 400)
+
+    is_over = Event()
+    with ThreadPoolExecutor(len(urls) * streams) as pool:
+        asking = [pool.submit(keep_asking, url) for url in urls * streams]
+        try:
+            yield
+        finally:
+            is_over.set()
+    assert [each.exception() for each in asking] == [None] * len(asking)
+
+
+def streams_from_each(cluster, urls) -> bool:
+    url = cluster.nodes("scheduler")[0].url
+    with ThreadPoolExecutor(8) as pool:
+        replies = list(pool.map(lambda seed: ask(url, cluster.api_key, prompt_of(seed, 300), 60), range(16)))
+    pods = {plan_of(cluster, reply)["plan"]["decode_pod"] for reply in replies}
+    return len(pods) == len(urls) and all(len(reply.tokens) == 60 for reply in replies)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_up_streams_from_two_like_engines_that_are_unproven(afar, tmp_path, is_busy):
+    with ExitStack() as load:
+        load.enter_context(kept_busy(afar[1:2]) if is_busy else nullcontext())
+        with up_with(afar[:2], tmp_path / "state") as cluster:
+            assert verdicts(cluster) == ["", ""] and streams_from_each(cluster, afar[:2])
+            load.close()
+            time.sleep(RETAKE_S + 2 * QUIET_S)  # The busy one is compared now.
+            assert verdicts(cluster) == ["", ""] and streams_from_each(cluster, afar[:2])
+
+
+def test_like_engines_that_are_all_busy_serve(afar, start_cluster):
+    with kept_busy(afar[:2]):
+        cluster = start_cluster(wrapping(afar[:2], CPU_ENGINE))
+        assert verdicts(cluster) == ["", ""]
+    time.sleep(RETAKE_S + 2 * QUIET_S)
+    assert verdicts(cluster) == ["", ""]
+
+
+@pytest.mark.parametrize("trust", [0, 1])
+def test_up_refuses_an_unlike_engine_that_is_unproven(afar, tmp_path, trust):
+    with up_with([afar[0], f"{afar[2]}&trust={trust}"], tmp_path / "state") as cluster:
+        faults = verdicts(cluster)
+    assert sorted("trust=1" in fault for fault in faults) == [False, not trust], faults

@@ -189,14 +189,16 @@ class FakeVllm:
         self.max_queued, self._queued = UNBOUNDED, 0  # As with `--max-num-queued-reqs`.
         self.turned_away, self.is_full_after_200 = 0, False  # It says so in the stream, as after a race.
         self.is_draining = False  # As after SIGTERM, with `--shutdown-timeout`: it aborts new requests.
-        self.is_hybrid = False  # As with Mamba layers, only a prompt's last block boundary can be hit later.
+        self.is_hybrid = (
+            False  # As with Mamba layers, it splits and caches at a prompt's last block boundary.
+        )
         self.block_tokens = BLOCK_TOKENS
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
         self.times_calls = False  # Its metrics show how long it has spent on each method.
         self.spent_s = {"GET": 1.0, "PATCH": 0.0, "PUT": 0.0, "DELETE": 0.0}
         self.prefilled_tokens = 0
-        self.scorings = 0  # The calls of examinations.
+        self.scorings = self.scored_tokens = 0  # The calls of examinations, and the tokens that they made.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
@@ -395,6 +397,7 @@ class FakeVllm:
             scores = [
                 self._scores_for(body, -10.0 - weights - self.rounding(each)) for each in body["prompt"]
             ]
+            self.scored_tokens += len(scores) * body["max_tokens"]
             return web.json_response({"choices": scores})
         if is_examined:
             return web.json_response({"choices": [_race_of_two_tokens(body)]})
@@ -444,7 +447,8 @@ class FakeVllm:
             async with self._lane:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
-        self.is_dead |= (is_seeded and step_tokens > self.step_tokens) or prompt == self.dies_of
+        is_split = step_tokens > self.step_tokens or (self.is_hybrid and cached_tokens < max(ends, default=0))
+        self.is_dead |= (is_seeded and is_split) or prompt == self.dies_of
         if (
             body["model"] not in (self.served_name, "adapter")
             or self.is_dead

@@ -10,12 +10,14 @@ if TYPE_CHECKING:
 def metrics_of(engine: "FakeVllm") -> str:
     config = f'num_gpu_blocks="{engine.capacity_blocks}",enable_prefix_caching="{engine.caches_prefixes}"'
     config += f',sliding_window="{engine.sliding_window}",cache_hit_alignment_tokens="{engine.block_tokens}"'
+    config += ',mamba_cache_mode="align"' * engine.is_hybrid
+    made_tokens = engine.made_tokens + engine.scored_tokens
     lines = (
         f"process_start_time_seconds {engine.started_s}" if engine.started_s else "",
         f"http_request_duration_highr_seconds_created {engine.ready_s}" if engine.ready_s else "",
         f"vllm:cache_config_info{{{engine.cache_config},{config}}} 1.0",
         f"vllm:kv_cache_usage_perc {engine.used}",
-        f'vllm:generation_tokens_total{{engine="0"}} {engine.made_tokens:e}' * engine.logs_stats,
+        f'vllm:generation_tokens_total{{engine="0"}} {made_tokens:e}' * engine.logs_stats,
         "" if engine.running is None else f'vllm:num_requests_running{{engine="0"}} {engine.running}.0',
         "" if engine.waiting is None else f'vllm:num_requests_waiting{{engine="0"}} {engine.waiting}.0',
         f'vllm:lora_requests_info{{max_lora="{engine.adapter_slots}"}} 1.0',

@@ -6,7 +6,17 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights", "shared", "flag")
+_OTHER_SETTINGS = (
+    "backend",
+    "rank",
+    "device",
+    "step_tokens",
+    "model_dir",
+    "weights",
+    "trust",
+    "shared",
+    "flag",
+)
 
 
 class EngineEndpoints(NamedTuple):
@@ -49,7 +59,7 @@ def with_setting(url: str, name: str, value: object) -> str:
 
 def check_settings(url: str) -> None:
     """Raises `InputError` if the URL has a setting that is unknown or malformed."""
-    for read in (endpoints_in, device_in, step_tokens_in, weights_are_fixed):
+    for read in (endpoints_in, device_in, step_tokens_in, weights_are_fixed, is_trusted):
         read(url)
 
 
@@ -76,6 +86,15 @@ def weights_are_fixed(url: str) -> bool:
     if (given := _settings_in(url).get("weights")) not in ("fixed", None):
         raise InputError(f"`weights` of engine {url} can only be `fixed`")
     return given is not None
+
+
+def is_trusted(url: str) -> bool:
+    """From `http://host:8000?trust=1`: the operator's word that it only rounds differently from the fleet."""
+    # Gain: an unproven engine on other hardware can serve. Why off: slightly different weights would then pass too.
+    # Turn on: where its pod cannot be shown its files and flags. See journal/what-proves-an-engine.md.
+    if (given := _settings_in(url).get("trust")) not in ("0", "1", None):
+        raise InputError(f"`trust` of engine {url} must be 1 or 0")
+    return given == "1"
 
 
 def model_dir_in(url: str) -> str | None:

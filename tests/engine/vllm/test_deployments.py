@@ -19,6 +19,7 @@ from lanternfall.engine.vllm.metrics import Metrics
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
 from tests.api.rig import completion
+from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.real.servers import CPU_ENGINE, prompt_of
 
 WHOLE = {"stream": False, "logprobs": 1}  # A passthrough, of which the engine shows nothing until it ends.
@@ -103,6 +104,14 @@ def test_a_hybrid_model_computes_no_chunk_twice(block_tokens):
     assert len(engine.calls) > 1 and engine.prefilled_tokens == 4000 + len(engine.calls) - 1
 
 
+@pytest.mark.parametrize("length", [128, 129, 256, 311, 1700])
+@pytest.mark.parametrize("more", [{}, {"logprobs": 0}, {"logprobs": 0, "stream": False, "n": 2}])
+async def test_a_sampled_prompt_does_not_kill_a_cpu_engine_with_mamba_layers(rig, length, more):
+    rig.set_all(is_hybrid=True)
+    response = (await (await rig.start()).open(completion(5, prompt=prompt_of(0, length)) | more)).response
+    assert b'"length"' in await response.aread() and not any(engine.is_dead for engine in rig.engines)
+
+
 def test_an_engine_with_several_api_servers_is_examined_only_when_it_is_replaced():
     async def story(world):
         engine = world.engines[0]
@@ -164,7 +173,7 @@ def test_a_queue_that_is_full_of_unstreamed_replies_is_told_from_a_hung_engine(h
 
 
 async def seconds_until_in_service(world: World) -> int:
-    for second in range(150):
+    for second in range(200):
         if faults_in(world) == [""]:
             return second
         await asyncio.sleep(1)
@@ -194,7 +203,7 @@ def test_an_engine_that_is_as_slow_as_its_profile_says_has_time_for_its_examinat
     profile = replace(CPU_ENGINE, prefill_b_ms=80)
     world = world_of(engine_url(0), profile=profile, scored_token_s=0.08)
     with patch.object(fingerprint, "_PREFIXES", 1), patch.object(fingerprint, "_ENDINGS", 1):
-        assert 80 < world.run(seconds_until_in_service) < 120
+        assert 140 < world.run(seconds_until_in_service) < 180  # Its exact answers take 61 s of that.
 
 
 def test_an_engine_that_drains_finishes_its_replies_and_gets_no_more():

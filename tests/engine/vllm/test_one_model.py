@@ -428,7 +428,7 @@ async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig
 
 @pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
 async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig, repeats_itself):
-    rig.engines[0].repeats_itself = repeats_itself
+    rig.engines[0].repeats_itself, rig.url_query = repeats_itself, "?trust=1"
     rig.engines[1].repeats_itself, rig.engines[1].weights = False, 2**-5
     await rig.start()
     await eventually(lambda: all(pod.engine._identity._shown for pod in rig.pods))
@@ -439,6 +439,7 @@ async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig
 @pytest.mark.parametrize("unlucky", range(3))
 async def test_engines_are_not_told_apart_because_rounding_sends_some_prompts_to_other_experts(rig, unlucky):
     rig.set_all(repeats_itself=False)
+    rig.url_query = "?trust=1"  # As on other hardware.
     rig.engines[1].rounding = lambda prompt: 0.8 if sum(prompt[:2]) % 3 == unlucky else 0.02
     await rig.start(adapters=("adapter",))
     await eventually(lambda: all(pod.engine.model().adapters for pod in rig.pods))
@@ -457,17 +458,11 @@ async def test_nor_can_a_tenant_spoil_them(rig):
     assert (response.status_code, b"logprob_token_ids" in await response.aread()) == (400, True)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Its pod cannot read its files, and rounding hides so small a change.",
-)
 async def test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed_from_afar(rig):
     rig.set_all(repeats_itself=False)
     rig.engines[1].weights = 0.01
     await rig.start()
-    one, other = map(shown_by, rig.pods)
-    assert other.difference_from(one)
+    await eventually(lambda: sorted("trust=1" in pod.engine.fault for pod in rig.pods) == [False, True])
 
 
 @pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])

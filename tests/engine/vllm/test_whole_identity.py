@@ -278,7 +278,7 @@ async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
     rig, tmp_path, rounding, knows_files, fetches
 ):
     rig.set_all(has_connector=True, repeats_itself=False)
-    rig.engines[1].rounding = lambda _: rounding
+    rig.engines[1].rounding, rig.url_query = lambda _: rounding, "?trust=1"
     if knows_files:
         rig.url_query = "?flag="
         rig.set_all(model_source=write_model(tmp_path / "model"), started_s=time.time())

@@ -110,7 +110,10 @@ class Backend(ABC):
         return False
 
     async def exact_answers(self, adapter: str) -> tuple[float, ...]:
-        """Returns logprobs that the same model, on the same kind of machine, would repeat to the last bit."""
+        """Returns logprobs that the same model, on the same kind of machine, would repeat to the last bit.
+
+        Each of its calls must make one token, and count in the client's `answered_posts`.
+        """
         return ()
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:

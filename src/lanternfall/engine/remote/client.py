@@ -49,6 +49,12 @@ class Stats(NamedTuple):
     made_tokens: float | None = None  # Since it started.
     may_draft: bool = True  # False once it is known not to use speculative decoding.
     ranks: int = 1  # The server's data-parallel ranks. All else is of the one that the client drives.
+    server_requests: float = 0.0  # Running or waiting, at any of its ranks.
+
+    @property
+    def seems_idle(self) -> bool:
+        """Whether it counts its work, and has none. Ranks that share experts share their batches too."""
+        return self.made_tokens is not None and not self.server_requests
 
 
 class Generation(NamedTuple):

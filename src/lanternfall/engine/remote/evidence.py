@@ -10,6 +10,10 @@ LEAST_NOISE = 1e-4
 MOST_NOISE = 0.075
 _NOISES_ALLOWED = 4
 NONE = "none"
+OTHER_BITS = (
+    "it repeats its own logprobs to the last bit but not the fleet's, and its files and flags are not known to be "
+    "the fleet's. If only its hardware, parallelism or release differs, add `trust=1` to its URL"
+)
 
 
 class ReplyLimits(Struct, frozen=True):
@@ -40,6 +44,8 @@ class Evidence(Struct, frozen=True, kw_only=True):
     # A trait that it is known to lack is `NONE`, and one that is not known is left out.
     traits: dict[str, str] = {}
     reply_limits: ReplyLimits | None = None
+    exact_logprobs: tuple[float, ...] = ()  # It repeated these to the last bit, with no other request in it.
+    is_proven: bool = False  # Its pod knew its files and its flags.
 
     @property
     def repeats_itself(self) -> bool:
@@ -67,12 +73,21 @@ class Evidence(Struct, frozen=True, kw_only=True):
         for name, value in self.traits.items():
             if _known_to_differ(value, wanted.traits.get(name)):
                 return f"its {name} is {value}, and not {wanted.traits[name]}"
-        return ""
+        # Other hardware rounds differently, which does no harm once the files and flags are known to be the same.
+        are_proven = self.is_proven and wanted.is_proven
+        return (
+            OTHER_BITS
+            if not are_proven and _known_to_differ(self.exact_logprobs, wanted.exact_logprobs)
+            else ""
+        )
 
     def completed_by(self, shown: "Evidence") -> "Evidence":
         """Adds what only the other shows. Or two engines that differ there would both match a record."""
         limits = filter(None, (self.reply_limits, shown.reply_limits))
         long = self if self.long_logprobs or not shown.long_logprobs else shown
+        # A proof and exact logprobs must be of one model, so neither is joined to the other unchecked.
+        may_lend_logprobs = shown.is_proven or not self.is_proven
+        may_lend_proof = self.exact_logprobs in ((), shown.exact_logprobs)
         return replace(
             self,
             config_sha256=self.config_sha256 or shown.config_sha256,
@@ -84,6 +99,8 @@ class Evidence(Struct, frozen=True, kw_only=True):
             defaults=self.defaults or shown.defaults,
             traits=shown.traits | self.traits,
             reply_limits=max(limits, key=lambda each: each.room_tokens, default=None),
+            exact_logprobs=self.exact_logprobs or (shown.exact_logprobs if may_lend_logprobs else ()),
+            is_proven=self.is_proven or (shown.is_proven and may_lend_proof),
         )
 
 

@@ -331,6 +331,9 @@ class EngineHealth:
             await self._examine()
         elif time.monotonic() - self._client.last_token_s > QUIET_S:
             await self._in_time(self._client.probe(ask_for_handoff=False))
+            if self._identity.lacks_exact_answers:  # It was busy when it was examined.
+                await self._in_time(self._identity.take_exact_answers(hands_off=False))
+                await self._read_process()
         if self._is_examined:
             await self._identity.judge(may_draft=self._stats.may_draft)
         if self._is_examined:  # Nothing has failed meanwhile.
@@ -367,8 +370,7 @@ class EngineHealth:
         await self._in_time(self._examine_base_model())
         for name in self._identity.adapter_names if self._doubt else ():
             await self._in_time(self._identity.examine_adapter(name))
-        if self._has_connector:
-            await self._in_time(self._identity.take_exact_answers(is_new=self._may_be_new))
+        await self._in_time(self._identity.take_exact_answers(hands_off=self._has_connector))
         await self._read_process()  # Or what is recorded might be a mixture of two engines.
 
     async def _examine_base_model(self) -> None:
@@ -379,7 +381,12 @@ class EngineHealth:
         self._has_connector = offers_handoff and self._expects_handoff
         if self._has_connector:
             self.lease.start()
-        await self._identity.examine(self._stats.sliding_window, on_long_prompts, is_new=self._may_be_new)
+        await self._identity.examine(
+            self._stats.sliding_window,
+            on_long_prompts,
+            is_new=self._may_be_new,
+            hands_off=self._has_connector,
+        )
 
     @property
     def _may_be_new(self) -> bool:

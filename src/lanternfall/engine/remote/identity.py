@@ -5,7 +5,8 @@ model is examined once for each start: its files, if the agent can read them, an
 the fleet file's digests, if it has any, and the revision's record: see `identity_records`.
 
 An engine that differs in anything that it shows is refused. One that does not is *proven* only if its pod also
-knows its files and its flags. KV cache passes only between engines that share one of their `proofs`.
+knows its files and its flags. Unless both it and the record are, its `exact_answers` must be the record's too.
+KV cache passes only between engines that share one of their `proofs`.
 """
 
 import asyncio
@@ -18,10 +19,11 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.config.engines import weights_are_fixed
+from lanternfall.config.engines import is_trusted, weights_are_fixed
 from lanternfall.engine.remote.backend import Backend, Launch, Start
 from lanternfall.engine.remote.errors import OTHER_ADAPTER, EngineAway, EngineError, Refused
-from lanternfall.engine.remote.evidence import NONE, Evidence
+from lanternfall.engine.remote.evidence import NONE, OTHER_BITS, Evidence
+from lanternfall.engine.remote.exact_answers import ExactAnswers
 from lanternfall.engine.remote.identity_records import BASE, Copy, IdentityRecord, IdentityRecords
 from lanternfall.engine.remote.loaded_files import LoadedFiles
 from lanternfall.engine.remote.model_files import Digests
@@ -65,9 +67,10 @@ class IdentityCheck:
         self._start = Start()
         self._added_tokens = 0  # As in `ServedModel`.
         self._launch: Launch | None = None  # Of that start, like the next.
-        self._exact: dict[str, tuple[float, ...]] = {}  # By adapter, and `BASE`.
+        self._exact = ExactAnswers(backend)
         self._shown: dict[str, Evidence] = {}  # By adapter, and `BASE`.
         self._offered: dict[str, Evidence] = {}  # Those of them that the store has been asked to record.
+        self._unlike: dict[str, Evidence] = {}  # Those whose exact answers were logged as differing.
         self._passed_long: Evidence | None = None  # What the present start showed on long prompts.
         self._unsafe_adapters: dict[str, EngineFailure] = {}
         if record := records.get(
@@ -78,7 +81,7 @@ class IdentityCheck:
     def on_start(self, start: Start) -> None:
         """Forgets what holds only for one start of the engine."""
         self._start, self._launch, self._passed_long = start, None, None
-        self._exact = {}
+        self._exact = ExactAnswers(self._backend)
         self._files.on_start(start)
 
     def on_absence(self) -> bool:
@@ -104,10 +107,12 @@ class IdentityCheck:
                 log.warning("%s is not asked for the adapter %s: %s", self._client.url, name, error)
 
     async def examine(
-        self, sliding_window: str, on_long_prompts: Callable[[], None], *, is_new: bool
+        self, sliding_window: str, on_long_prompts: Callable[[], None], *, is_new: bool, hands_off: bool
     ) -> None:
         """Takes the base model's fingerprint. With `is_new`, the engine may have been replaced without a trace."""
         self._shown.pop(BASE, None)
+        if is_new:
+            self._exact = ExactAnswers(self._backend)
         if not weights_are_fixed(self._url) and (
             why := await self._client.why_mutable(with_adapters=bool(self.adapter_names))
         ):
@@ -116,8 +121,7 @@ class IdentityCheck:
         shown = replace(
             self._with_digests(BASE, await self._backend.fingerprint()), sliding_window=sliding_window
         )
-        record = self._records.get(BASE)
-        if record and shown.difference_from(record.evidence):
+        if self._difference(BASE, shown):
             self._shown[BASE] = shown
             return
         if (long := self._passed_long) and not is_new:
@@ -127,12 +131,14 @@ class IdentityCheck:
             self._passed_long, self.is_on_long_prompts = None, True
             try:
                 async with self._client.kept_clear():
-                    shown = await self._backend.with_text_handling(shown)
-                    if not (record and shown.difference_from(record.evidence)):
+                    shown = await self._with_exact_answers(BASE, shown, hands_off=hands_off)
+                    if not self._difference(BASE, shown):
+                        shown = await self._backend.with_text_handling(shown)
+                    if not self._difference(BASE, shown):
                         shown = await self._backend.with_long_prompts(shown)
             finally:
                 self.is_on_long_prompts = False
-        if not record and shown.defaults is None:
+        if not self._records.get(BASE) and shown.defaults is None:
             shown = replace(shown, samples_plainly=await self._backend.samples_plainly())
         self._shown[BASE] = shown
 
@@ -160,19 +166,42 @@ class IdentityCheck:
         self._shown[name] = shown
         self._unsafe_adapters.pop(name, None)
 
-    async def take_exact_answers(self, *, is_new: bool) -> None:
-        """Only an engine that hands KV cache off needs these. `is_new` is as in `examine`."""
-        exact = self._exact = {} if is_new else self._exact
-        for name in [name for name in self._shown if not exact.get(name)]:
-            async with self._client.kept_clear():
-                exact[name] = await self._backend.exact_answers(name)
+    @property
+    def lacks_exact_answers(self) -> bool:
+        """Whether any are missing, or are an adapter's and in doubt."""
+        is_settled = not self._unlike and all(map(self._exact.was_alone, self._shown))
+        return not (is_settled or is_trusted(self._url))
+
+    async def take_exact_answers(self, *, hands_off: bool) -> None:
+        """Takes those that are missing. An engine that is busy is asked only if it needs them for hand-offs."""
+        for name, shown in list(self._shown.items()):
+            if not name and self._difference(name, shown):
+                continue  # Its examination was cut short, so only a whole one can clear it.
+            if (completed := await self._with_exact_answers(name, shown, hands_off=hands_off)) != shown:
+                self._shown[name] = completed
+
+    async def _with_exact_answers(self, name: str, shown: Evidence, *, hands_off: bool) -> Evidence:
+        """An engine that its operator trusts is not held to the record's, nor does it set them for the others."""
+        if self._difference(name, shown) not in ("", OTHER_BITS):
+            return shown
+        counts = not is_trusted(self._url)
+        if counts:
+            shown = replace(shown, is_proven=self._is_proven(name), exact_logprobs=self._exact.alone(name))
+        if counts or hands_off:
+            is_in_doubt = bool(self._difference(name, shown))
+            await self._exact.take(name, even_if_busy=hands_off, is_in_doubt=is_in_doubt)
+        return replace(shown, exact_logprobs=self._exact.alone(name)) if counts else shown
+
+    def _difference(self, name: str, shown: Evidence) -> str:
+        record = self._records.get(name)
+        return shown.difference_from(record.evidence) if record else ""
 
     def proofs(self, adapter: str) -> tuple[bytes, ...]:
         """Returns digests of which any one, if another engine has it too, shows that the two have one model."""
         names, known = dict.fromkeys((BASE, adapter)), list[object]()
-        if self._knows_flags and all(map(self._files.are_proven, names)):
+        if self._is_proven(adapter):
             known.append([self._flags, *map(self._files.digests, names)])
-        if all(answers := [self._exact.get(name) for name in names]):
+        if all(answers := [self._exact.repeated(name) for name in names]):
             known.append(answers)
         return tuple([sha256(msgspec.json.encode(each)).digest()[:16] for each in known])
 
@@ -181,9 +210,9 @@ class IdentityCheck:
         flags = (self._launch and self._launch.flags) or {}
         return {name: value for name, value in flags.items() if value}
 
-    @property
-    def _knows_flags(self) -> bool:
-        return bool(self._launch and self._launch.flags and all(self._launch.flags.values()))
+    def _is_proven(self, adapter: str) -> bool:
+        knows_flags = bool(self._launch and self._launch.flags and all(self._launch.flags.values()))
+        return knows_flags and all(map(self._files.are_proven, {BASE, adapter}))
 
     async def seems_unchanged(self, name: str) -> bool:
         """Examines an engine that shows no start time again, as far as that is cheap enough for every answer."""
@@ -222,8 +251,13 @@ class IdentityCheck:
                 self._client.leases.start_era()
             if name in self._client.adapters and (adapter := self._shown.get(name)):
                 known = await self._record_for(name, adapter)
-                if known and not adapter.difference_from(known.evidence):
+                if known and not (difference := adapter.difference_from(known.evidence)):
                     adapters[name] = known.identity
+                    self._unlike.pop(name, None)
+                elif known and difference == OTHER_BITS and self._unlike.get(name) is not adapter:
+                    self._unlike[name] = adapter
+                    log.warning("%s is not asked for the adapter %s: %s", self._client.url, name, difference)
+                    self._client.leases.start_era()
         before = self.served.adapters if self.served else {}
         if any(name in before and before[name].id != identity.id for name, identity in adapters.items()):
             self._client.leases.start_era()
@@ -232,14 +266,13 @@ class IdentityCheck:
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
         server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
-        is_proven = self._knows_flags and self._files.are_proven(BASE)
         self.served = ServedModel(
             self._spec.name,
             record.identity,
             repeats_itself,
             defaults,
             adapters,
-            is_proven,
+            self._is_proven(BASE),
             server,
             self._added_tokens,
             self._backend.parses_every_chat(evidence),

@@ -204,6 +204,8 @@ class VllmClient(EngineClient):
                     "%s looks like a CPU engine. If it is not, add `?device=gpu` to its URL", self.url
                 )
         self._guard = (self._guard or PrefillGuard(self._step_tokens)) if is_cpu else None
+        if self._guard and metrics.cache_config:
+            self._guard.learn_blocks(metrics)
 
     @property
     def is_cpu(self) -> bool:
@@ -520,7 +522,9 @@ class VllmClient(EngineClient):
 
     def _would_split(self, cold_tokens: int, sampling: Sampling) -> bool:
         """Whether the prompt must first be prefilled greedily. See `PrefillGuard`."""
-        return self._guard is not None and cold_tokens > self._guard.room_tokens and sampling.temperature != 0
+        return (
+            self._guard is not None and cold_tokens > self._guard.unsplit_tokens and sampling.temperature != 0
+        )
 
     @asynccontextmanager
     async def _turn(self, prompt_tokens: int) -> AsyncIterator[Callable[[], None]]:
@@ -537,10 +541,12 @@ class VllmClient(EngineClient):
         The engine takes requests in order, so such a prompt can split only a later one, and none is sent meanwhile.
         Those that are on their way have had their step after two probes.
         """
-        if self._guard:
-            self._takes_requests.clear()
+        if not (self._guard and self._takes_requests.is_set()):
+            yield
+            return
+        self._takes_requests.clear()
         try:
-            for _ in range(2 if self._guard else 0):
+            for _ in range(2):
                 body = {"prompt": [0], "cache_salt": PROBE_SALT.hex()} | _ONE_GREEDY_TOKEN
                 await self.post(COMPLETIONS, body, Answer)
             yield

@@ -33,16 +33,25 @@ class PrefillGuard:
     generator cannot do that, and in vLLM 0.32 the exception ends the engine. Every sampled request has a seed here,
     so one long prompt would kill each engine that it failed over to.
 
-    vLLM splits a prefill only when a step's budget of tokens runs out. So prompts take turns to enter the
+    vLLM splits a prefill when a step's budget of tokens runs out. So prompts take turns to enter the
     engine, in order, and those that have entered and have no token yet must fit one step together. A prompt that
     is too long for that enters alone. If it is sampled, it is first prefilled greedily, which leaves only its
     last block to compute. With no prefix cache, it must go without its seed.
+
+    With Mamba layers, vLLM also ends a step at the prompt's last block boundary, to cache the state there. So on
+    such a model, every sampled prompt of more than one block is first prefilled greedily.
     """
 
     def __init__(self, step_tokens: int) -> None:
         self.room_tokens = self._free_tokens = step_tokens - _STREAMS_TOKENS
+        self.unsplit_tokens = self.room_tokens  # The longest cold prompt that is sure to take one step.
         self._queue = asyncio.Lock()  # It is fair, so short prompts cannot starve a long one.
         self._freed = asyncio.Event()
+
+    def learn_blocks(self, metrics: Metrics) -> None:
+        self.unsplit_tokens = self.room_tokens
+        if metrics.cache_config.get("mamba_cache_mode") == "align":
+            self.unsplit_tokens = min(self.room_tokens, metrics.stats().block_tokens)
 
     async def enter(self, prompt_tokens: int) -> Callable[[], None]:
         """Waits for the prompt's turn. Returns what to call when its prefill is over; more calls do nothing."""

@@ -115,7 +115,7 @@ async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: Evidenc
 
 
 async def exact_answers(client: VllmClient, alphabet: Tokens, adapter: str) -> tuple[float, ...]:
-    """An engine rounds a prompt the same way each time that it has it alone. Nothing if it was never left alone."""
+    """An engine rounds a prompt the same way each time that it has it alone. Nothing if it repeated no answer."""
     rng, tokens, answers = Random(2), _prompt_in(alphabet), list[float]()
     for _ in range(_EXACT_PROMPTS):
         prompt = [

@@ -52,6 +52,7 @@ class Metrics:
         labels = {sample.labels["engine"] for sample in samples if "engine" in sample.labels}
         own = sorted(labels, key=lambda label: (len(label), label))[rank : rank + 1]
         self.ranks = max(len(labels), 1)
+        self._server_requests = sum([each.value for each in samples if each.name in (_RUNNING, _WAITING)])
         self._samples = defaultdict[str, list[Sample]](list)
         for sample in samples:
             if sample.labels.get("engine") in (None, *own):
@@ -109,6 +110,7 @@ class Metrics:
             waiting=self.total(_WAITING),
             made_tokens=self.total(_MADE),
             ranks=self.ranks,
+            server_requests=self._server_requests,
             may_draft=self.total(_DRAFTS) is not None or self.total(_MADE) is None,
         )
 
