@@ -106,6 +106,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [room-for-a-quiet-tenant](room-for-a-quiet-tenant.md): a reserve in the store, so that a flood cannot erase another tenant's outcomes.
 - [an-id-for-each-tenant](an-id-for-each-tenant.md): telling apart the tenants that have had one name.
 - [recording-before-telling](recording-before-telling.md): no `200` and no ending before its record is saved, and what that costs.
+- [withdrawing-after-a-crash](withdrawing-after-a-crash.md): why the note before an ending is in shared memory, and not a message.
 - [limits-of-resuming](limits-of-resuming.md): the cases in which no scheduler can serve a resume.
 - [what-a-copy-holds](what-a-copy-holds.md): archives and backups that say what they have, and what they lack.
 - [closing-a-recorder](closing-a-recorder.md): how a recorder leaves its trio without holding up verdicts.

@@ -25,5 +25,5 @@ costs one more fact. The tests are
 `tests/api/test_record_safety.py::test_a_completion_is_withdrawn_if_its_client_leaves_before_the_ending` and
 `test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_in_doubt`.
 
-**Known issue.** If a scheduler dies between a completion's record and its ending, the reply is `completed` and billed, with
-`usage_in_doubt`, though its client may have seen no ending.
+**A third attempt.** The scheduler's next run can tell on which side of the write the crash fell, and
+[withdraws the completion](../withdrawing-after-a-crash.md). What is left needs the loss of its machine, or 30 s without it.

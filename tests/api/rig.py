@@ -33,7 +33,7 @@ from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, 
 from lanternfall.records.facts import Fact
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.marks import NO_TRIO, start_mark
-from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
+from lanternfall.records.memory import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.outcome import legs_of
 from lanternfall.records.service import Records
 from lanternfall.records.settling import Pace, Progress, keep_settling
@@ -314,6 +314,7 @@ class Rig:
             set()
         )  # The names of nodes, or of regions, that reach nothing outside themselves.
         self.nodes: dict[str, RigNode] = {}
+        self.slots = {}
         self.platters = {trio.region: Platter(sync_s=0) for trio in TRIOS}
         self._sites: dict[str, Site] = {}
         self._members: dict[str, Member] = {}
@@ -418,8 +419,11 @@ class Rig:
         for each in self.nodes.values():
             each.on_members(dict(self._members))
         disk = MemoryDisk(self.platters[node.me.region], lambda: self.nodes.get(name) is node)
+        slots = self.slots[name] = MemorySlots(self.slots.get(name))
         with patch("lanternfall.records.service.planned_trios", return_value=TRIOS):
-            records = Records(node, *self._reach_store(node), lambda trio: disk, clock=self.clock)
+            records = Records(
+                node, *self._reach_store(node), lambda trio: disk, clock=self.clock, slots=slots
+            )
         # A scheduler dates its start by counting back from the clock, which a test may have moved on by then.
         start, send = start_mark(name, self.clock.now_ms()), records._shipper.mark
         records._shipper.mark = lambda mark: send(start if mark.trio == NO_TRIO and mark.started_ms else mark)

@@ -129,24 +129,81 @@ async def test_no_reply_is_seen_complete_before_both_regions_have_synced_its_rec
     assert (await running).response.is_success
 
 
-async def killed_before_the_ending(rig):
-    site, peer = await rig.start("a"), await rig.start("b")
+async def holding_endings(rig, stream=True, resumable="0", prompt=ONE):
+    """Returns a scheduler with saved completions whose endings wait for another region, and their call."""
+    site = await rig.start("a", stepping=True)
+    running, requests = await accepted(site, completion(7, stream=stream, prompt=prompt), resumable)
     rig.cut_off = {FAR}
-    heard = await site.open(completion(), x_resumable="0")
+    site.core.emit(7)
     await eventually(lambda: held(site) and not site.records.writer.unsaved_facts)
-    rig.kill(site)
+    return site, running, requests
+
+
+async def crash(rig, site, running):
+    with patch("lanternfall.api.reply.stream.ResponseStream.on_disconnect"):  # A dead process hears nothing.
+        rig.kill(site)
+        await asyncio.gather(running, return_exceptions=True)
+
+
+async def answers_after_a_restart(rig, requests):
     rig.cut_off = set()
-    await rig.pass_time(60)
-    return await rig.final(peer, heard.id)
+    site = await rig.start("a")
+    await eventually(lambda: not (rig.slots["a"].left_over or site.records.writer.unsaved_facts))
+    await rig.pass_time(700)
+    assert not rig.slots["a"].full
+    return {brief(await rig.final(site, request.id)) for request in requests}
 
 
-async def test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_in_doubt(rig, patient):
-    assert brief(await killed_before_the_ending(rig)) == ("completed", 20, "usage_in_doubt")
+@every_call
+async def test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_not_completed(
+    rig, patient, stream, resumable, prompt
+):
+    site, running, requests = await holding_endings(rig, stream, resumable, prompt)
+    await crash(rig, site, running)
+    expected = ("unknown", 7, "usage_in_doubt") if stream else ("unknown", 0, "usage_in_doubt", "waived")
+    assert await answers_after_a_restart(rig, requests) == {expected}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either the record or the ending must be first")
-async def test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_not_completed(rig, patient):
-    assert (await killed_before_the_ending(rig))["status"] != "completed"
+async def test_nor_if_its_next_run_is_cut_off_and_dies_too(rig, patient):
+    site, running, requests = await holding_endings(rig)
+    await crash(rig, site, running)
+    rig.cut_off = {"a"}
+    second = await rig.start("a")
+    await eventually(lambda: second.records.writer.unsaved_facts)
+    rig.kill(second)
+    assert await answers_after_a_restart(rig, requests) == {("unknown", 7, "usage_in_doubt")}
+
+
+async def test_nor_if_it_dies_with_the_withdrawal_of_a_hang_up_unsaved(rig, patient):
+    site, running, requests = await holding_endings(rig)
+    rig.cut_off = {"a"}
+    running.cancel()
+    await eventually(lambda: not held(site))
+    await crash(rig, site, running)
+    assert await answers_after_a_restart(rig, requests) == {("cancelled", 7)}
+
+
+async def test_it_stays_completed_and_in_doubt_if_the_machine_is_lost_too(rig, patient):
+    site, running, requests = await holding_endings(rig)
+    await crash(rig, site, running)
+    del rig.slots["a"]
+    assert await answers_after_a_restart(rig, requests) == {("completed", 7, "usage_in_doubt")}
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+@pytest.mark.parametrize("stream", [True, False])
+async def test_a_reply_that_arrived_is_billed_though_nothing_more_left_its_scheduler(
+    rig, patient, stream, loses_power
+):
+    site, running, requests = await holding_endings(rig, stream)
+    rig.cut_off = {"a"}
+    (ending,) = held(site)
+    ending.stop_holding(DEADLINE)
+    assert (await running).response.is_success
+    await crash(rig, site, running)
+    if loses_power:
+        del rig.slots["a"]
+    assert await answers_after_a_restart(rig, requests) == {("completed", 7, "usage_in_doubt")}
 
 
 @every_call

@@ -23,6 +23,8 @@ Ending = Literal["completed", "failed", "cancelled"]
 LATEST_WITHIN_MS = 30_000
 # No event id is honoured for longer, whatever its request's deadline.
 RESUMABLE_FOR_MS = 24 * 3600 * 1000
+# The reason in a withdrawal that a scheduler's next run recorded. Its client was told nothing.
+SCHEDULER_LOST = "scheduler_lost"
 
 
 class Resumes(IntEnum):

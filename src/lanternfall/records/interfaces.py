@@ -1,5 +1,6 @@
 """What recorders, writers and views need from the world, so that they run live and in virtual time."""
 
+from collections.abc import Iterator
 from typing import Protocol
 
 from lanternfall.records.marks import Coverage
@@ -40,3 +41,17 @@ class Disk(Protocol):
     async def read(self, name: str) -> bytes: ...
 
     async def remove(self, name: str) -> None: ...
+
+
+class Slots(Protocol):
+    """Memory that a node's next run finds just as this one left it, or not at all. No call waits."""
+
+    def put(self, content: bytes) -> int | None:
+        """Returns its slot, or `None` if there is no room."""
+
+    def clear(self, slot: int) -> None: ...
+
+    def inherit(self) -> Iterator[bytes]:
+        """Yields the full slots of runs that have ended, and then frees them. Other bytes may follow each."""
+
+    def close(self) -> None: ...

@@ -19,6 +19,7 @@ from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
+from lanternfall.records.shared_memory import SharedSlots
 from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.archive import BATCH_BYTES
@@ -50,6 +51,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: 
         part = _WRITERS_PART / max(region.schedulers + region.guests, 1)
     bytes_per_s = part * _quota_bytes_per_s(node)
     folder = disk / FOLDER
+    lasting_disk = disk.with_name(relieves) if relieves else disk
     records = Records(
         node,
         StoreLog(connection, live_bytes(fleet), bytes_per_s),
@@ -57,9 +59,10 @@ def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: 
         lambda trio: FolderDisk(folder / trio),
         _trios_in(folder),
         entry_bytes=min(ENTRY_BYTES, bytes_per_s * _ENTRY_S),
+        slots=SharedSlots(node.config.secret + bytes(lasting_disk.resolve())),
     )
     if relieves:
-        records.leave_things_to(lambda name: FolderDisk(disk.with_name(relieves) / FOLDER / name))
+        records.leave_things_to(lambda name: FolderDisk(lasting_disk / FOLDER / name))
     return records
 
 

@@ -1,8 +1,9 @@
-"""The record log and its table in memory, for tests and for runs in virtual time."""
+"""The record log, its table and a node's slots in memory, for tests and for runs in virtual time."""
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from itertools import count
 from operator import attrgetter
 
 from lanternfall.protocol.node import StoreEntry
@@ -105,3 +106,25 @@ class MemoryTable:
         found = [key for key in self._entries if key.startswith(prefix)]
         await self._trip()
         return found
+
+
+class MemorySlots:
+    def __init__(self, earlier: "MemorySlots | None" = None) -> None:
+        """`earlier` is those of a run that has ended."""
+        self.full: dict[int, bytes] = {}
+        self.left_over: list[bytes] = [*earlier.left_over, *earlier.full.values()] if earlier else []
+        self._numbers = count()
+
+    def put(self, content: bytes) -> int | None:
+        self.full[slot := next(self._numbers)] = content
+        return slot
+
+    def clear(self, slot: int) -> None:
+        del self.full[slot]
+
+    def inherit(self) -> Iterator[bytes]:
+        yield from self.left_over
+        self.left_over = []
+
+    def close(self) -> None:
+        """It has nothing to free."""

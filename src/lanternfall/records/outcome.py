@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact, Resumes
+from lanternfall.records.facts import SCHEDULER_LOST, Fact, Resumes
 from lanternfall.records.log import is_page_of
 from lanternfall.records.marks import run_name
 
@@ -137,7 +137,8 @@ def outcome(
         left_below = deciding.rank if is_overdue or deciding.ending == "failed" else 0
         is_over = all(by_ms or leg.rank < left_below for leg, by_ms in zip(unended, lost_by_ms, strict=True))
         has_gone_on = is_over and all(leg.opened_ms <= deciding.opened_ms for leg in unended)
-        is_known = has_gone_on and (has_every_leg or resumes is Resumes.NEVER or deciding.is_refused)
+        is_last = has_gone_on and (has_every_leg or resumes is Resumes.NEVER or deciding.is_refused)
+        is_known = is_last and deciding.reason != SCHEDULER_LOST
         status = deciding.ending if deciding.ending and is_known else "unknown"
         is_in_doubt = status == "unknown" or bool(unended)
     return Outcome(

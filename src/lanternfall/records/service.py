@@ -9,11 +9,12 @@ from functools import partial
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import KeepRecording
 from lanternfall.records.clock import FleetClock
-from lanternfall.records.interfaces import Disk
+from lanternfall.records.interfaces import Disk, Slots
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
 from lanternfall.records.marks import NO_TRIO, Mark, start_mark
+from lanternfall.records.memory import MemorySlots
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
@@ -22,6 +23,7 @@ from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
 from lanternfall.records.trios import may_have_hosted, nearest_first, planned_trios
 from lanternfall.records.views import Views
+from lanternfall.records.withdrawals import Withdrawals
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
 
@@ -50,6 +52,7 @@ class Records:
         clock: FleetClock | None = None,
         limits: SpoolLimits | None = None,
         entry_bytes: float = ENTRY_BYTES,
+        slots: Slots | None = None,
     ) -> None:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
@@ -68,6 +71,7 @@ class Records:
         self.pages = PageCache(log, table)
         self.marks = MarkReader(log, table)
         self.writer = Writer(node, self.clock, Reach(node, self._trios), self._shipper, self.marks)
+        self.withdrawals = Withdrawals(slots or MemorySlots(), self.writer)
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
         self.lookups = Lookups(self.pages, self.views.view, self.clock)
 
@@ -114,6 +118,7 @@ class Records:
                 await asyncio.Event().wait()
         finally:
             self.writer.close()
+            self.withdrawals.close()
             self.views.close()
 
     async def keep_recorders_running(self, has_streams: Callable[[], bool]) -> None:
@@ -208,6 +213,7 @@ class Records:
 
     async def _watch_marks(self) -> None:
         while True:
+            self.withdrawals.take_over()  # A run that overlaps this one, such as an interim's, may die later.
             try:
                 self.is_store_writable = await self._ensure_fresh_marks()
                 self._store_answered_s = self._node.io.now_s()

@@ -136,14 +136,14 @@ class Writer:
         """Saves a fact that nothing waits for: a position, a receipt, a hang-up, or an error that cannot wait."""
         now_s = self._io.now_s()
         if fact.ending == "cancelled":
-            self._add(_packed(fact), self._sent_at_s + _GATHER_S)
+            self._add(packed_fact(fact), self._sent_at_s + _GATHER_S)
         else:  # Any other end leaves with what its client is told, so that a crash can hardly come between the two.
-            self._add(_packed(fact), now_s if fact.ending else now_s + _LINGER_S)
+            self._add(packed_fact(fact), now_s if fact.ending else now_s + _LINGER_S)
 
     def open(self, fact: Fact, then: Callable[[], None]) -> Wait:
         """Calls `then` once a first leg's open is saved."""
         self._waits.append(wait := Wait(then))
-        self._add(_packed(fact), self._sent_at_s + _GATHER_S)
+        self._add(packed_fact(fact), self._sent_at_s + _GATHER_S)
         return wait
 
     def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> Wait:
@@ -151,9 +151,14 @@ class Writer:
 
         An end may linger if its client has every token already. A batch costs four recorders a sync each.
         """
-        self._waits.append(wait := Wait(then, packed := _packed(fact)))
+        self._waits.append(wait := Wait(then, packed := packed_fact(fact)))
         self._add(packed, self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S))
         return wait
+
+    def withdraw(self, withdrawal: PackedFact, then: Callable[[], None]) -> None:
+        """Calls `then` once the withdrawal of a completion is saved."""
+        self._waits.append(Wait(then))
+        self._add(withdrawal, self._io.now_s())
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
         """Waits until a resume's open, or a move, is saved. Returns False if that cannot be done by that time.
@@ -161,7 +166,7 @@ class Writer:
         The fact may reach the log even then, or if this is cancelled.
         """
         is_saved: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._queue([_Save(_packed(fact), fact.request.arrived_ms, not_after_ms, is_saved)])
+        self._queue([_Save(packed_fact(fact), fact.request.arrived_ms, not_after_ms, is_saved)])
         return await is_saved
 
     async def flush(self, within_s: float) -> None:
@@ -394,7 +399,7 @@ class Writer:
                     log.exception("a client could not be told what is on record")
 
 
-def _packed(fact: Fact) -> PackedFact:
+def packed_fact(fact: Fact) -> PackedFact:
     return PackedFact(fact.request.id, fact.request.page, pack(fact))
 
 

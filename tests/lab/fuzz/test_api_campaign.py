@@ -12,11 +12,13 @@ from lanternfall.records.answers import answer_of
 from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
 from lanternfall.records.waivers import Waivers
+from lanternfall.records.withdrawals import Withdrawals
 from lanternfall.records.writer import Writer
 from lanternfall.scheduler.streams import recovery
 from lanternfall_lab.fuzz.api.run import (
     CALM_EVERY,
     ENGINES,
+    FIRST_ENDINGS_SEED,
     FIRST_MIXED_SEED,
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_MOVES,
@@ -27,6 +29,7 @@ from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
 SIMULATED = range(0, 400, len(ENGINES))
+AT_ENDINGS = range(FIRST_ENDINGS_SEED, FIRST_ENDINGS_SEED + 100)
 CALM = range(0, 400, len(ENGINES) * CALM_EVERY)
 
 
@@ -107,6 +110,8 @@ PLANTED = {
     "hang-ups are not recorded": ("doubt", CALM, Writer, "record", forget_hang_ups),
     "marks are ignored": ("unsettled", CALM, Settler, "_covers", lambda *_: False),
     "a verdict is counted twice": ("usage", SIMULATED, Settler, "_file_verdicts", count_twice),
+    "nothing is withdrawn after a crash": ("billed", AT_ENDINGS, Withdrawals, "take_over", lambda _: None),
+    "an ending is written with no note": ("untrue", AT_ENDINGS, Withdrawals, "strike_out", lambda *_: None),
     "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
 

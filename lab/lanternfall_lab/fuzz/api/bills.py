@@ -18,6 +18,7 @@ _TOTALS = (
     "requests_in_doubt",
     "waived_requests",
 )
+_LAST_EVENTS = ("message_stop", "response.completed", "response.incomplete")
 
 
 class Delivery(NamedTuple):
@@ -26,6 +27,7 @@ class Delivery(NamedTuple):
     received: int = 0
     written: int = 0
     is_whole: bool = False  # Its client heard it complete.
+    has_ending: bool = False  # A completion's ending was written to one of them.
 
 
 class Purchase(NamedTuple):
@@ -51,6 +53,17 @@ def tokens_in(response: bytes, index: int = 0) -> list[int]:
     return [token for part in parts if part["index"] == index for token in part.get("token_ids") or ()]
 
 
+def has_ending(response: bytes, index: int = 0) -> bool:
+    """Whether it tells that one choice is complete, in any dialect."""
+    events = events_in(response)
+    choices = (each for event in events for each in event.get("choices", ()) if each["index"] == index)
+    return (
+        any(each["finish_reason"] for each in choices)
+        or any(event.get("type") in _LAST_EVENTS for event in events)
+        or b"status: 200\n" in response
+    )
+
+
 def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
     """The exported totals are the sums of the final answers, by hour of arrival, tenant and model."""
     expected: Counter[tuple[float, str, str, str]] = Counter()
@@ -70,14 +83,19 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
         yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
 
 
-def judge(purchase: Purchase, finals: list[Answer], lost: Collection[str]) -> list[str]:
-    """`lost` has the requests that a scheduler stopped with."""
+def judge(
+    purchase: Purchase, finals: list[Answer], lost: Collection[str], late_to_withdraw: Collection[str] = ()
+) -> list[str]:
+    """`lost` has the requests that a scheduler stopped with, and `late_to_withdraw` has schedulers."""
     tries = [final for final in finals if final["usage"]["prompt_tokens"] == purchase.prompt_tokens]
     problems = list(_one_bill(purchase, tries))
     for final in tries:
         told = {name: final.get(name) for name in ("id", "status", "error", "usage_in_doubt", "usage")}
         is_lost = final["id"] in lost or any(call.was_cut for call in purchase.calls)
-        problems += [f"{each}: {told}" for each in _bill(purchase, final, is_lost=is_lost)]
+        enders = (step["scheduler"] for step in final["timeline"] if step["event"] == "completed")
+        may_be_unsent = is_lost and any(each in late_to_withdraw for each in enders)
+        found = _bill(purchase, final, is_lost=is_lost, may_be_unsent=may_be_unsent)
+        problems += [f"{each}: {told}" for each in found]
     return [f"billed: {problem}\n{purchase.account}" for problem in problems]
 
 
@@ -97,7 +115,7 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
         yield f"a request that was accepted is on no record: {request_id}"
 
 
-def _bill(purchase: Purchase, final: Answer, *, is_lost: bool) -> Iterator[str]:
+def _bill(purchase: Purchase, final: Answer, *, is_lost: bool, may_be_unsent: bool) -> Iterator[str]:
     delivery, tokens = purchase.deliveries.get(final["id"], Delivery()), final["usage"]["completion_tokens"]
     is_completed, is_in_doubt = final["status"] == "completed", final.get("usage_in_doubt")
     if final["tenant"] != purchase.tenant:
@@ -105,8 +123,11 @@ def _bill(purchase: Purchase, final: Answer, *, is_lost: bool) -> Iterator[str]:
     if delivery.is_whole and not is_completed:
         yield "it was received whole"
     # A completion is saved before its ending is written, and a reply that is not streamed is all ending.
-    if tokens > delivery.written and not (is_completed and is_in_doubt and is_lost):
-        yield f"only {delivery.written} tokens were written"
+    if not (is_completed and is_in_doubt and may_be_unsent):
+        if tokens > delivery.written:
+            yield f"only {delivery.written} tokens were written"
+        if is_completed and not delivery.has_ending:
+            yield "its ending was never written"
     if tokens < delivery.received and not (
         is_in_doubt and (purchase.may_branch or (is_lost and not is_completed))
     ):

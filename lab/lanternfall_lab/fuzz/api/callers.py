@@ -9,7 +9,7 @@ from typing import Any
 
 from lanternfall.protocol import reference
 from lanternfall_lab.emulation.fake_vllm import prompt_for
-from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, events_in, tokens_in
+from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, events_in, has_ending, tokens_in
 from lanternfall_lab.fuzz.api.pipes import Exchange
 from lanternfall_lab.fuzz.api.world import TENANTS, World
 
@@ -96,15 +96,16 @@ class Caller:
     def _delivery(self, made: _Try, index: int) -> tuple[str, Delivery] | None:
         if not (written := _choices_in(made.call.written, index)):
             return None
+        ending = bool(made.usage), has_ending(made.call.written, index)
         if not self.is_hidden:
             counts = len(tokens_in(made.heard, index)), len(tokens_in(made.call.written, index))
-            return written[0]["request_id"], Delivery(*counts, is_whole=bool(made.usage))
+            return written[0]["request_id"], Delivery(*counts, *ending)
         if made.usage:
             least = most = made.usage["completion_tokens"]
         else:  # No event names its tokens, but each after the first stands for at least one.
             least = sum(not choice["finish_reason"] for choice in _choices_in(made.heard, index)[1:])
             most = max(map(len, self._replies_to(self.prompts[0])), default=0)
-        return made.call.written_id, Delivery(least, most, is_whole=bool(made.usage))
+        return made.call.written_id, Delivery(least, most, *ending)
 
     def _account(self) -> str:
         options = {name: value for name, value in self.body.items() if name not in ("prompt", "messages")}

@@ -8,7 +8,7 @@ from functools import partial
 
 from lanternfall.protocol import reference
 from lanternfall_lab.fuzz.api import excuses
-from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, tokens_in
+from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, tokens_in
 from lanternfall_lab.fuzz.api.clients import SILENCE_S, Client
 from lanternfall_lab.fuzz.api.loop import EPOCH_S
 
@@ -80,6 +80,7 @@ def purchase_of(client: Client) -> Purchase:
                 max(earlier.received, each.received),
                 max(earlier.written, each.start + len(tokens_in(each.call.written))),
                 is_whole=client.ending == "completed" and request_id == client.id,
+                has_ending=earlier.has_ending or has_ending(each.call.written),
             )
     calls = [each.call for each in client.connections if each.call]
     may_branch = bool(client.world.engines) and client.habit.resumes

@@ -18,6 +18,7 @@ from lanternfall_lab.fuzz.api.world import STORE, World
 from lanternfall_lab.sim.network import Mischief
 
 _MAX_LATE_S = 3.0
+_WATCH_S = 0.01
 _DRAIN_S = 3.0  # Beyond the time that streams are given.
 _HEALS_S = 8.0  # For recorders to ship what they hold.
 _RESTART_S = 3.0  # From the end of a fault to its node serving again.
@@ -135,6 +136,27 @@ class Faults:
     async def _crash(self, for_s: float) -> None:
         for name in self._pick("scheduler", "link", "controller"):
             self._kill(name, for_s)
+
+    async def crash_at_endings(self, seconds: float, rng: Random) -> None:
+        """Kills schedulers just before or just after they write an ending, some of them cut off or unplugged."""
+        world, until_s = self._world, time.monotonic() + seconds
+        while time.monotonic() < until_s:
+            await asyncio.sleep(_WATCH_S)
+            if not (holders := [name for name, server in world.servers.items() if server.streams.ending]):
+                continue
+            name, is_cut_off = rng.choice(holders), rng.random() < 0.4 and not world.far_side
+            if is_cut_off:
+                self._note(f"cuts off {name}, with every client", 1)
+                world.far_side = {name, *(client.name for client in self._clients)}
+            await asyncio.sleep(rng.uniform(0, 1 if is_cut_off else rng.choice((0.005, 0.05, 0.3))))
+            if world.host(name).alive:
+                self._kill(name, rng.choice((0.05, 0.5, 1.5)))
+                if rng.random() < 0.2:
+                    self._note("cuts its power", 0)
+                    world.cut_power(name)
+            if is_cut_off:
+                world.far_side = set()
+            await asyncio.sleep(rng.uniform(1, 6))
 
     async def _lose_cell(self, for_s: float) -> None:
         """Kills or pauses all of a cell's schedulers."""

@@ -45,6 +45,8 @@ FIRST_UPHEAVAL_SEED = (
     240_000_000  # Some of these end with a trimmed log, a restore, or the loss of every disk.
 )
 _UPHEAVAL_SHARE = 0.4
+FIRST_ENDINGS_SEED = 260_000_000  # In some of these, schedulers are killed as they hold or write endings.
+_ENDINGS_SHARE = 0.4
 _CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
@@ -209,6 +211,9 @@ async def _story(report: SeedReport, world: World) -> None:
             group.create_task(
                 flood(world, Random(f"flood {number} {report.seed}"), pace.faults_s, faults.log)
             )
+        at_endings = Random(f"endings {report.seed}")
+        if report.seed >= FIRST_ENDINGS_SEED and not is_calm and at_endings.random() < _ENDINGS_SHARE:
+            group.create_task(faults.crash_at_endings(pace.faults_s - 3, at_endings))
         if is_mixed and not is_calm and rng.random() < 0.25:
             report.seen["changes of trios"] += 1
             group.create_task(faults.regroup(rng.uniform(0, pace.faults_s / 2), rng.uniform(3, 6)))
@@ -234,7 +239,11 @@ async def _story(report: SeedReport, world: World) -> None:
         report.breaches += caller.judge()
         purchases += caller.purchases()
     lost = {request_id for request_id, losses in world.witness.losses.items() if losses}
-    report.breaches += [breach for purchase in purchases for breach in bills.judge(purchase, finals, lost)]
+    late_to_withdraw = {
+        name for name in world.everyone if world.witness.may_withdraw_late(name, world.everyone)
+    }
+    for purchase in purchases:
+        report.breaches += bills.judge(purchase, finals, lost, late_to_withdraw)
     report.breaches += await _check_usage(world, finals)
     if report.seed in SEEDS_OF_MOVES:
         reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]

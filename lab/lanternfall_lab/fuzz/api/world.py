@@ -31,7 +31,7 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
-from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
+from lanternfall.records.memory import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
 from lanternfall.runtime.cores import Cores
@@ -112,6 +112,7 @@ class World:
         self.settlers: dict[str, Progress] = {}
         self.kept: dict[str, CompletedReplies] = {}
         self.disks = defaultdict[str, Platter](Platter)
+        self.slots: dict[str, MemorySlots] = {}
         self._seed = seed
         self._skipped_s = 0.0
         self._calls: list[Exchange] = []
@@ -241,9 +242,9 @@ class World:
 
         platter = self.disks[host.me.name]
         open_disk = partial(MemoryDisk, platter, lambda: host.alive)
-        records = Records(
-            node, MemoryLog(self.store, trip), MemoryTable(self.store, trip), open_disk, platter.folders
-        )
+        slots = self.slots[host.me.name] = MemorySlots(self.slots.get(host.me.name))
+        log, table = MemoryLog(self.store, trip), MemoryTable(self.store, trip)
+        records = Records(node, log, table, open_disk, platter.folders, slots=slots)
         if relieved := self.relieved_by.get(host.me.name):
             records.leave_things_to(partial(MemoryDisk, self.disks[relieved], lambda: host.alive))
         return records
@@ -347,6 +348,11 @@ class World:
         self.servers.pop(name, None)
         for pipe in self._pipes.pop(name, []):
             pipe.abort()
+
+    def cut_power(self, name: str) -> None:
+        """A scheduler that has been killed loses its shared memory too."""
+        self.slots.pop(name, None)
+        self.witness.lost_power.add(name)
 
     def retire(self, name: str) -> None:
         """A node that has stopped in order, for good, is missed by nobody."""

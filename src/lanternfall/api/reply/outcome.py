@@ -67,6 +67,7 @@ class Outcome:
         self._model_tag = parsed.model.tag
         self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
         self._token_ms = 0
+        self._withdrawal_slot: int | None = None
         rank = 0
         if token:
             # Of two tries from one event, only their client can say which it sent later.
@@ -220,20 +221,40 @@ class Outcome:
         """Records the leg as it is now, and returns whether that could be done by then."""
         return await self._records.writer.save(self._next_fact(), not_after_ms)
 
-    def complete(self, reason: str, keeper: str, then: Callable[[], None], *, may_linger: bool) -> Wait:
-        """Calls `then` once the completion is safely on record. `note_ending_sent` or `withdraw` must follow."""
+    def complete(
+        self,
+        reason: str,
+        keeper: str,
+        written: tuple[int, int],
+        then: Callable[[], None],
+        *,
+        may_linger: bool,
+    ) -> Wait:
+        """Calls `then` once the completion is safely on record. `send_ending` or `withdraw` must follow.
+
+        `written` is the position and the digest of what the client is sent without the ending.
+        """
         self.ending, self.reason = "completed", reason
         self.leg = replace(self.leg, keeper=keeper)
-        return self._records.writer.end(self._next_fact(is_unsent=True), then, may_linger=may_linger)
+        completion = self._next_fact(is_unsent=True)
+        self._withdrawal_slot = self._records.withdrawals.stand_by(completion, *written)
+        return self._records.writer.end(completion, then, may_linger=may_linger)
 
-    def note_ending_sent(self) -> None:
+    def send_ending(self, write: Callable[[], None]) -> None:
+        """Nothing may come between the note and the write, since a crash there leaves the completion in doubt."""
+        self._records.withdrawals.strike_out(self._take_withdrawal_slot())
+        write()
         if self.ending == "completed":
             self.record()
 
     def withdraw(self, ending: Ending, reason: str) -> None:
         """Takes back a completion whose ending will never be written."""
         self.ending, self.reason = ending, reason
-        self._records.writer.record(self._next_fact(is_unsent=True))
+        self._records.withdrawals.record(self._next_fact(is_unsent=True), self._take_withdrawal_slot())
+
+    def _take_withdrawal_slot(self) -> int | None:
+        slot, self._withdrawal_slot = self._withdrawal_slot, None
+        return slot
 
     def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
         """Notes a failure or a hang-up, for `record_end` or `save_end`."""

@@ -491,7 +491,8 @@ class ResponseStream(Staged):
         may_linger: bool = False,
     ) -> None:
         """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
-        wait = self.outcome.complete(reason, self._keep_reply(), self._on_end_saved, may_linger=may_linger)
+        keeper, written = self._keep_reply(), self.writer.written
+        wait = self.outcome.complete(reason, keeper, written, self._on_end_saved, may_linger=may_linger)
         self._hold_ending(wait, send_ending, MAX_QUIET_S if self.parsed.request.has_default_deadline else inf)
         if last_tokens:
             self.connection.send(last_tokens)
@@ -566,8 +567,7 @@ class ResponseStream(Staged):
         held = self._held_ending
         assert held
         self._close(Stage.ENDED)
-        held.write()
-        self.outcome.note_ending_sent()
+        self.outcome.send_ending(held.write)
 
     # Its events.
 

@@ -92,6 +92,11 @@ class EventWriter:
         sent = self.sse_encoder
         self._written = sent.position, sent.digest, sent.number, self._preamble
 
+    @property
+    def written(self) -> tuple[int, int]:
+        """The position and the digest of all that is not held back."""
+        return self._written[:2] if self._written else (self.sse_encoder.position, self.sse_encoder.digest)
+
     def forget_unwritten(self) -> None:
         if self._written:
             sent = self.sse_encoder
