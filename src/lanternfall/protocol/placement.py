@@ -43,6 +43,7 @@ class Placement(Struct, frozen=True, gc=False):
     host_tokens: int | None = None
     # Whether `cached_tokens` counts on another request's prefill, which may be cancelled.
     awaits_prefix: bool = False
+    continues: bool = False  # A real engine went on from delivered tokens, and did not make them again.
 
     @property
     def is_hit_known(self) -> bool:

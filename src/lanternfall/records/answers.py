@@ -85,6 +85,7 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
         chosen = plan = None  # It turned out otherwise, and only the outline says how.
     return {
         **{name: getattr(plan or latest, name) for name in _OUTLINE},
+        **({"continued": True} if any(each.continues for each in whole) else {}),
         "plan": plan,
         "earlier_plans": [_placement(each) for each in whole if each is not chosen],
     }

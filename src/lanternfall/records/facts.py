@@ -74,6 +74,7 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     host_tokens: int | None = None
     awaits_prefix: bool = False
     number: int = 0  # It tells a request's plans apart, even those with the same pods. The first is 0.
+    continues: bool = False
 
     @classmethod
     def of(cls, placement: Placement, at_ms: int, number: int = 0) -> "Plan":
@@ -101,6 +102,7 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
             placement.host_tokens,
             placement.awaits_prefix,
             number,
+            placement.continues,
         )
 
 
