@@ -218,6 +218,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 ## The code
 
 - [reshaping](reshaping.md): two distributions, whole ideas in whole files, and the field's words, by one script that changed no result.
+- [two-planners-and-a-models-abilities](two-planners-and-a-models-abilities.md): recovery split from the planner, a timing for each kind of pod, and rules for each model.
 - [switches-that-are-off](switches-that-are-off.md): the reasons for the small switches that have no entry of their own.
 
 ## Bugs

@@ -12,6 +12,7 @@ from lanternfall.protocol.serving import Hop, Urgency
 from lanternfall.scheduler.routing.grants import with_prefill_on
 from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.routing.recovery_planner import RecoveryPlanner
 from lanternfall.scheduler.state.pods import ClusterState
 
 FLEET = load_fleet("lanternfall")
@@ -28,7 +29,7 @@ def plan_between(*, other, cached_blocks=0, urgency=Urgency.NEW):
     state.rank(state.local, pods)
     state.prefix_index.note(pods[0].number, HASHES[: 8 * cached_blocks], b"")
     state.prefix_index.apply()
-    planner = JointPlanner(state, Random(0))
+    planner = (RecoveryPlanner if urgency is Urgency.RECOVERY else JointPlanner)(state, Random(0))
     planner._decoder = lambda routing, region: None  # Each pod then decodes what it has prefilled.
     request = Request("id", "default", bytes(4 * TOKENS), b"", HASHES, 300, 0.0, 600.0)
     return planner.plan_on(RoutingRequest(request, TOKENS, HASHES, 30.0, urgency, set(), 300), pods)

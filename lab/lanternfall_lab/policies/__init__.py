@@ -19,6 +19,7 @@ from lanternfall_lab.policies.crowding import with_crowding
 from lanternfall_lab.policies.mutants.defences import MUTANTS
 from lanternfall_lab.policies.mutants.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall_lab.policies.noise import NOISE, with_noise
+from lanternfall_lab.policies.planners import planner_with
 from lanternfall_lab.policies.rejected.late_binding import LATE_BINDING_POLICIES
 from lanternfall_lab.policies.rejected.prefix_indexes import PREFIX_INDEX_POLICIES
 from lanternfall_lab.policies.rejected.recovery import RECOVERY_POLICIES
@@ -29,7 +30,7 @@ from lanternfall_lab.workloads.stale_directory import LAG
 POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
     **{name: cores_of(name) for name in RULES},
-    "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
+    "placement-first": Cores(scheduler=partial(Scheduler, planner=planner_with(PlacementFirst))),
     **ABLATIONS,
     **SERVER_ABLATIONS,
     **LATE_BINDING_POLICIES,

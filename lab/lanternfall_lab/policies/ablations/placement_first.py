@@ -3,12 +3,12 @@
 from operator import attrgetter
 
 from lanternfall.scheduler.routing.plan import RoutingRequest
-from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption
+from lanternfall.scheduler.routing.search import PlanSearch
 from lanternfall.scheduler.state.pods import PodState
 
 
-class PlacementFirst(JointPlanner):
+class PlacementFirst(PlanSearch):
     def _prefills(
         self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
     ) -> list[PrefillOption]:

@@ -26,11 +26,13 @@ from lanternfall.scheduler.pool import Pool
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
+from lanternfall.scheduler.routing.search import PlanSearch
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.decode_pool import CurrentRole, Split
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 from lanternfall.scheduler.streams.stream import Stream
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
+from lanternfall_lab.policies.planners import planner_with
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
 _RESERVED_TOKENS = 80_000
@@ -72,7 +74,7 @@ def _with_split(kind: type[Split]) -> Cores:
     return Cores(scheduler=partial(Scheduler, planner=planner))
 
 
-class _HomelessPlanner(JointPlanner):
+class _HomelessSearch(PlanSearch):
     def _stay(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> Stay:
         return Stay.PASSING
 
@@ -82,7 +84,7 @@ class _StraysStayPlanner(JointPlanner):
         return None
 
 
-class _ReservingPlanner(JointPlanner):
+class _ReservingSearch(PlanSearch):
     """For two seconds, a turn leaves its home only for a server that would still have room for one of its own."""
 
     def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
@@ -132,11 +134,11 @@ class _NoFetchPricing(Pricing):
         return None if source else super().prefill(routing, overlap, pod, None)
 
 
-class _NoFetchPlanner(JointPlanner):
+class _NoFetchSearch(PlanSearch):
     pricing_kind = _NoFetchPricing
 
 
-class _PrefillKeepsPlanner(JointPlanner):
+class _PrefillKeepsSearch(PlanSearch):
     def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
         return False
 
@@ -242,19 +244,19 @@ class _InPlacePod(Pod):
     admission_kind, jobs_kind = _InPlaceAdmission, _InPlaceJobs
 
 
-_PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
+_PREFILL_KEEPS = partial(Scheduler, planner=planner_with(_PrefillKeepsSearch))
 
 SERVER_ABLATIONS = {
     "no-decode-pool": _with_split(_AllDoBoth),
     "fixed-split": _with_split(_FixedSplit),
     "quick-split": _with_split(_QuickSplit),
-    "no-homes": Cores(scheduler=partial(Scheduler, planner=_HomelessPlanner)),
+    "no-homes": Cores(scheduler=partial(Scheduler, planner=planner_with(_HomelessSearch))),
     "no-vacating": Cores(scheduler=partial(Scheduler, planner=_StraysStayPlanner)),
     "no-warm-first": Cores(pod=_ByDueTimesPod),
     "no-lending": Cores(pod=_KeepsItsSlackPod),
     "few-tries": Cores(scheduler=_FewTriesScheduler),
-    "reserved-homes": Cores(scheduler=partial(Scheduler, planner=_ReservingPlanner)),
-    "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
+    "reserved-homes": Cores(scheduler=partial(Scheduler, planner=planner_with(_ReservingSearch))),
+    "no-fetch": Cores(scheduler=partial(Scheduler, planner=planner_with(_NoFetchSearch))),
     "whole-prompts": Cores(pod=_WholePromptsPod),
     "first-come": Cores(pod=_FirstComePod),
     "early-reservation": Cores(pod=_EarlyReservationPod),

@@ -8,10 +8,11 @@ from lanternfall.link.estimator import CapacityEstimator
 from lanternfall.link.gate import Gate, OutboundLink
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.routing.plan import RoutingRequest
-from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
+from lanternfall.scheduler.routing.search import PlanSearch
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.pods import PodState
+from lanternfall_lab.policies.planners import planner_with
 
 
 class _ShipOnlyPricing(Pricing):
@@ -24,7 +25,7 @@ class _ShipOnlyPricing(Pricing):
         return option and replace(option, prefill=prefill)
 
 
-class _ShipOnlyPlanner(JointPlanner):
+class _ShipOnlySearch(PlanSearch):
     pricing_kind = _ShipOnlyPricing
 
 
@@ -54,6 +55,6 @@ class _BlindGate(Gate):
 
 
 TRANSFER_POLICIES = {
-    "ship-only": Cores(scheduler=partial(Scheduler, planner=_ShipOnlyPlanner)),
+    "ship-only": Cores(scheduler=partial(Scheduler, planner=planner_with(_ShipOnlySearch))),
     "blind-gate": Cores(gate=_BlindGate),
 }

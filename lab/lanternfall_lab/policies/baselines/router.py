@@ -250,7 +250,7 @@ class Router(Planner):
             sent.free_at_s = max(sent.free_at_s, self._now_s()) + prefill_s
         self._sent_to(decode).decode_tokens += tokens
         self._mean_prefill_tokens += 0.01 * (new_tokens - self._mean_prefill_tokens)
-        pod.add_prefill(pod.profile.work_s(new_tokens, cached_tokens))
+        pod.timing.add_prefill(pod, pod.profile.work_s(new_tokens, cached_tokens))
         decode.add_stream(tokens)
 
 

@@ -217,7 +217,7 @@ class Offers:
             window_tokens=request.window_tokens,
             names_a_sample=request.names_a_sample,
             has_stops=request.has_stops,
-            leaves_room=not decode.is_server,  # Those are packed on purpose, so their region leaves the room.
+            leaves_room=decode.timing.leaves_room,
         )
 
     def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:

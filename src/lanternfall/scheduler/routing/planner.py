@@ -1,96 +1,38 @@
-"""Chooses a request's prefix source, prefill pod, decode pod and transport together, as the cheapest whole plan.
+"""Places new requests and migrations by the cheapest plan that the search finds.
 
-Choosing them one after another would miss plans in which a slightly worse pod saves a transfer of KV cache.
-Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods in the local region,
-and two in one cheaper region. Only when none of those will do does it look at every region, and at transferring KV
-cache between them; it does that sooner where links are so cheap that a transfer beats recomputing. A long context
-that a server holds is not computed again for want of room while the request can still wait.
-
-The winner becomes a `Plan`, which records why it won and what lost.
+It also keeps a region of servers in order: streams stay packed in the decode pool, and a long context keeps a copy
+outside it. A stream that has lost its pod need respect neither, and goes to the `RecoveryPlanner`.
 """
 
-from bisect import bisect
 from dataclasses import replace
-from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
-from msgspec import structs
-
-from lanternfall.protocol.placement import Alternative
-from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Hop, Stay, Urgency
-from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.scheduler.routing.homes import is_home, prefill_holder, stay_on
-from lanternfall.scheduler.routing.plan import (
-    Plan,
-    Planner,
-    RoutingRequest,
-)
-from lanternfall.scheduler.routing.reasons import price_reason, recovery_reason
-from lanternfall.scheduler.routing.scoring import (
-    Option,
-    OverlapScores,
-    PrefillOption,
-    Pricing,
-    Recovery,
-    prefills_in_place,
-)
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.scheduler.routing.homes import prefill_holder
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
+from lanternfall.scheduler.routing.reasons import price_reason
+from lanternfall.scheduler.routing.recovery_planner import RecoveryPlanner
+from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, prefills_in_place
+from lanternfall.scheduler.routing.search import PlanSearch
 from lanternfall.scheduler.state.decode_pool import CurrentRole
-from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
-_LOSERS_KEPT = 2
-
-
-def plan_from(options: list[Option], context_tokens: int, reason: str, *, decode_keeps: bool = False) -> Plan:
-    """`options` are cheapest first. With `decode_keeps`, the decode pod is to be the KV owner."""
-    best = options[0]
-    pod, decode = best.prefill.pod, best.decode
-    return Plan(
-        route=_route(best, decode_keeps=decode_keeps),
-        first_block=best.prefill.cached_blocks,
-        kv_owner=(pod if pod.region is decode.region and not decode_keeps else decode).name,
-        predicted_s=best.predicted_s,
-        cost_usd=best.cost_usd,
-        reason=reason,
-        alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
-        prefill_s=best.prefill.work_s,
-    )
-
-
-def _route(option: Option, *, decode_keeps: bool) -> tuple[Hop, ...]:
-    prefill, pod, handoff = option.prefill, option.prefill.pod, option.handoff
-    route = [Hop(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
-    if option.decode is not pod:
-        route.insert(0, Hop(option.decode.name, False, option.decode_blocks))
-    if source := prefill.source:
-        gives_up = source.region is pod.region
-        transfer_s = prefill.fetch.seconds - prefill.fetch.wait_s
-        route.append(Hop(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
-    return tuple(route)
-
-
-def _loser(lost: Option, context_tokens: int) -> Alternative:
-    transport = lost.transport(context_tokens)
-    return Alternative(lost.prefill.pod.name, lost.decode.name, transport, lost.predicted_s, lost.cost_usd)
-
-
-_USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
-_SLOW = 2.0
 _ROOMY_FILL = 0.8  # A server with less of its memory held has room for any stream.
-# A large pool grows by several servers at once, or the one new server's fabric would be swamped.
-_POOL_SERVERS_PER_NEW_SERVER = 40
 
 
-class JointPlanner(Planner):
-    pricing_kind = Pricing
+class JointPlanner(PlanSearch):
+    recovery_planner_kind = RecoveryPlanner
 
     def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
         super().__init__(cluster_state, rng)
-        self.pricing = self.pricing_kind(cluster_state)
-        self._recovery = Recovery(rng)
+        self.recovery_planner = self.recovery_planner_kind(cluster_state, rng)
 
     def plan(self, routing: RoutingRequest) -> Plan | None:
+        if routing.urgency is Urgency.RECOVERY:
+            return self.recovery_planner.plan(routing)
         overlap = OverlapScores(self.cluster_state, routing.hashes)
         if (spared := self._spared(routing, overlap)) and (
             plan := self._plan(replace(routing, avoid=routing.avoid | spared), overlap)
@@ -106,42 +48,6 @@ class JointPlanner(Planner):
         elsewhere = next((blocks for pod, blocks in overlap.blocks.items() if pod not in hurried), 0)
         return {pod.name for pod in hurried if overlap.blocks.get(pod, 0) <= elsewhere}
 
-    def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
-        cluster_state = self.cluster_state
-        pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
-        if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
-            pods += self._some(pods[0].region.light_pods)
-        if not cluster_state.local.pods:  # It must travel, and may have time for only one offer.
-            for region in cluster_state.regions.values():
-                pods += [*overlap.by_region.get(region, ())[:1], *self._some(region.light_pods)]
-        elif remote := self._cheaper_region(routing, overlap):
-            pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
-        options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
-        if routing.can_wait and (holder := _holder_to_wait_for(overlap, options)):
-            near = holder.region.light_pods
-            options += self._options(routing, overlap, [*self._some(near), *self._some(near)], across=False)
-            if _holder_to_wait_for(overlap, options):
-                return None
-        if not options:
-            tried_in = {
-                cluster_state.pods[name].region for name in routing.avoid if name in cluster_state.pods
-            }
-            for region in cluster_state.regions.values():
-                untried = region.light_pods
-                if region in tried_in:  # Only then, since the list grows with the fleet.
-                    untried = [pod for pod in untried if pod.name not in routing.avoid]
-                if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
-                    untried = [pod for pod in region.pods if not _is_hindered(pod, routing.now_s)]
-                pods += self._some(untried or region.pods)
-            if (
-                routing.urgency is Urgency.RECOVERY
-            ):  # Another cell's decode pool is in no list of prefill pods.
-                far = [pod for pod in cluster_state.local.next_decoders if pod.is_far]
-                pods += self._some([pod for pod in far if pod.name not in routing.avoid])
-            across = routing.may_pay_egress or self.pricing.links_are_cheap
-            options = self._options(routing, overlap, pods, across=across)
-        return self._choose(routing, overlap, options)
-
     def server_to_vacate(self) -> PodState | None:
         """A stream halves a prefill server's speed, and where memory binds it may stay there for many minutes."""
         local = self.cluster_state.local
@@ -152,59 +58,53 @@ class JointPlanner(Planner):
         others = (pod for pod in reversed(local.decoders) if not (pod.current_role.decodes or pod.is_far))
         return next((pod for pod in others if pod.load.streams), None)
 
-    def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:
-        """The best plan that prefills on one of those pods."""
-        overlap = OverlapScores(self.cluster_state, routing.hashes)
-        return self._choose(routing, overlap, self._options(routing, overlap, pods, across=False))
+    def _rank(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> str:
+        options.sort(key=attrgetter("cost_usd"))
+        return price_reason(options, routing, self.pricing)
+
+    def _decodes(self, routing: RoutingRequest, pod: PodState) -> bool:
+        if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
+            return False
+        if routing.urgency is Urgency.BEST_EFFORT:  # It is left to the pod's own, lower limits.
+            return pod.current_role.decodes
+        return pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
+
+    def _decoders_for(
+        self, routing: RoutingRequest, prefill: PrefillOption, others: list[PodState | None]
+    ) -> list[PodState | None]:
+        pod = prefill.pod
+        decoders = [pod if pod.load.decodes else pod.partner, *others]
+        if not pod.is_server:
+            return decoders
+        if prefills_in_place(routing, pod, prefill.own_blocks):
+            return [pod]
+        # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
+        if routing.context_tokens > LONG_CONTEXT_TOKENS and pod.region.has_prefill_pool:
+            return [decode for decode in decoders if decode is not pod]
+        # A far server would send this scheduler frames for the one stream.
+        return others if pod.load.decodes and (pod.is_far or not pod.current_role.decodes) else decoders
+
+    def _next_decoders(self, region: RegionState) -> list[PodState]:
+        return region.next_decoders
 
     def _choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> Plan | None:
-        if not options:
-            return None
-        if routing.urgency is Urgency.RECOVERY:
-            reason = recovery_reason(self._recovery.choose(routing, overlap, options))
-        else:
-            options.sort(key=attrgetter("cost_usd"))
-            reason = price_reason(options, routing, self.pricing)
-        prefill = options[0].prefill
-        prefill.pod.add_prefill(prefill.work_s)
-        options[0].decode.add_stream(routing.context_tokens)
-        stay = self._stay(routing, overlap, options[0])
-        decode_keeps = stay is Stay.PASSING and self._decode_keeps(routing, options[0])
-        plan = plan_from(options, routing.context_tokens, reason, decode_keeps=decode_keeps)
-        if stay is not Stay.PASSING:
-            plan.route = structs.replace(plan.route[0], stay=stay), *plan.route[1:]
-        if prefills_in_place(routing, prefill.pod, prefill.own_blocks):
-            plan.kv_owner = self._kv_owner_for(routing, overlap, prefill.pod).name
-        if alternates := self._alternates(routing, options[0]):
-            plan.alternates, plan.first_block = alternates, 0
+        plan = super()._choose(routing, overlap, options)
+        if plan and (prefill := options[0].prefill).pod.is_server:
+            if prefills_in_place(routing, prefill.pod, prefill.own_blocks):
+                plan.kv_owner = self._kv_owner_for(routing, overlap, prefill.pod).name
+            if alternates := self._alternates(routing, options[0]):
+                plan.alternates, plan.first_block = alternates, 0
         return plan
-
-    def _stay(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> Stay:
-        return stay_on(routing, overlap, option.decode)
 
     def _kv_owner_for(self, routing: RoutingRequest, overlap: OverlapScores, decode: PodState) -> PodState:
         """Picks a prefill server to keep a turn that is prefilled in place, in case the next finds no room."""
         holder = prefill_holder(routing, overlap, decode)
         return holder or self.rng.choice(decode.region.light_pods or [decode])
 
-    def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
-        """Whether the conversation should be kept in its decode server's host memory, which is otherwise empty.
-
-        The decode pool takes its share of the conversations that are not yet on their prefill server, so that all
-        the region's host memory turns over at about the same rate.
-        """
-        decode, prefill, profile = option.decode, option.prefill, option.decode.profile
-        if not (decode.is_server and profile.host_memory_bytes) or decode is prefill.pod:
-            return False
-        if 2 * prefill.own_blocks * BLOCK_TOKENS > routing.context_tokens:
-            return False
-        pool_share = len(decode.region.decode_pool) / max(len(decode.region.pods), 1)
-        return self.rng.random() < pool_share * min(profile.host_memory_bytes / profile.memory_bytes, 1.0)
-
     def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
         """Other servers of a remote region that would do nearly as well, if little of the prompt is cached."""
         pod, region = option.prefill.pod, option.decode.region
-        is_handed_on = pod.is_server and pod is not option.decode and pod.region is region
+        is_handed_on = pod is not option.decode and pod.region is region
         if not is_handed_on or region is self.cluster_state.local or routing.urgency is not Urgency.NEW:
             return ()
         cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / routing.context_tokens
@@ -213,140 +113,3 @@ class JointPlanner(Planner):
         others = dict.fromkeys([*self._some(region.light_pods), *self._some(region.light_pods)])
         able = [other.name for other in others if other.current_role is CurrentRole.PREFILL and other.usable]
         return tuple([name for name in able if name != pod.name and name not in routing.avoid])
-
-    def _some(self, pods: list[PodState]) -> list[PodState]:
-        """Two at random, so that schedulers with the same cluster state do not all pick the same pod."""
-        if len(pods) <= 2:
-            return pods
-        random = self.rng.random
-        return [pods[int(random() * len(pods))], pods[int(random() * len(pods))]]
-
-    def _cheaper_region(self, routing: RoutingRequest, overlap: OverlapScores) -> RegionState | None:
-        """A remote region where the saving would repay the round trip. So large, cold requests leave first."""
-        local, delay_usd_per_s = self.cluster_state.local, self.pricing.delay_usd_per_s
-        cached_blocks = overlap.deepest_blocks(local)
-        cold_tokens = routing.context_tokens - cached_blocks * BLOCK_TOKENS
-        lane_s = self.cluster_state.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
-        regions, gains, cross_region_penalty_usd = [], [], self.pricing.cross_region_penalty_usd(routing)
-        for region in self.cluster_state.regions.values():
-            gain = (local.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
-            gain -= cross_region_penalty_usd
-            is_worth_it = gain > 0 and region.pods and region.rtt_s < routing.budget_s
-            if is_worth_it and routing.can_reach(region, overlap.deepest_blocks(region) * BLOCK_TOKENS):
-                regions.append(region)
-                gains.append(gain * region.size)
-        if not regions:
-            return None
-        # Drawn by the first cold block, so that requests for one new document tend to meet.
-        cold = routing.hashes[cached_blocks * HASH_BYTES :][:HASH_BYTES]
-        draw = int.from_bytes(cold, "little") / 2**64 if cold else self.rng.random()
-        totals = list(accumulate(gains))
-        return regions[min(bisect(totals, draw * totals[-1]), len(regions) - 1)]
-
-    def _options(
-        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
-    ) -> list[Option]:
-        """Every way to prefill on one of those pods. With `across`, KV cache may cross between regions."""
-        prefills = self._prefills(routing, overlap, pods, across=across)
-        regions = (
-            [pod.region for pod in pods] + [self.cluster_state.local]
-            if across
-            else [p.pod.region for p in prefills]
-        )
-        # The server that decoded the last turn may still have it, and then little has to move.
-        in_pool = (pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE)
-        last = next((pod for pod in in_pool if not pod.is_far or is_home(routing, overlap, pod)), None)
-        decoder_in = {region: self._decoder(routing, region) for region in dict.fromkeys(regions)}
-        remote = [*decoder_in.values(), *list(overlap.blocks)[:2]] if across else []
-        options = []
-        is_long = routing.context_tokens > LONG_CONTEXT_TOKENS and routing.urgency is not Urgency.RECOVERY
-        for prefill in prefills:
-            pod = prefill.pod
-            # A far server would send this scheduler frames for the one stream.
-            may_stay = pod.current_role.decodes and not (pod.is_far and pod.is_server)
-            own = pod if may_stay or routing.urgency is Urgency.RECOVERY else None
-            again = last if last and last.region is pod.region else None
-            # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
-            must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
-            decoders = [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
-            if prefills_in_place(routing, pod, prefill.own_blocks):
-                must_leave = False
-                decoders = [pod]
-            for decode in dict.fromkeys(decoders):
-                if (
-                    decode
-                    and not (must_leave and decode is pod)
-                    and _decodes(routing, decode)
-                    and (option := self.pricing.join(routing, overlap, prefill, decode))
-                ):
-                    options.append(option)
-        return options
-
-    def _prefills(
-        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
-    ) -> list[PrefillOption]:
-        ways, price = [], self.pricing.prefill
-        remote = next(iter(overlap.blocks), None) if across else None  # The deepest holder anywhere.
-        for pod in dict.fromkeys(pods):
-            if pod.usable and pod.name not in routing.avoid:
-                near = overlap.by_region.get(pod.region)
-                ways.append(fetched := price(routing, overlap, pod, near[0]) if near else None)
-                # A server that would stand idle until the prefix came may do better to compute it.
-                if not fetched or (pod.is_server and fetched.fetch.seconds > pod.wait_s):
-                    ways.append(price(routing, overlap, pod, None))
-                if remote and remote.region is not pod.region:
-                    ways.append(price(routing, overlap, pod, remote))
-        return [way for way in ways if way]
-
-    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
-        """A decode pod: the cheaper of two, or else another with room, or else one of the first on standby.
-
-        A large pool always has some servers that only just seem to have room, and have none by now. A long context
-        would use up its offers on those, so after each decline the next server must have room for one more of it.
-        """
-        if routing.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(routing, region)):
-            return chosen
-        known = self.cluster_state.pods
-        declines = sum(
-            [name in known and known[name].current_role is CurrentRole.DECODE for name in routing.avoid]
-        )
-
-        def fits(pod: PodState) -> bool:
-            return pod.has_room(routing.context_tokens * (1 + declines)) and _decodes(routing, pod)
-
-        if pods := list(filter(fits, self._some(region.light_decoders))):
-            return min(pods, key=attrgetter("decode_usd_per_s"))
-        drawn = self.draw_from_pool(region)
-        if pod := next(filter(fits, drawn), None):
-            return pod
-        line = region.decoders if routing.urgency is Urgency.RECOVERY else region.next_decoders
-        if first := list(
-            islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_PER_NEW_SERVER)
-        ):
-            return self.rng.choice(first) if len(first) > 1 else first[0]
-        return next((pod for pod in chain(drawn, line) if _decodes(routing, pod)), None)
-
-
-def _is_hindered(pod: PodState, now_s: float) -> bool:
-    """Whether it may be in no plan, however idle it is."""
-    return pod.load.slowdown > _SLOW or any(now_s < until_s for until_s, _ in pod.cuts.values())
-
-
-def _holder_to_wait_for(overlap: OverlapScores, options: list[Option]) -> PodState | None:
-    """The server with the most of the context, if every option would compute a long run of that again."""
-    cached_blocks = max([option.prefill.cached_blocks for option in options], default=0)
-    if (overlap.max_blocks - cached_blocks) * BLOCK_TOKENS < LONG_CONTEXT_TOKENS:
-        return None
-    holder = next(iter(overlap.blocks))
-    return holder if holder.is_server else None
-
-
-def _decodes(routing: RoutingRequest, pod: PodState) -> bool:
-    """A recovery may go anywhere, and best-effort work is left to the pod's own, lower limits."""
-    if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
-        return False
-    if routing.urgency is Urgency.BEST_EFFORT:
-        return pod.current_role.decodes
-    return routing.urgency is Urgency.RECOVERY or (
-        pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
-    )

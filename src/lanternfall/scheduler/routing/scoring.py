@@ -3,13 +3,9 @@
 A context splits into blocks that are *already at* the decode pod, blocks *moved* there and blocks *computed*
 there. Reuse, ship, stream and recompute are the corners of that split, and no rule picks among them: each way
 of filling it gets a cost, and the least wins.
-
-Streams that have lost their pod are the exception: `Recovery` ranks their plans by how soon they would run again.
 """
 
-from dataclasses import dataclass
 from operator import itemgetter
-from random import Random
 
 from msgspec import Struct
 
@@ -23,10 +19,6 @@ from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
-# A server's fabric is narrow, and whole contexts come in bursts that delay others.
-_SERVER_STREAM_IF_SAVES_S = 0.02
-# Less is a tie: even a fully cached prompt has one short iteration left to overlap.
-_STREAM_IF_SAVES_S = 0.045
 
 
 class TransferCost(Struct, frozen=True, gc=False):
@@ -107,8 +99,7 @@ def transfer_cost(
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
-    min_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
-    if whole_s - layered_s > min_saving_s and sender.load.by_layer:
+    if whole_s - layered_s > sender.timing.stream_if_saves_s and sender.load.by_layer:
         return TransferCost(layered_s + delay_s, usd, True)
     return TransferCost(whole_s + delay_s, usd)
 
@@ -169,7 +160,7 @@ _CROSS_REGION_PENALTY_FROM_PODS, _WHOLE_CROSS_REGION_PENALTY_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out blocks that would have been hit.
 _DUPLICATION_COST = 1.0  # Kept for a cache lifetime.
 _REMOTE_DUPLICATION_COST = 0.5  # Less, since recomputing it in this region would make a copy too.
-_TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
+TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
 
 # A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
 _SERVER_DUPLICATION_COST = 4.0
@@ -177,8 +168,6 @@ _UNSPLIT_DUPLICATION_COST = 2.0  # Among servers that do both jobs. Anything fro
 # Streams push a conversation out of such a server long before its next turn.
 _DECODE_POOL_DUPLICATION_COST = 0.5
 
-_SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
-_MAX_IN_PLACE_S = 1.5
 # A turn may queue behind about one other at its home. Elsewhere it would first have to fetch its whole context.
 _MAX_IN_PLACE_WAIT_S = 0.7
 # A prefill in place keeps every stream there for longer, which matters only when memory is nearly full.
@@ -186,15 +175,19 @@ _IN_PLACE_PREMIUM = 2.5
 _WARM_DELAY_PRICE = 1.0  # Added to `_DELAY_PRICE` where memory binds, since an agent waits for every turn.
 _EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
 _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
-_SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
-_QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry overtakes about this share of a queue.
-_QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
 # At best, for a prefill that goes first on a pod whose streams give way. Its reports do not show that beforehand.
 _PRESSED_STRETCH = 1.25
 _BEST_EFFORT_WAIT_S = 0.2  # A wait this long may have passed since the pod reported it.
 # A pod's fixed quota on a link cannot carry a longer prompt.
 _MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
-_NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
+
+
+class Weights(Struct, frozen=True):
+    """The parts of a price that depend on which planner asks."""
+
+    cross_region: float = 1.0  # A factor on the penalty for leaving the client's region.
+    fetched_copy: float = _DUPLICATION_COST
+    server_copy: float = _SERVER_DUPLICATION_COST
 
 
 class Pricing:
@@ -207,8 +200,8 @@ class Pricing:
     send more of the prompt than a congested link has room for.
     """
 
-    def __init__(self, cluster_state: ClusterState) -> None:
-        self._cluster_state = cluster_state
+    def __init__(self, cluster_state: ClusterState, weights: Weights) -> None:
+        self._cluster_state, self._weights = cluster_state, weights
         profile = cluster_state.fleet.default_profile
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
@@ -233,11 +226,9 @@ class Pricing:
         )
 
     def cross_region_penalty_usd(self, routing: RoutingRequest) -> float:
-        """The penalty for being served in another region. A recovery has none, and goes wherever there is room."""
-        if routing.urgency is Urgency.RECOVERY:
-            return 0.0
+        """The penalty for being served in another region."""
         penalty_s = self._hurried_penalty_s if routing.budget_s < _HURRIED_S else self._penalty_s
-        return penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
+        return self._weights.cross_region * penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
 
     def region_usd(self, routing: RoutingRequest, decode: PodState) -> float:
         return 0.0 if decode.region is self._cluster_state.local else self.cross_region_penalty_usd(routing)
@@ -266,20 +257,14 @@ class Pricing:
         if host_blocks := own_blocks - overlap.gpu_blocks.get(pod, 0):
             ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
         work_s = pod.profile.prefill_s(routing.context_tokens - cached_tokens, cached_tokens)
-        if pod.is_server:
-            is_in_place = prefills_in_place(routing, pod, own_blocks)
-            longest_s = _MAX_IN_PLACE_S if is_in_place else _SHORT_PREFILL_S
-            if work_s > longest_s and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
-                return None
-            soonest_s, likely_s = _times_on_server(routing, pod, ready_s, work_s)
-            if is_in_place:
-                usd += work_s * pod.base_usd_per_lane_s * _IN_PLACE_PREMIUM * pod.load.memory_fill**4
-            else:
-                usd += self._server_usd(routing, overlap, pod, ready_s)
-        else:
-            soonest_s, likely_s = _times_on_rack(routing, pod, ready_s, work_s)
-            if _queue_is_too_long(routing, pod, work_s):
-                return None
+        is_in_place = prefills_in_place(routing, pod, own_blocks)
+        if not (ends_s := pod.timing.prefill_ends_s(routing, pod, ready_s, work_s, is_in_place)):
+            return None
+        soonest_s, likely_s = ends_s
+        if is_in_place:
+            usd += work_s * pod.base_usd_per_lane_s * _IN_PLACE_PREMIUM * pod.load.memory_fill**4
+        elif pod.timing.keeps_every_copy:
+            usd += self._server_usd(routing, overlap, pod, ready_s)
         if routing.is_hopeful:
             soonest_s = min(soonest_s, ready_s + work_s * pod.load.slowdown * _PRESSED_STRETCH)
         if soonest_s > routing.budget_s or (
@@ -293,10 +278,7 @@ class Pricing:
         self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, ready_s: float
     ) -> float:
         """A server's extra cost: the duplicate that it makes, and standing idle until its prefix comes."""
-        duplication_cost = (
-            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _SERVER_DUPLICATION_COST
-        )
-        duplicated_blocks = (overlap.max_blocks - overlap.blocks.get(pod, 0)) * duplication_cost
+        duplicated_blocks = (overlap.max_blocks - overlap.blocks.get(pod, 0)) * self._weights.server_copy
         if pod.current_role is CurrentRole.DECODE:
             duplicated_blocks += routing.context_tokens / BLOCK_TOKENS * _DECODE_POOL_DUPLICATION_COST
         blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
@@ -305,19 +287,16 @@ class Pricing:
     def _fetch(
         self, routing: RoutingRequest, overlap: OverlapScores, source: PodState, pod: PodState, blocks: int
     ) -> TransferCost | None:
-        # A stalled stream must not queue at the few pods that hold its context.
-        duplication_cost = (
-            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _DUPLICATION_COST
-        )
-        if source.region is not pod.region:
-            duplication_cost = _REMOTE_DUPLICATION_COST
         if not (
             way := transfer_cost(self._cluster_state, source, pod, blocks * BLOCK_TOKENS, routing.budget_s)
         ):
             return None
         if _is_too_slow(routing, way, source, pod, blocks * BLOCK_TOKENS):
             return None
-        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * duplication_cost))
+        wait_s, usd = 0.0, way.usd
+        if not pod.timing.keeps_every_copy:  # Otherwise `_server_usd` prices the copy, however it is made.
+            cost = self._weights.fetched_copy if source.region is pod.region else _REMOTE_DUPLICATION_COST
+            usd += self._memory_usd(blocks * cost)
         if host_blocks := min(overlap.blocks[source] - overlap.gpu_blocks.get(source, 0), blocks):
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
         if not source.load.exports_at_once:
@@ -389,7 +368,7 @@ class Pricing:
         ):
             return None
         way: TransferCost | None = NO_TRANSFER
-        if is_remote or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
+        if is_remote or moved_tokens > pod.timing.noticed_on_fabric_tokens:
             way = transfer_cost(
                 self._cluster_state, pod, decode, moved_tokens, routing.budget_s, prefill.work_s
             )
@@ -398,39 +377,10 @@ class Pricing:
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
         duplication_usd = self._memory_usd(
-            (moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_DUPLICATION_COST
+            (moved_tokens / BLOCK_TOKENS - shared_blocks) * TRANSIT_DUPLICATION_COST
         )
         request_usd = decode.profile.request_s * decode.prefill_usd_per_s
         return way and TransferCost(way.seconds, way.usd + duplication_usd + request_usd, way.layered)
-
-
-def _times_on_rack(
-    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
-) -> tuple[float, float]:
-    """When a prefill could end at the soonest, and when it is likely to."""
-    running_s = ready_s + work_s * pod.prefill_stretch
-    ahead_s = pod.urgent_wait_s if routing.budget_s <= URGENT_S else pod.wait_s
-    return running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
-
-
-def _queue_is_too_long(routing: RoutingRequest, pod: PodState, work_s: float) -> bool:
-    """Whether a rack would surely decline, so that the prompt need not be sent to find out."""
-    if routing.urgency is not Urgency.NEW or routing.budget_s <= URGENT_S or pod.profile.lanes == 1:
-        return False
-    return _QUEUE_MET * pod.wait_s > pod.objectives.max_queue_s(routing.budget_s - work_s, work_s)
-
-
-def _times_on_server(
-    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
-) -> tuple[float, float]:
-    """With one lane, a prefill can go first only if all that waits has the slack for it."""
-    running_s = work_s * pod.prefill_stretch
-    if not pod.load.prefill_lanes:  # It shares decode steps, and so has no fixed cost of its own.
-        running_s += pod.objectives.step_target_s - pod.profile.prefill_a_ms / 1000 * pod.prefill_stretch
-    goes_first = running_s <= pod.slack_s or routing.urgency is Urgency.RECOVERY
-    ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
-    ahead_s -= routing.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
-    return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
 
 
 def prefills_in_place(routing: RoutingRequest, pod: PodState, own_blocks: int) -> bool:
@@ -443,10 +393,6 @@ def prefills_in_place(routing: RoutingRequest, pod: PodState, own_blocks: int) -
         and routing.urgency is Urgency.NEW
         and is_warm(routing.context_tokens, own_blocks * BLOCK_TOKENS)
     )
-
-
-def _decodes_soon(pod: PodState) -> bool:
-    return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
 
 
 def _is_too_slow(
@@ -463,120 +409,3 @@ def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState)
     )
     is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
     return sender.load.transfers and receiver.load.transfers and is_in_reach and not is_cut
-
-
-_RECOVERY_DRAWS = 6
-_MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits of recoveries.
-_WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
-_NO_ROOM_PENALTY_S = 1.0
-_FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
-_MAX_FILLING_DELAY_S = 3.0
-_PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
-
-
-@dataclass(slots=True)
-class RecoveryBacklog:
-    """The time that recoveries have asked of one pod since its last report."""
-
-    since_s: float  # When that report came.
-    lanes_s: float = 0.0
-    host_link_s: float = 0.0
-    fabric_in_s: float = 0.0
-
-
-class Recovery:
-    """Ranks the plans for a stream that has lost its pod by how soon it would run again, rather than by price.
-
-    A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest
-    plan is the same for all of them, and they would queue for one pod's lane, one host link or one fabric port.
-    So the time already asked of each of those is added up here, until the pod's next report. The cell's other
-    schedulers are doing the same at that moment, so each request counts once for each of them.
-    """
-
-    def __init__(self, rng: Random) -> None:
-        self._rng = rng
-        self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
-
-    def decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
-        """Of a few pods that decode already, the one that is being sent least. It may be filled past its TPOT."""
-        pods = [
-            pod
-            for pod in region.decoders
-            if pod.current_role is not CurrentRole.PREFILL
-            and pod.usable
-            and _has_room(pod)
-            and pod.name not in routing.avoid
-        ]
-        pods = self._rng.sample(pods, min(len(pods), _RECOVERY_DRAWS))
-        return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
-
-    def choose(
-        self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]
-    ) -> list[tuple[float, float, float]]:
-        """Sorts the options best first, adds the best to its pods' backlogs, and returns their scores."""
-        scored = [(self._score_s(routing, overlap, option), option) for option in options]
-        scored.sort(key=lambda each: sum(each[0]))
-        options[:] = [option for _, option in scored]
-        best = options[0]
-        prefill, pod = best.prefill, best.prefill.pod
-        best.predicted_s = self._pause_s(routing, overlap, best)
-        times = max(pod.region.spec.schedulers // pod.region.cells, 1)
-        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
-        self._of(pod).lanes_s += times * _stretched_s(pod, work_s) / max(pod.load.prefill_lanes, 1)
-        holder = prefill.source or pod
-        self._of(holder).host_link_s += times * _load_s(overlap, holder)
-        self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
-        return [score_s for score_s, _ in scored]
-
-    def _pause_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
-        prefill, pod, decode = option.prefill, option.prefill.pod, option.decode
-        holder = prefill.source or pod
-        loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(overlap, holder)) else 0.0
-        starts_s = max(pod.load.next_lane_s + self._of(pod).lanes_s, loaded_s + prefill.fetch.seconds)
-        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000
-        prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + _stretched_s(pod, work_s)
-        lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
-        return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
-
-    def _score_s(
-        self, routing: RoutingRequest, overlap: OverlapScores, option: Option
-    ) -> tuple[float, float, float]:
-        """The pause, the delay to other requests, and a penalty for a decode pod that may not keep pace."""
-        decode = option.decode
-        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
-        late_s = decode.load.slowdown * decode.profile.step_s(0, 0) - decode.objectives.tpot_s
-        penalty_s += max(late_s, 0.0) * routing.expected_output_tokens  # A slow pod delays every token.
-        penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
-        return self._pause_s(routing, overlap, option), _WORK_WEIGHT * option.prefill.work_s, penalty_s
-
-    def _of(self, pod: PodState) -> RecoveryBacklog:
-        backlog = self._backlogs.get(pod.number)
-        if backlog is None or backlog.since_s != pod.heard_s:
-            backlog = self._backlogs[pod.number] = RecoveryBacklog(pod.heard_s)
-        return backlog
-
-
-def _has_room(pod: PodState) -> bool:
-    return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
-
-
-def _stretched_s(pod: PodState, work_s: float) -> float:
-    """The decode pool and its standby are about to be filled, and will then have next to no time for prefill.
-
-    That is only a guess, so it must not make an idle server look as slow at a long prefill as one that is full.
-    """
-    is_filling = pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)
-    filled_s = min(work_s * _FULL_SERVER_STRETCH, work_s + _MAX_FILLING_DELAY_S)
-    return max(work_s * pod.prefill_stretch, filled_s * is_filling)
-
-
-def _load_s(overlap: OverlapScores, pod: PodState) -> float:
-    tokens = (overlap.blocks.get(pod, 0) - overlap.gpu_blocks.get(pod, 0)) * BLOCK_TOKENS
-    return tokens * pod.profile.kv_bytes_per_token / pod.profile.host_read_bytes_per_s
-
-
-def _handoff_s(routing: RoutingRequest, option: Option) -> float:
-    if option.decode is option.prefill.pod:
-        return 0.0
-    profile, tokens = option.decode.profile, routing.context_tokens - option.decode_blocks * BLOCK_TOKENS
-    return tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s

@@ -32,26 +32,18 @@ from lanternfall.scheduler.routing.backpressure import RegionBackpressure
 from lanternfall.scheduler.state.decode_pool import FULL_MEMORY, CurrentRole, Split
 from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.state.prefix_index import PodNumbers, PrefixIndex
+from lanternfall.scheduler.state.timing import RACK, SERVER, RackTiming
 
 _ROLES = {role.value: role for role in CurrentRole}
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.
-_REGION_SLOPE = 2.0
 _POD_SLOPE = 0.7  # With a steeper slope, a pod's brief queue would outweigh the prefix that it holds.
-_QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
-# A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
-_TURNED_AWAY_WEIGHT = 10.0
-_MAX_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
 _SMOOTHING = 0.12
 _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
-# A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
-_SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
 _MAX_FABRIC_FILL = 0.8
 _CRAWLING_STEP_S, _CRAWLING_TPOTS = 1.0, 10
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
-# Servers' queues swing more, and a steeper price would send requests to another region for nothing.
-_SERVER_REGION_SLOPE = 0.8
 _MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including those heard from other regions.
 
@@ -130,7 +122,10 @@ class PodState:
     profile: Profile = field(init=False)
     decode_room_s: float = field(init=False)  # Of one lane, with no slowdown.
     base_usd_per_lane_s: float = 0.0
-    is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
+    is_server: bool = (
+        False  # It has one lane and can hand KV cache on, so its region gives it one job at a time.
+    )
+    timing: RackTiming = RACK
     current_role: CurrentRole = CurrentRole.BOTH
 
     # These start from the last report, and rise with what this scheduler has sent there since.
@@ -170,9 +165,8 @@ class PodState:
     @property
     def pressure(self) -> float:
         """What it adds to its region's mean occupancy."""
-        if self.is_server:  # One refusal is a large share of one lane, so it counts only in the mean.
-            return min(self.occupancy, _SERVER_MAX_OCCUPANCY) + _TURNED_AWAY_WEIGHT * self.load.turned_away
-        return min(self.occupancy, _MAX_OCCUPANCY)
+        timing = self.timing
+        return min(self.occupancy, timing.max_occupancy) + timing.turned_away_pressure * self.load.turned_away
 
     @property
     def prefill_usd_per_s(self) -> float:
@@ -182,7 +176,7 @@ class PodState:
     @property
     def decode_usd_per_s(self) -> float:
         fill = max(self.decode_fill, self.load.memory_fill)
-        crowding = 0.0 if self.is_server else 20 * max(fill - 0.85, 0.0)  # A decode pool is meant to be full.
+        crowding = self.timing.crowding_slope * max(fill - 0.85, 0.0)
         return self.base_usd_per_lane_s * (self.region.congestion + fill + crowding)
 
     @property
@@ -199,25 +193,13 @@ class PodState:
         spare_s = max((1 - self.decode_fill) * room_s, 0.002)
         return self.objectives.step_target_s / (spare_s + self.load.lent_s)
 
-    def add_prefill(self, work_s: float) -> None:
-        lanes = max(self.load.prefill_lanes, 1)
-        if self.is_server:
-            run_s = work_s * self.prefill_stretch
-            self.wait_s, self.slack_s = self.wait_s + run_s, self.slack_s - run_s
-            self.occupancy = max(self.occupancy, 1.0) + run_s / _SERVER_QUEUE_SCALE_S
-        elif self.occupancy >= 1:
-            self.wait_s += work_s / lanes
-            self.occupancy += work_s / lanes / _QUEUE_SCALE_S
-        else:
-            self.occupancy += min(work_s / _QUEUE_SCALE_S, 1.0) * 2 / self.profile.lanes
-
     def note_decline(self, decline_reason: DeclineReason) -> None:
         """It declined, so until its next report it is fuller than it said."""
         if decline_reason is DeclineReason.PREFILL:
             self.slack_s = 0.0
             self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
         elif decline_reason in (DeclineReason.DECODE, DeclineReason.MEMORY):
-            self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
+            self.decode_fill = max(self.decode_fill, self.timing.declined_fill)
 
     def add_stream(self, context_tokens: int) -> None:
         self.decode_fill += self.share_for(context_tokens)
@@ -291,17 +273,8 @@ class ClusterState:
             self.waking.discard(pod.name)
         pod.load, pod.heard_s, pod.up = load, now_s, True
         pod.unread = b""
-        queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
-        if pod.is_server:
-            pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
-            busy = 1.0 if pod.wait_s else min(max(load.decode_fill, load.streams_memory), 1.0)
-            pod.occupancy = busy + pod.wait_s / _SERVER_QUEUE_SCALE_S
-        else:
-            decoding = max(min(load.decode_fill, 1.5), load.streams_memory)
-            pod.occupancy = decoding + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
-            pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
-            pod.wait_s = load.next_lane_s + queue_s
+        pod.timing.read_load(pod)
         if load.is_starved:
             self.starved[pod.name] = now_s
         elif self.starved:
@@ -407,9 +380,8 @@ class ClusterState:
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
         idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
         region.idle += _SMOOTHING * (idle - region.idle)
-        region.congestion = 1 + (_SERVER_REGION_SLOPE if usable[0].is_server else _REGION_SLOPE) * max(
-            region.occupancy - _FREE_REGION_OCCUPANCY, 0.0
-        )
+        excess = max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
+        region.congestion = 1 + usable[0].timing.region_slope * excess
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
             pod.partner = decoders[index % len(decoders)] if decoders else None
@@ -479,7 +451,9 @@ class ClusterState:
             and load.transfers
             and pays_to_split(profile, pod.objectives, spec.planned_pods)
         )
-        pod.current_role = CurrentRole.PREFILL if pod.is_server else CurrentRole.BOTH
+        pod.timing, pod.current_role = (
+            (SERVER, CurrentRole.PREFILL) if pod.is_server else (RACK, CurrentRole.BOTH)
+        )
         self._set_price(pod)
 
     def _set_price(self, pod: PodState) -> None:
