@@ -44,6 +44,10 @@ Stores = Annotated[
 # --tls. Gain: prompts and keys cannot be read on the network. Live, a small message cost 11.5 to 11.8 µs of CPU,
 # against 7.2 to 10.1 without. Why off: it needs a certificate. Turn on: beyond loopback, unless
 # the network is encrypted already. See journal/the-socket-port.md.
+ArchiveGib = Annotated[
+    int | None,
+    Option(min=1, max=2**30, help="How much of settled records to keep. By default a quarter of the disk."),
+]
 TlsDirectory = Annotated[
     Path | None,
     Option(

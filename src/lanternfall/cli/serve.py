@@ -15,6 +15,7 @@ from typer import Argument, Option
 
 from lanternfall.cli.options import (
     DEFAULT_STATE,
+    ArchiveGib,
     ClusterSecret,
     Models,
     RunningState,
@@ -371,12 +372,7 @@ def store(
     archive: Annotated[
         str | None, Option(metavar="URL", help="A bucket or a directory to which the archive is copied too.")
     ] = None,
-    archive_gib: Annotated[
-        int | None,
-        Option(
-            min=1, max=2**30, help="How much of settled records to keep. By default a quarter of the disk."
-        ),
-    ] = None,
+    archive_gib: ArchiveGib = None,
 ) -> None:
     """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port.
 

@@ -1,17 +1,27 @@
 """The commands that copy what the store holds: `store backup`, `store restore` and `migrate`."""
 
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
-from lanternfall.cli.options import ClusterSecret, RunningState, Store, TlsDirectory, failure, find_cluster
+from lanternfall.cli.options import (
+    ArchiveGib,
+    ClusterSecret,
+    RunningState,
+    Store,
+    TlsDirectory,
+    failure,
+    find_cluster,
+)
 from lanternfall.cli.serve import store_of
 from lanternfall.config.errors import InputError
 
 if TYPE_CHECKING:
     from lanternfall.cluster.store.backup import Backup
+    from lanternfall.cluster.store.restored_log import Restored
 
 
 def backup(
@@ -71,10 +81,13 @@ def restore(
     first_wins: Annotated[
         bool, Option("--first-wins", help="Leave out each source that disagrees with an earlier one.")
     ] = False,
+    archive_gib: ArchiveGib = None,
 ) -> None:
     """Merge copies of a store onto an empty disk. Started with the other nodes empty too, it founds a new store."""
     from lanternfall.cluster.local.layout import make_state_directory
     from lanternfall.cluster.store import restore as restoring
+    from lanternfall.cluster.store.archive.options import ArchiveOptions
+    from lanternfall.cluster.store.archive.places import Unanswered
     from lanternfall.cluster.store.sources import find_sources
 
     warnings: set[str] = set()
@@ -92,22 +105,55 @@ def restore(
         found = [source for url in (*sources, *(more or ())) for source in find_sources(url, warn)]
         if state.parent.name == "disks":
             make_state_directory(state.parent.parent)  # Only the last folder that is made would be private.
-        streams = restoring.restore(found, make_state_directory(state), first_wins=first_wins, warn=warn)
+        streams = restoring.restore(
+            found,
+            make_state_directory(state),
+            first_wins=first_wins,
+            warn=warn,
+            max_bytes=ArchiveOptions.checked(None, archive_gib).max_bytes,
+        )
     except OSError as error:
         raise failure(f"nothing was restored: {error}") from None
     for each in streams:
-        until = f", up to {restoring.time_of(each.newest_at_ns)}" if each.newest_at_ns else ""
-        print(f"{each.stream}: {each.count:,} {'keys' if each.is_table else 'messages'}{until}")
-        for first, last in each.dropped:
-            print(
-                f"  No source has numbers {first} to {last}. They were settled, and their requests now expire."
-            )
-        effect = " A key that was last written then is missing, or has an older value." * each.is_table
-        for first, last in each.gaps:
-            print(f"  No source has numbers {first} to {last}.{effect}")
+        print(*_lines_about(each), sep="\n  ")
+    if any(each.left for each in streams):
+        print("Keep the sources for what was left in them. A larger disk, or --archive-gib, restores more.")
+    if any(isinstance(error, Unanswered) for each in streams for error in each.unfetched):
+        raise failure(
+            f"all else was restored to {state}, but a bucket did not answer for some needed files. "
+            "Run this again to fetch them, or start the store to go on without them"
+        )
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."
     )
+
+
+def _lines_about(stream: "Restored") -> Iterator[str]:
+    from lanternfall.cluster.store.restore import time_of
+
+    until = f", up to {time_of(stream.newest_at_ns)}" if stream.newest_at_ns else ""
+    yield f"{stream.stream}: {stream.count:,} {'keys' if stream.is_table else 'messages'}{until}"
+    for first, last in stream.dropped:
+        yield f"No source has numbers {first} to {last}. They were settled, and their requests now expire."
+    if stream.left:
+        before = f", from before {time_of(stream.oldest_at_ns)}" if stream.count else ""
+        yield (
+            f"Left in the sources: numbers {stream.left[0]} to {stream.left[1]}{before}. "
+            "They were settled, and their requests now expire."
+        )
+    for first, last in stream.gaps:
+        if stream.is_table:
+            effect = "A key that was last written then is missing, or has an older value."
+        elif last < stream.needed_from:
+            effect = "They were settled, but a look-up of their requests may now expire or be in doubt."
+        else:
+            effect = "Their requests may not have been settled, and may go unbilled or be in doubt."
+        yield f"No source has numbers {first} to {last}. {effect}"
+    if stream.unfetched:
+        yield (
+            f"Some of those are in files that are there but could not be fetched ({len(stream.unfetched):,}). "
+            "To have them, make them readable and restore again before you start the store."
+        )
 
 
 def migrate(

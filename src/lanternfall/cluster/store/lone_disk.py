@@ -23,7 +23,7 @@ from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manif
 from lanternfall.cluster.store.archive.ranges import without
 from lanternfall.cluster.store.archive.shelf import FOLDER, Kind, Shelf, Span
 from lanternfall.cluster.store.replicas import read_limits
-from lanternfall.cluster.store.restore import FileWriter
+from lanternfall.cluster.store.restored_log import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.streams import stream_configs
@@ -137,10 +137,9 @@ def _archive_the_rest(stream: Path, archived: Path, reached: int, next_seq: int)
     source, shelf = DiskSource("", stream.parents[2]), Shelf(archived)
     config, had = source.unchecked_config(stream.name) or {}, shelf.accounted_for
     files = FileWriter(shelf, config)
-    for run in source.runs(stream.name):
-        for message in run:
-            if without([(message.seq, message.seq)], had):
-                files.append(message)
+    for message in source.messages(stream.name):
+        if without([(message.seq, message.seq)], had):
+            files.append(message)
     files.close()
     for end in (reached, next_seq - 1):
         for first, last in without([(origin_of(config), end)], shelf.accounted_for):

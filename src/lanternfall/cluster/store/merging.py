@@ -29,9 +29,11 @@ from lanternfall.cluster.local.layout import LOOPBACK
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.backup_notes import BACKED_UP_KEY
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, has_last_copy
-from lanternfall.cluster.store.restore import Disagreement, Merge
+from lanternfall.cluster.store.restore import Merge
+from lanternfall.cluster.store.restored_log import Disagreement
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import DiskSource, Source, find_archives
 from lanternfall.cluster.store.survey import POLL_S, Survey
@@ -52,7 +54,7 @@ class _Order(msgspec.Struct):
     disk: str
     addresses: list[str]  # Where its pacer listens for each peer.
     request: bytes
-    bucket_url: str
+    archive: ArchiveOptions
 
 
 def must_merge(root: Path, me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
@@ -124,7 +126,7 @@ async def _merge_in_a_child(site: StoreSite) -> int:
         stdout=subprocess.PIPE,
         preexec_fn=partial(die_with, os.getpid()),
     )
-    order = msgspec.json.encode(_Order(str(site.disk), addresses, _request(site), site.archive.url))
+    order = msgspec.json.encode(_Order(str(site.disk), addresses, _request(site), site.archive))
     try:
         for line in (await asyncio.to_thread(child.communicate, order))[0].decode().splitlines():
             log.error(line)
@@ -139,11 +141,13 @@ def _fetch_and_merge(order: _Order) -> None:
     for address, copy in copies.items():
         copy.mkdir(mode=0o700, parents=True)
         _fetch(address, order.request, copy)
-    sources = _sources([root, *copies.values()], order.bucket_url)
+    sources = _sources([root, *copies.values()], order.archive.url)
     ours = [each for each in sources if each.store_id in ("", disk.store_id(root))]
     (folder := root / shelf.FOLDER / shelf.MERGING).mkdir(parents=True)
     merged = Merge(ours, folder, print)
-    results = {each.stream: each for each in merged.write_to(root)}
+    results = {each.stream: each for each in merged.write_to(root, order.archive.max_bytes)}
+    if error := next((error for each in results.values() for error in each.unfetched), None):
+        raise InputError(f"a file with needed records could not be fetched: {error}")
     borrowed = (each for each in ours if each.url.startswith(str(root / _BORROWED)))
     configs = filter(None, (each.config(FOUNDING_TABLE) for each in borrowed))
     notes_backups = any(NOTES_BACKUPS in config.get("metadata", {}) for config in configs)
@@ -153,6 +157,8 @@ def _fetch_and_merge(order: _Order) -> None:
     for each in results.values():
         for first, last in each.gaps:
             print(f"no disk has numbers {first} to {last} of {each.stream}")
+        if each.left:
+            print(f"the settled numbers {each.left[0]} to {each.left[1]} of {each.stream} were not restored")
 
 
 def _sources(roots: Sequence[Path], bucket_url: str) -> list[Source]:

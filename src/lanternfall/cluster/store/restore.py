@@ -3,18 +3,16 @@
 Messages of a log keep their numbers, and go into the disk's archive. The new store's streams begin far above
 them, so no number is used twice even if the copies lack the old store's last writes. The numbers between are
 marked as lost, which tells readers that something may be missing there. Tables' keys go into the `seed`, and get
-new revisions.
+new revisions. The tables and the unsettled records come first, and settled records fill the room that is left.
 """
 
-import heapq
+import errno
 import re
 import shutil
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
-from itertools import groupby
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,13 +21,16 @@ from lanternfall.cluster.local.layout import lock
 from lanternfall.cluster.settings.order import SETTINGS_KEY, marked_as_restored
 from lanternfall.cluster.store import disk, seed
 from lanternfall.cluster.store.archive import parquet, shelf
-from lanternfall.cluster.store.archive.archiver import MAX_FILE_BYTES, is_intact
-from lanternfall.cluster.store.archive.ranges import Ranges, merged, without
+from lanternfall.cluster.store.archive.archiver import is_intact
+from lanternfall.cluster.store.archive.options import ArchiveOptions
+from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.replicas import keep_s_of
+from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
 from lanternfall.cluster.store.sources import Config, Source
 from lanternfall.config.errors import InputError
-from lanternfall.records.jetstream import USAGE_TABLE, stream_name
+from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.records.usage import missing_days
@@ -37,36 +38,22 @@ from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 
 _EXPECTED_REVISION = re.compile(rb"\r\nNats-Expected-Last-Subject-Sequence: (\d+)\r")
-
-
-@dataclass
-class Restored:
-    """What one stream came to."""
-
-    stream: str
-    is_table: bool
-    count: int = 0
-    last: int = 0
-    newest_at_ns: int = 0
-    gaps: Ranges = field(default_factory=list)  # Numbers up to `last` that no source has.
-    dropped: Ranges = field(default_factory=list)  # The same, of a log's start, which had been released.
-
-    def note(self, message: Message) -> None:
-        self.count += 1
-        self.last = max(self.last, message.seq)
-        self.newest_at_ns = max(self.newest_at_ns, message.at_ns)
-
-
-class Disagreement(Exception):
-    def __init__(self, earlier: Source, later: Source, what: str) -> None:
-        super().__init__(f"{earlier.label} and {later.label} {what}")
-        self.earlier, self.later = earlier, later
+_COPIES_OF_A_KEY = 3  # In the seed, in its table, and in the archive.
+_NODES_UNDER_UP = 3  # They share one disk, and each fetches all that is restored.
 
 
 def restore(
-    sources: Sequence[Source], target: Path, *, first_wins: bool, warn: Callable[[str], None]
+    sources: Sequence[Source],
+    target: Path,
+    *,
+    first_wins: bool,
+    warn: Callable[[str], None],
+    max_bytes: int = 0,
 ) -> list[Restored]:
-    """With `first_wins`, a source that disagrees with an earlier one is left out whole."""
+    """With `first_wins`, a source that disagrees with an earlier one is left out whole.
+
+    `max_bytes` is the limit that the new node's archive will have, or 0 for the default.
+    """
     _require_empty(target)
     lock(target / "lock", f"a store node is running on {target}")
     folder = target / shelf.FOLDER / shelf.MERGING
@@ -74,7 +61,15 @@ def restore(
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
         try:
-            return Merge(sources, folder, warn).write_to(target)
+            return Merge(sources, folder, warn).write_to(target, max_bytes)
+        except OSError as error:
+            for each in folder.iterdir():  # The empty folder keeps a node from founding a blank store here.
+                shutil.rmtree(each, ignore_errors=True)
+            if error.errno == errno.ENOSPC:
+                raise OSError(
+                    f"{error.strerror}: {target} must hold the tables and unsettled records"
+                ) from None
+            raise
         except InputError:
             shutil.rmtree(folder, ignore_errors=True)
             raise
@@ -126,7 +121,7 @@ class Merge:
         self._keys: dict[str, Message] = {}  # By subject.
         self._torn_tables: set[str] = set()  # They lack a key that is older than one which they have.
 
-    def write_to(self, target: Path) -> list[Restored]:
+    def write_to(self, target: Path, max_bytes: int) -> list[Restored]:
         named = [source for source in self._sources if source.store_id]
         if other := next((each for each in named if each.store_id != named[0].store_id), None):
             raise Disagreement(named[0], other, "are of different stores")
@@ -135,8 +130,17 @@ class Merge:
         if CONTROL_TABLE not in configs:
             raise InputError(f"no source has the table `{CONTROL_TABLE}`, which holds the fleet and its keys")
         results = [self._merge_table(name, configs[name]) for name in streams if is_table(configs[name])]
-        results += [self._merge_log(name, configs[name]) for name in streams if not is_table(configs[name])]
+        logs = {name: config for name, config in configs.items() if not is_table(config)}
+        room_bytes = min(
+            ArchiveOptions(max_bytes=max_bytes).max_bytes_on(target), self._room_on(target, logs)
+        )
+        results += self._merge_logs(logs, room_bytes)
         for result in results:
+            needed = without(result.gaps, [(0, result.needed_from - 1)])
+            failures = (each for source in self._sources for each in source.unfetched(result.stream))
+            result.unfetched = [
+                error for numbers, error in failures if without([numbers], needed) != [numbers]
+            ]
             config = configs[result.stream]
             metadata = {k: v for k, v in config.get("metadata", {}).items() if not k.startswith("_nats")}
             last = max(result.last, origin_of(config) - 1)
@@ -146,7 +150,7 @@ class Merge:
                 metadata[ORIGIN] = str(origin_of(config))
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
         if USAGE_TABLE in self._torn_tables:  # Each total knows which verdicts it has, so none counts twice.
-            self._warn("usage will be counted again from the records that the sources have")
+            self._warn("usage will be counted again from the records that are restored")
             for partition in range(PARTITIONS):
                 self._keys.pop(f"{USAGE_TABLE}.{checkpoint_key(partition)}", None)
         prefix = f"{USAGE_TABLE}."
@@ -176,31 +180,6 @@ class Merge:
                 raise Disagreement(first, source, f"have different streams named `{stream}`")
         return max((each for _, each in found), key=itemgetter("max_bytes"))
 
-    def _messages(self, stream: str, by_source: Sequence[Sequence[Iterable[Message]]]) -> Iterator[Message]:
-        """Merges each source's runs, and yields each number's message once, in order."""
-
-        def ranked(rank: int, run: Iterable[Message]) -> Iterator[tuple[int, int, Message]]:
-            return ((message.seq, rank, message) for message in run)
-
-        runs = [ranked(n, run) for n, its_runs in enumerate(by_source) for run in its_runs]
-        for seq, copies in groupby(heapq.merge(*runs, key=itemgetter(0, 1)), itemgetter(0)):
-            first_rank, first = 0, None
-            for _, rank, copy in copies:
-                if first and (copy.at_ns, copy.subject, copy.body) == (
-                    first.at_ns,
-                    first.subject,
-                    first.body,
-                ):
-                    continue
-                if not is_intact(copy):
-                    continue
-                if first:
-                    what = f"have different messages as number {seq} of `{stream}`"
-                    raise Disagreement(self._sources[first_rank], self._sources[rank], what)
-                first_rank, first = rank, copy
-            if first:
-                yield first
-
     def _unapplied(self, result: Restored) -> list[Message]:
         """A write is confirmed once most Raft logs have it, so the last few may be in no surviving stream."""
         tails = [source.unapplied(result.stream, result.newest_at_ns) for source in self._sources]
@@ -209,7 +188,11 @@ class Merge:
     def _merge_table(self, table: str, config: Config) -> Restored:
         result, keys = Restored(table, is_table=True), dict[str, Message]()
         copies = [source.table(table) for source in self._sources]
-        for message in self._messages(table, [[copy.messages] for copy in copies]):
+        found = Copies(self._sources, table)
+        for rank, copy in enumerate(copies):
+            for message in copy.messages:
+                found.add(rank, message)
+        for message in reversed(found.take_after(0)):
             keys[message.subject] = message
             result.note(message)
         snapshot_last, in_snapshot = max((copy.snapshot for copy in copies), key=itemgetter(0))
@@ -238,62 +221,54 @@ class Merge:
         result.count = len(kept)
         return result
 
-    def _merge_log(self, stream: str, config: Config) -> Restored:
-        result, files = Restored(stream, is_table=False), FileWriter(Shelf(self._folder / stream), config)
-        for message in self._messages(stream, [source.runs(stream) for source in self._sources]):
-            files.append(message)
-            result.note(message)
-        for write in filter(is_intact, self._unapplied(result)):
-            files.append(message := replace(write, seq=max(result.last + 1, origin_of(config))))
-            result.note(message)
-        files.close()
-        result.last = max(result.last, self._settled_through(stream), self._end(stream))
-        release = self._keys.get(release_subject(stream))
-        released_before = int(release.body) if release else 0
-        missing = without([(origin_of(config), result.last)], files.shelf.accounted_for)
-        gaps = without(missing, merged(each for source in self._sources for each in source.skipped(stream)))
-        held_from = files.shelf.spans[0].first if files.shelf.spans else result.last + 1
-        if origin_of(config) < held_from <= released_before:
-            files.shelf.add(Span(1, held_from - 1, Kind.DROPPED))
-        result.gaps = without(gaps, files.shelf.accounted_for)
-        result.dropped = without(gaps, result.gaps)
-        # What earlier restores skipped is marked apart from the gaps, since it is known by its width.
-        for ranges in (result.gaps, missing):
-            for first, last in without(ranges, files.shelf.accounted_for):
-                files.shelf.add(Span(first, last, Kind.LOST))
-        return result
+    def _room_on(self, target: Path, logs: dict[str, Config]) -> int:
+        """Returns what the archive may fill of the free space, since the tables and the live logs need some too."""
+        free_bytes = shutil.disk_usage(target).free // (
+            _NODES_UNDER_UP if target.parent.name == "disks" else 1
+        )
+        free_bytes -= _COPIES_OF_A_KEY * sum(map(parquet.live_bytes_of, self._keys.values()))
+        live_bytes = disk_bytes(sum(max(config["max_bytes"], 0) for config in logs.values()))
+        # Live logs fill slowly, and an archive drops settled records whenever its disk runs short.
+        return max(free_bytes - live_bytes, free_bytes // 2)
+
+    def _merge_logs(self, configs: dict[str, Config], room_bytes: int) -> list[Restored]:
+        logs = [
+            LogRestore(self._sources, Shelf(self._folder / name), config, self._needed_from(name), self._warn)
+            for name, config in configs.items()
+        ]
+        for log in logs:
+            log.copy_needed()
+        # Each gets an equal share of the room. The smallest go first, so that the others get what those leave.
+        for done, log in enumerate(sorted(logs, key=attrgetter("source_bytes"))):
+            used_bytes = sum(each.files.size_bytes for each in logs)
+            log.copy_settled((room_bytes - used_bytes) // (len(logs) - done))
+        for log, (name, config) in zip(logs, configs.items(), strict=True):
+            for write in filter(is_intact, self._unapplied(log.result)):
+                log.add(replace(write, seq=max(log.result.last + 1, origin_of(config))))
+            # One disk's usage table may be ahead of its log, and then shows that the log's end is missing.
+            settled_through = checkpoint.through if (checkpoint := self._checkpoint(name)) else 0
+            log.mark_what_is_missing(max(settled_through, self._end(name)), self._released_before(name))
+        return [log.result for log in logs]
+
+    def _needed_from(self, stream: str) -> int:
+        """Two tables say where a log's unsettled records begin, and the copy of either may be behind."""
+        bounds = [self._released_before(stream)]
+        if checkpoint := self._checkpoint(stream):
+            bounds += [
+                checkpoint.through + 1,
+                *(each.first_sequence for each in checkpoint.open_pages.values()),
+            ]
+        return min(filter(None, bounds), default=0)
+
+    def _released_before(self, stream: str) -> int:
+        return int(key.body) if (key := self._keys.get(release_subject(stream))) else 0
 
     def _end(self, stream: str) -> int:
         return max(source.end(stream) for source in self._sources)
 
-    def _settled_through(self, stream: str) -> int:
-        """One disk's usage table may be ahead of its log, and then shows that the log's end is missing."""
+    def _checkpoint(self, stream: str) -> Checkpoint | None:
         subjects = {stream_name(n): f"{USAGE_TABLE}.{checkpoint_key(n)}" for n in range(PARTITIONS)}
-        key = self._keys.get(subjects.get(stream, ""))
-        return checkpoint_in(key.body).through if key else 0
-
-
-class FileWriter:
-    """Writes a log's messages to a shelf, and begins another file at each gap."""
-
-    def __init__(self, shelf: Shelf, config: Config) -> None:
-        self.shelf, self._config = shelf, config
-        self._messages: list[Message] = []
-        self._size_bytes = 0
-
-    def append(self, message: Message) -> None:
-        if self._messages and (
-            message.seq != self._messages[-1].seq + 1 or self._size_bytes >= MAX_FILE_BYTES
-        ):
-            self.close()
-        self._messages.append(message)
-        self._size_bytes += parquet.live_bytes_of(message)
-
-    def close(self) -> None:
-        if messages := self._messages:
-            self.shelf.add(Span(messages[0].seq, messages[-1].seq), parquet.encode(messages, self._config))
-        self._messages = []
-        self._size_bytes = 0
+        return checkpoint_in(key.body) if (key := self._keys.get(subjects.get(stream, ""))) else None
 
 
 def _lives_at(key: Message, at_ns: int) -> bool:

@@ -205,10 +205,14 @@ class MockBucket(BaseHTTPRequestHandler):
     def do_GET(self):
         if self._key():
             self.server.downloads.append(self._key())
+            self.server.before_download(self._key())
+            if status := self.server.statuses.get(self._key()):
+                return self._answer(status)
             return self._answer(200, self.server.objects[self._key()])
         query = parse_qs(urlsplit(self.path).query)
         prefix = query.get("prefix", [""])[0]
         found = {key: each for key, each in sorted(self.server.objects.items()) if key.startswith(prefix)}
+        found = {key: each for key, each in found.items() if key > query.get("start-after", [""])[0]}
         deeper = {key for key in found if "delimiter" in query and "/" in key.removeprefix(prefix)}
         folders = {key[: key.index("/", len(prefix)) + 1] for key in deeper}
         rows = "".join(f"<CommonPrefixes><Prefix>{each}</Prefix></CommonPrefixes>" for each in folders)
@@ -246,7 +250,8 @@ def bucket(monkeypatch):
     """With an endpoint and a key of its own, so that obstore looks nowhere else for either."""
     with ThreadingHTTPServer(("127.0.0.1", 0), MockBucket) as server:
         server.objects, server.is_refusing, server.downloads, server.delay_s = {}, False, [], 0
-        server.swallows = 0
+        server.swallows, server.statuses, server.before_download = 0, {}, lambda key: None
+        server.socket.listen(256)  # A restore opens many connections at once.
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         settings = {

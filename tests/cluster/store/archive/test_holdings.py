@@ -15,10 +15,11 @@ from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
 from lanternfall.cluster.store.archive.places import Directory, open_place
 from lanternfall.cluster.store.archive.ranges import merged, without
-from lanternfall.cluster.store.archive.shelf import Kind, Span
+from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.backup import back_up
 from lanternfall.cluster.store.lone_disk import require_whole_streams, skip_lost_ends
 from lanternfall.cluster.store.restore import restore
+from lanternfall.cluster.store.restored_log import LogRestore
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
@@ -174,7 +175,8 @@ def test_an_earlier_history_gives_only_the_records_that_are_proven_to_be_shared(
         messages = [Message(n, int(has_forked and n >= fork), "log.a", b"", b"") for n in numbers]
         Directory(tmp_path).put(f"{folder}/log/{span.name}", parquet.encode(messages, {}))
     (source,) = find_sources(str(tmp_path), print)
-    found = sorted((each.seq, each.at_ns) for run in source.runs("log") for each in run)
+    LogRestore([source], files := Shelf(tmp_path / "new/log"), {}, 0, print).copy_needed()
+    found = [(m.seq, m.at_ns) for span in files.files for m in parquet.read_messages(files.path(span))]
     assert found == [(n, n >= fork) for n in seqs]
 
 

@@ -11,6 +11,7 @@ import shutil
 from contextlib import redirect_stderr, redirect_stdout, suppress
 from functools import partial
 from random import Random
+from unittest import mock
 
 import msgspec
 import pyarrow.parquet as pq
@@ -51,6 +52,7 @@ class Trial:
         )
         self.keys = {}  # By subject: the revision and the value.
         self.at_snapshot = None
+        self.most_released = 0
 
     async def start(self, rank, **options):
         await self.rig.start(rank, mirror=partial(Mirror, url=str(self.bucket)), **options)
@@ -104,7 +106,8 @@ class Trial:
         await self.start(rank)
 
     async def run_short_of_room(self):
-        await release(self.rig.connection, "log", self.rng.choice(list(self.rig.written)))
+        await release(self.rig.connection, "log", before := self.rng.choice(list(self.rig.written)))
+        self.most_released = max(self.most_released, before)
         rank = self.rng.choice(RANKS)
         for options in ({"max_bytes": 1}, {}):
             await self.rig.stop(rank)
@@ -157,7 +160,17 @@ class Trial:
         for _ in range(3):
             self.spoil(spoiled)
         self.lost_by_a_restore_from(spoiled)
+        self.check_a_small_disk(spoiled)
         shutil.rmtree(spoiled)
+
+    def check_a_small_disk(self, place):
+        """It lacks only released messages, and has none that is older than one which it was denied."""
+        lost, size_bytes = self.lost_by_a_restore_from(place), 100_000 * (len(self.rig.written) % 20)
+        usage = shutil.disk_usage(place)._replace(total=size_bytes, free=size_bytes)
+        with mock.patch.object(shutil, "disk_usage", lambda _: usage):
+            left = set(self.lost_by_a_restore_from(place)) - set(lost)
+        oldest = min(messages_under(self.rig.folder / "restored/archive"), default=0)
+        assert all(stream == "log" and n < min(oldest, self.most_released) for stream, n in left)
 
     def lost_by_a_restore_from(self, place):
         """Checks that nothing is made up, and that the output names each loss."""

@@ -42,6 +42,7 @@ class Holding(NamedTuple):
     messages: list[Message]
     # False for a table's file that does not say what it replaced. Holes before it then show no loss.
     explains_holes: bool
+    config: dict[str, Any]
 
 
 def read_file(span: Span, source: Path | bytes) -> Holding:
@@ -52,7 +53,7 @@ def read_file(span: Span, source: Path | bytes) -> Holding:
     if not all(seq in numbers for seq in seqs) or not (is_of_a_table or len(set(seqs)) == len(numbers)):
         raise parquet.Unreadable("its messages are not those that its name says")
     ranges = merged([span.range, *(summary.replaces or ())])
-    return Holding(ranges, messages, not is_of_a_table or summary.replaces is not None)
+    return Holding(ranges, messages, not is_of_a_table or summary.replaces is not None, summary.config)
 
 
 async def is_of_this_history(

@@ -129,5 +129,5 @@ def _opened(source: Path | bytes) -> Iterator[tuple[Any, Summary]]:
             yield file, msgspec.json.decode(metadata[_SUMMARY], type=Summary)
         except MemoryError:
             raise
-        except (pa.ArrowException, OSError, KeyError, ValueError) as error:
+        except (pa.ArrowException, OSError, KeyError, TypeError, ValueError) as error:
             raise Unreadable(str(error)) from None

@@ -7,12 +7,14 @@ if it fails. A file appears whole or not at all.
 import hashlib
 import os
 import re
+import stat
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 from urllib.parse import unquote, urlsplit
@@ -35,6 +37,10 @@ _REQUEST_S = 30
 _USUAL_BYTES_PER_S, _LEAST_BYTES_PER_S = 250_000, 10_000
 
 
+class Unanswered(OSError):
+    """A bucket failed or stayed silent, as opposed to refusing. Another try may well succeed."""
+
+
 class Fingerprint(NamedTuple):
     """Changes whenever a file's content does."""
 
@@ -47,6 +53,9 @@ class Fingerprint(NamedTuple):
 
 class Place(Protocol):
     def names(self, under: str = "") -> list[str]: ...
+
+    def sizes(self, warn: Callable[[str], None]) -> Iterator[tuple[str, int]]:
+        """Gives each file's name and size. It passes over a folder that cannot be listed, with a warning."""
 
     def children(self, folder: str) -> list[str]:
         """Returns the last parts of the names of the files and folders that are directly in it."""
@@ -70,6 +79,14 @@ class Directory:
     def names(self, under: str = "") -> list[str]:
         found = ((folder.relative_to(self.folder), files) for folder, files in walk(self.folder / under))
         return sorted("/".join((*folder.parts, file)) for folder, files in found for file in files)
+
+    def sizes(self, warn: Callable[[str], None]) -> Iterator[tuple[str, int]]:
+        for folder, files in walk(self.folder, warn):
+            prefix = "".join(f"{part}/" for part in folder.relative_to(self.folder).parts)
+            for file in sorted(files):
+                with suppress(OSError):  # It has just gone. The restore then reports its numbers.
+                    if stat.S_ISREG((found := os.stat(f"{folder}/{file}")).st_mode):
+                        yield prefix + file, found.st_size
 
     def children(self, folder: str) -> list[str]:
         return os.listdir(self.folder / folder) if (self.folder / folder).exists() else []
@@ -131,6 +148,33 @@ class Bucket:
     def names(self, under: str = "") -> list[str]:
         with _as_os_error():
             return sorted(each["path"] for each in self._store.list(under or None).collect())
+
+    def sizes(self, warn: Callable[[str], None]) -> Iterator[tuple[str, int]]:
+        with _as_os_error():
+            return iter(self._sizes_in("", warn))
+
+    def _sizes_in(self, folder: str, warn: Callable[[str], None]) -> list[tuple[str, int]]:
+        """obstore fails a whole listing for one key that is no path, such as `a//b`. So this lists around it."""
+        from obstore.exceptions import InvalidPathError
+
+        def listed(after: str | None = None) -> list[tuple[str, int]]:
+            pages = self._store.list(folder or None, offset=after)
+            return [(each["path"], each["size"]) for page in pages for each in page]
+
+        with suppress(InvalidPathError):
+            return listed()
+        with suppress(InvalidPathError):
+            found = self._store.list_with_delimiter(folder or None)
+            deeper = (
+                self._sizes_in(each, warn) for each in found["common_prefixes"] if each not in ("", folder)
+            )
+            return [*((each["path"], each["size"]) for each in found["objects"]), *chain(*deeper)]
+        try:
+            return listed(f"{folder}/0".lstrip("/"))  # Our names sort after `/`, `.` and control characters.
+        except InvalidPathError as error:
+            why = str(error).partition("\n")[0]
+            warn(f"`{folder}/` in the bucket cannot be listed, and is left out: {why}")
+            return []
 
     def children(self, folder: str) -> list[str]:
         with _as_os_error():
@@ -220,9 +264,10 @@ def open_place(url: str) -> Place:
 
 @contextmanager
 def _as_os_error() -> Iterator[None]:
-    from obstore.exceptions import BaseError
+    from obstore.exceptions import BaseError, GenericError
 
     try:
         yield
     except BaseError as error:
-        raise OSError(str(error).partition("\n")[0]) from None
+        kind = Unanswered if isinstance(error, GenericError) else OSError
+        raise kind(str(error).partition("\n")[0]) from None

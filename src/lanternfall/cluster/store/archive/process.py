@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 import os
-import shutil
 import signal
 import time
 from collections.abc import Callable
@@ -30,7 +29,6 @@ log = logging.getLogger(__name__)
 
 _POLL_S = 0.2
 _RESTART_S = 2.0
-_DEFAULT_DISK_SHARE = 1 / 4  # Under `up`, three nodes may share one disk.
 
 
 def start(site: StoreSite) -> None:
@@ -104,7 +102,7 @@ async def _run(site: StoreSite) -> None:
         connection,
         archive,
         [rank for rank in range(len(site.client_addresses)) if rank != site.rank],
-        options.max_bytes or int(shutil.disk_usage(site.disk).total * _DEFAULT_DISK_SHARE),
+        options.max_bytes_on(site.disk),
         Timings(),
         Mirror(archive, options.url) if options.url else None,
     )
