@@ -108,3 +108,16 @@ async def test_a_successor_does_not_wait_for_ever_on_a_frozen_holder(monkeypatch
         frozen.listen()
         async with asyncio.timeout(30), port.taking():
             pass
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there is a port handed over")
+async def test_a_ports_processes_share_memory_on_a_python_that_lacks_the_call(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    secret = os.urandom(8)
+    old, new = (handover.PortHandover(NAME, "host", 1, secret) for _ in range(2))
+    async with old.sharing_memory() as first:
+        await asyncio.sleep(0)  # It begins to offer the file.
+        os.pwrite(first, b"shared", 0)
+        assert not os.get_inheritable(first)
+        async with new.sharing_memory() as second:
+            assert os.pread(second, 6, 0) == b"shared"

@@ -9,6 +9,7 @@ abstract sockets that this uses. Like a port, they vanish with their process.
 """
 
 import asyncio
+import ctypes
 import hmac
 import logging
 import os
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 
 _CREDENTIALS = struct.Struct("iII")  # A pid, a user and a group.
 _INTERIM = re.compile(r"^interim[0-9]+-")
+_MFD_CLOEXEC = 1
 _POLL_S = 0.01
 _RETRY_S = 1.0
 _AWAIT_HOLDER_S = 60.0
@@ -95,7 +97,7 @@ class PortHandover:
         with socket.socket(socket.AF_UNIX) as channel, suppress(TimeoutError):  # The others may be frozen.
             if _connect(channel, address):
                 files = await asyncio.wait_for(_receive_files(channel), _AWAIT_MEMORY_S)
-        memory = files[0] if files else os.memfd_create("lanternfall-port")
+        memory = files[0] if files else _file_in_memory()
         offering = socket.socket(fileno=files[1]) if files else socket.socket(socket.AF_UNIX)
 
         async def keep_giving() -> None:
@@ -114,6 +116,14 @@ def port_of(setup: Setup, scheduler: Spec) -> PortHandover:
     return PortHandover(
         scheduler.relieves or scheduler.name, setup.api_bind_host, scheduler.http_port, setup.secret
     )
+
+
+def _file_in_memory() -> int:
+    """Calls the C library, since some builds of Python, such as conda-forge's, leave this out of `os`."""
+    file: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"lanternfall-port", _MFD_CLOEXEC)
+    if file < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return file
 
 
 def _connect(channel: socket.socket, address: str) -> bool:

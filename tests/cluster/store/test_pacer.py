@@ -86,6 +86,12 @@ async def pair(tmp_path, quota_bytes_per_s, greet, tls_folders=(None, None)):
         yield ports[0][0], ports[1][1]
 
 
+async def test_it_relays_on_a_python_that_does_not_name_the_option_for_unsent_bytes(tmp_path, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    async with pair(tmp_path, math.inf, echo) as (port, _):
+        assert await is_relayed(port)
+
+
 async def echo(reader, writer):
     with suppress(OSError):
         while chunk := await reader.read(2**16):

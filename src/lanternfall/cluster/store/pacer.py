@@ -32,6 +32,7 @@ _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CUT_OFF_S = 4.0  # After each SIGUSR1, which the keeper sends every second.
 _STALLED_S = 20.0  # The server cannot stop while a write waits for a reader, so that wait has a limit.
 _CHUNK_BYTES = 64 * 1024
+_TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's Python does not name it.
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
 _ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
@@ -230,7 +231,7 @@ async def _accept(listener: socket.socket) -> socket.socket:
 async def _join(inner: Connection, outer: Connection, paces: list[Pace]) -> None:
     """Relays both ways until either side ends."""
     # What piled up in the kernel while the link stalled would enter the link all at once.
-    outer[1].get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+    outer[1].get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
     outer[1].transport.set_write_buffer_limits(1)
     copies = [
         asyncio.create_task(_copy(inner[0], outer[1], paces)),
