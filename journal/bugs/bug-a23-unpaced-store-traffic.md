@@ -19,9 +19,9 @@ In the other direction, schedulers and commands write settings and tenants. The 
 
 **What is left.** A process learns its quota from the store, so its first calls cannot keep to it, and any number of commands may run. Heartbeats, leases and
 a waiting store node's questions are unpaced too. All of these fit in the spare quota unless a twin is using it, which is [A24](bug-a24-more-pods-than-quotas.md).
-A client that cannot reach the pacer's port warns, and goes on unpaced, since a deployment of `4dbbd817` may have closed that port.
+A client that could not reach the pacer's port used to warn and go on unpaced, for deployments of `4dbbd817`. It now does without that store node, and names the port.
 
-**Test.** `tests/cluster/store/test_far_clients.py`, `test_pacer.py` and `test_earlier_lone_stores.py`.
+**Test.** `tests/cluster/store/test_far_clients.py` and `test_pacer.py`.
 
 **Cost.** A store that was started by hand gives all of a node's far clients together the narrowest link's quota, so far backups and far pods' starts are slower.
 Those clients need its route port, and about six more round trips to connect. The first version cut far nodes off from a lone node of an earlier release, which has no pacer.

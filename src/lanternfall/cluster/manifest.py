@@ -11,7 +11,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -30,7 +30,7 @@ from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starti
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
-from lanternfall.runtime.relays import Relays
+from lanternfall.runtime.relays import Relays, closed_port_error
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
@@ -210,10 +210,10 @@ def fetch(
 
     saved = read_copy(copy, secret)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
-    connection = StoreAccess(stores, secret, tls).connection()
-    content = asyncio.run(retry_in_store(connection, read, within_s)) or saved
+    access = StoreAccess(stores, secret, tls)
+    content = asyncio.run(retry_in_store(access.connection(), read, within_s)) or saved
     if not content:
-        raise StoreAccess(stores, secret, tls).complaint(obstacle)
+        raise access.complaint(obstacle)
     bootstrap = decode_bootstrap(content)
     with suppress(InputError):
         kept = decode_bootstrap(saved or b"")
@@ -260,15 +260,18 @@ class StoreAccess:
     stores: Sequence[str]
     secret: bytes
     tls: Tls | None
+    _relays: Relays = field(default_factory=Relays, init=False, compare=False)
 
     @property
     def operator_key(self) -> str:
         return key_for("operator", self.secret)
 
     def connection(self, replicas: int = 1) -> StoreConnection:
-        return StoreConnection(self.stores, self.secret, replicas, self.tls, PROBE_S, relays=Relays())
+        return StoreConnection(self.stores, self.secret, replicas, self.tls, PROBE_S, relays=self._relays)
 
     def complaint(self, what: str) -> InputError:
+        """A closed port is named in place of `what`, since it is why no store has answered."""
+        what = closed_port_error(min(self._relays.closed)) if self._relays.closed else what
         return InputError(f"--store {','.join(self.stores)}: {what}")
 
 

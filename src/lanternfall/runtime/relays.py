@@ -42,6 +42,7 @@ class Relays:
     pace: int = _EVERY_PACE  # The one that leads to this client's region, if that is known.
     calls_bytes_per_s: int = 0  # As in a `RelayNotice`, which replaces it.
     writes_much: bool = True  # Only schedulers and commands write settings and tenants.
+    closed: set[str] = field(default_factory=set)  # The pacers that were out of reach, until a store answers.
 
     @property
     def must_ask(self) -> bool:
@@ -50,6 +51,13 @@ class Relays:
     def greeting(self, secret: bytes) -> bytes:
         """Returns what a client must say first to a pacer."""
         return key_for(PACER_KEY, secret).encode() + bytes([_FIRST_CLIENT_RANK + self.pace])
+
+
+def closed_port_error(relay: str) -> str:
+    return (
+        f"that store node is in another region, so it answers only through its pacer, and {relay} cannot be "
+        "reached; open that port between regions"
+    )
 
 
 async def is_open(relay: str) -> bool:

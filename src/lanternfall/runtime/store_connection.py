@@ -19,7 +19,7 @@ from nats.errors import NoRespondersError
 
 from lanternfall.runtime.nats_client import NatsClient
 from lanternfall.runtime.process import rest, stop_if_cancelled
-from lanternfall.runtime.relays import Relays, ask_for_relay, is_open
+from lanternfall.runtime.relays import Relays, ask_for_relay, closed_port_error, is_open
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -279,40 +279,49 @@ class StoreConnection:
         """The links may have changed, or a busy moment may have made a near store node seem far."""
         with suppress(OSError, NatsError):
             relay, self._calls_bytes_per_s = await ask_for_relay(client, self._address, TIMEOUT_S)
-            is_better = relay != self._relay and (not relay or await is_open(relay))
-            if is_better and (other := await self._dial(self._address, relay)):
-                self._adopt(other, self._address, relay)
+            if relay != self._relay:
+                if other := await (self._dial_pacer if relay else self._dial)(self._address, relay):
+                    self._adopt(other, self._address, relay)
+                elif relay and not self._relay:
+                    await _close(client)
         stop_if_cancelled()
 
     async def _move_to(self, address: str, only_if: _Check | None = None) -> bool:
         relay = self._relays.known.get(address, "") if self._relays else ""
         client = await self._dial(address, relay, only_if)
-        if relay and not client and self.replicas == 1:
-            client, relay = await self._dial(address, "", _has_no_pacer), ""
-        elif client and self._relays and self._relays.must_ask:
+        if client and self._relays and self._relays.must_ask:
             client, relay = await self._relayed_if_far(client, address)
         if client:
             self._adopt(client, address, relay)
         return bool(client)
 
-    async def _relayed_if_far(self, direct: NatsClient, address: str) -> tuple[NatsClient, str]:
+    async def _relayed_if_far(self, direct: NatsClient, address: str) -> tuple[NatsClient | None, str]:
+        """A far client never keeps the direct connection, whose answers would exceed the link's quota."""
         async with AsyncExitStack() as unwanted:
             unwanted.push_async_callback(_close, direct)
             with suppress(OSError, NatsError):
                 relay, self._calls_bytes_per_s = await ask_for_relay(direct, address, TIMEOUT_S)
                 if relay:
-                    if await is_open(relay) and (client := await self._dial(address, relay)):
-                        return client, relay
-                    log.warning("the store's answers are not paced, since %s cannot be reached", relay)
+                    return await self._dial_pacer(address, relay), relay
             stop_if_cancelled()
             unwanted.pop_all()
         return direct, ""
+
+    async def _dial_pacer(self, address: str, relay: str) -> NatsClient | None:
+        if await is_open(relay):
+            return await self._dial(address, relay)
+        if self._relays and relay not in self._relays.closed:
+            self._relays.closed.add(relay)
+            log.error("%s: %s", address, closed_port_error(relay))
+        return None
 
     def _adopt(self, client: NatsClient, address: str, relay: str) -> None:
         if self._client:
             self._former[self._client] = time.monotonic() + TIMEOUT_S
         self._client, self._address, self._relay = client, address, relay
         self.count += 1
+        if self._relays:
+            self._relays.closed.clear()
         self.reached.clear()  # It may be another store.
         log.info("connected to the store", extra={"address": relay or address})
 
@@ -386,12 +395,6 @@ class RelayedConnection(StoreConnection):
                 await rest(_RETRY_S)
         finally:
             await asyncio.gather(*map(_close, (self._client, *self._former)))
-
-
-async def _has_no_pacer(client: Client) -> bool:
-    """As is so of the lone node of an earlier release."""
-    reply = await client.request("$SYS.REQ.USER.INFO", b"", TIMEOUT_S)
-    return "paces" not in msgspec.json.decode(reply.data)["server"].get("metadata", {})
 
 
 async def _reaches_leader(client: Client) -> bool:

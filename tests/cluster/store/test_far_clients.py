@@ -21,6 +21,7 @@ from lanternfall.runtime.relays import Relays
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection, Table
 from tests.cluster.bare import SECRET, BareCluster
 from tests.cluster.live import eventually
+from tests.cluster.store.archive.conftest import until
 from tests.cluster.store.test_pacer import NARROW
 from tests.cluster.store.test_store import patiently
 
@@ -37,6 +38,16 @@ def bare(tmp_path):
         cluster.address = cluster.access[0].removeprefix("--store=")
         cluster.port = int(cluster.address.rpartition(":")[2])
         yield cluster
+
+
+@pytest.fixture
+def firewall(monkeypatch):
+    """It keeps this process from the pacer's port, until its `return_value` is true."""
+    monkeypatch.setattr("lanternfall.runtime.store_connection._RETRY_NEAREST_S", 0.2)
+    monkeypatch.setattr(
+        "lanternfall.runtime.store_connection.is_open", is_open := AsyncMock(return_value=False)
+    )
+    return is_open
 
 
 def publish(bare, fleet):
@@ -85,15 +96,29 @@ async def test_a_near_client_is_answered_directly(bare):
 
 
 @pytest.mark.live
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A firewall of an earlier release may close it."
-)
-async def test_a_far_client_that_cannot_reach_the_pacer_is_not_answered_unpaced(bare, monkeypatch):
-    monkeypatch.setattr("lanternfall.runtime.store_connection.is_open", AsyncMock(return_value=False))
-    publish(bare, with_round_trip(FAR_MS))
+async def test_a_far_client_that_cannot_reach_the_pacer_is_not_answered_unpaced(bare, firewall, caplog):
+    publish(bare, with_round_trip(NEAR_MS))
     async with (connection := StoreAccess([bare.address], SECRET, None).connection()).kept():
         await patiently(Table(connection, "control").put, "key", b"")
-        assert connection.client.connected_url.port != bare.port
+        await asyncio.to_thread(publish, bare, with_round_trip(FAR_MS))  # The client now turns out to be far.
+        await until(lambda: not connection.is_up)
+        direct_connections, refusals = connection.count, firewall.call_count
+        await until(lambda: firewall.call_count > refusals + 2)
+        assert connection.count == direct_connections
+        assert caplog.text.count(f":{bare.port + ROUTES_ABOVE} cannot be reached") == 1
+        firewall.return_value = True
+        await patiently(Table(connection, "control").put, "key", b"")
+        assert connection.client.connected_url.port == bare.port + ROUTES_ABOVE
+
+
+@pytest.mark.live
+async def test_a_command_names_the_port_that_it_cannot_reach(bare, firewall):
+    publish(bare, with_round_trip(FAR_MS))
+    async with (access := StoreAccess([bare.address], SECRET, None)).connection().kept():
+        await until(lambda: firewall.called)
+    assert f":{bare.port + ROUTES_ABOVE} cannot be reached; open that port" in str(
+        access.complaint("no answer")
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raft's heartbeats wait behind that answer.")

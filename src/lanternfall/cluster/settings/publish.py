@@ -122,13 +122,13 @@ class _Publisher:
         self._is_under_up = is_under_up
         self._as_first = first_publication(fleet)
         self.has_written = False
-        self._obstacle = access.complaint("no store there answers to this secret")
+        self._obstacle: InputError | None = None
 
     async def run(self) -> Publication:
         publication = await self._retry(self._through_store, min(_FIRST_WAIT_S, _AWAIT_ELECTION_S))
         publication = publication or await self._retry(self._either_way, _AWAIT_ELECTION_S - _FIRST_WAIT_S)
         if publication is None:
-            raise self._obstacle
+            raise self._obstacle or self._access.complaint("no store there answers to this secret")
         if not self._check:
             await await_nodes(publication, self._access)
         if publication.unconfirmed and not self._fleet.pod_doors:
