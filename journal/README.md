@@ -638,7 +638,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A page that was reloaded before its verdicts were appended was decided twice](bugs/bug-a-reloaded-page-is-decided-twice.md)
 - [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
 - [A running request was called waived](bugs/bug-a-running-request-says-waived.md)
-- [A store that restored itself overlooked backups that an earlier release had made](bugs/bug-a-self-restore-overlooks-earlier-backups.md) (**open for a rollback that leaves no trace**)
+- [A store that restored itself overlooked backups that an earlier release had made](bugs/bug-a-self-restore-overlooks-earlier-backups.md)
 - [A look-up got `503` though the store was sound](bugs/bug-a-slow-store-gives-503.md) (**given up for a store that answers no read in time**)
 - [A small region had no recorders, and a small fleet has only one](bugs/bug-a-small-region-had-no-recorders.md) (**given up for what is left**)
 - [Beside a flood, a light tenant was refused for want of CPU time](bugs/bug-a-stall-gets-a-light-tenant-refused.md)

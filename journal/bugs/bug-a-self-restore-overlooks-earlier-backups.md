@@ -1,6 +1,6 @@
 # A store that restored itself overlooked backups that an earlier release had made
 
-**Status:** fixed, but open for a rollback that leaves no trace on any disk
+**Status:** fixed. Only the second way below remains, since releases before 0.3.1 no longer run beside this one or after it, and the code for the other two is gone
 
 **Found by:** a model that reviewed the fix of [L18](bug-l18-teacher-rolled-back.md)
 

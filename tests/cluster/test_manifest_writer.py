@@ -12,7 +12,7 @@ async def test_a_machine_is_sent_only_the_lists_that_it_lacks():
     writer = ManifestWriter(SimpleNamespace(layout=SimpleNamespace(fleet=None)), lambda: nodes_of(0), print)
     writer.serving, writer.write_soon = True, lambda: None
     writer.on_report(MachineReport(2, nodes_of(2)))
-    everyone = writer.on_report(MachineReport(1, nodes_of(1)))  # As the previous release asks.
+    everyone = writer.on_report(MachineReport(1, nodes_of(1)))  # Its first report lists none.
     assert everyone == {machine: nodes_of(machine) for machine in range(3)}
 
     report = MachineReport(1, nodes_of(1), {machine: _checksum(nodes) for machine, nodes in everyone.items()})

@@ -225,10 +225,6 @@ class Unreachable(Exception):
         self.may_have_acted = may_have_acted
 
 
-class NotOffered(Unreachable):
-    """The process answers, but its release has no such operation."""
-
-
 class _Resolver(AbstractResolver):
     """Resolves names without a thread, which a process that forks must not have."""
 
@@ -272,8 +268,6 @@ class AdminClient:
             async with self._session.post(f"{url}/admin/{name}", data=data, timeout=timeout) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientError, OSError) as error:
-            if isinstance(error, aiohttp.ClientResponseError) and error.status == 404:
-                raise NotOffered(may_have_acted=False) from None
             raise Unreachable(may_have_acted=isinstance(error, TimeoutError)) from None
 
     async def is_healthy(self, url: str) -> bool:

@@ -100,7 +100,7 @@ def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
 
 
 def models_agree(one: str, other: str) -> bool:
-    """Compares two of `model_digest`, as far as both go. A node of 0.2.0 has none."""
+    """Compares two of `model_digest`, as far as both go. Stored settings may have a shorter one, or none."""
     return one.startswith(other) or other.startswith(one)
 
 

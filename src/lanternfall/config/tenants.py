@@ -29,7 +29,7 @@ def key_digest(key: bytes) -> str:
 class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     name: Name
     key_sha256: tuple[KeyDigest, ...] = ()  # Several, for rotation.
-    # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.
+    # False revokes the key that is derived from the secret.
     has_cluster_key: bool | UnsetType = UNSET
     weight: Positive = 1.0  # Its share of capacity when there is not enough.
     # Gain: hits on other tenants' prefixes; not measured. Why off: timing shows a tenant what others of its

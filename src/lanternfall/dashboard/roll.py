@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 from msgspec import Struct
 
-from lanternfall.cluster.admin import NotOffered, Unreachable
+from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.reload import RELOAD_S, ROLL_LEASE_S, Release
 from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry, store_greets
@@ -77,8 +77,6 @@ async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]
         while True:
             try:
                 return bool(await poller.admin.call(url, "roll/claim", own_id, bool))
-            except NotOffered:  # Its release has no lease.
-                return True
             except Unreachable:
                 if time.monotonic() > give_up_s:
                     raise NoAnswer(f"the supervisor at {url} does not answer") from None

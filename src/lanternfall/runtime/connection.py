@@ -102,7 +102,7 @@ class _Hello(Struct):
     oldest_version: int = 1
     your_successor: str = ""  # The address of a newer node with the caller's name, which the listener hears.
     uptime_s: float | None = None  # Only a caller gives it.
-    meanings: dict[int, int] = {}  # The first of its `meaning_marks`. Earlier releases give none.
+    meanings: dict[int, int] = {}  # The first of its `meaning_marks`.
 
 
 class Handshake:

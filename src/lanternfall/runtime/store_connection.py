@@ -190,11 +190,9 @@ class StoreConnection:
                 return reply
         raise StoreAway
 
-    async def ask_size(self) -> int | None:
-        """How many nodes the store has. `None` for several that do not say, such as those of 0.2.0."""
-        server = await self._ask_about_server()
-        size = server.get("metadata", {}).get("stores")
-        return int(size) if size else None if server.get("cluster") else 1
+    async def ask_size(self) -> int:
+        """How many nodes the store has."""
+        return int((await self._ask_about_server()).get("metadata", {}).get("stores", 1))
 
     async def ask_admitted_at(self) -> tuple[int, ...]:
         """Of the node that this is connected to. Empty if it does not say."""
@@ -205,7 +203,7 @@ class StoreConnection:
     async def ask_copies(self) -> int:
         """How many a stream must have: one on every node."""
         if self._size[0] != (count := self.count) or not count:
-            self._size = count, await self.ask_size() or 3
+            self._size = count, await self.ask_size()
         return max(self.replicas, self._size[1])
 
     async def ask_time_ms(self) -> int:

@@ -9,17 +9,15 @@ from msgspec.structs import replace
 
 from lanternfall.cli.stored import backup
 from lanternfall.cluster.store import merging, seed
-from lanternfall.cluster.store.backup_notes import BACKED_UP_KEY
 from lanternfall.cluster.store.disk import LogPosition, read_positions
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
-from lanternfall.runtime.archive import ask_archiver
 from lanternfall.runtime.store import StoreAway, Table, store_id_in
 from tests.cluster.live import eventually, small_fleet
-from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy, settings_of
+from tests.cluster.store.test_last_copies import Store, leave_a_half_made_copy
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_entries
 
-EMPTY = PeerStatus(DiskStatus.BLANK, can_lend=True)
+EMPTY = PeerStatus(DiskStatus.BLANK)
 
 
 def copy_at(term, index):
@@ -35,7 +33,6 @@ PEERS = {
     "both are empty": ([EMPTY, EMPTY], False),
     "another disk is whole": ([copy_at(2, 11), replace(EMPTY, disk_status=DiskStatus.OLD)], False),
     "a server still runs": ([copy_at(2, 11), replace(EMPTY, is_learning=True)], False),
-    "one is of an earlier release": ([copy_at(2, 11), replace(EMPTY, can_lend=False)], False),
 }
 
 
@@ -61,13 +58,6 @@ async def back_it_up(store, place):
     await asyncio.to_thread(backup, str(place), store.cluster.state)
 
 
-async def list_files_as_an_earlier_command(store, _):
-    async with store.at(0) as connection:
-        while not (await patiently(ask_archiver, connection, "flush", 0, b"earlier", dict))["listing"]:
-            pass
-        await until_backups_are_noted(connection)
-
-
 async def found_it_as_an_earlier_release(store, _):
     async def update():
         info = await connection.ask("$JS.API.STREAM.INFO.control", b"")
@@ -83,25 +73,8 @@ async def found_it_as_an_earlier_release(store, _):
     eventually(lambda: not any("backups" in each.read_text() for each in configs), within_s=60)
 
 
-async def roll_it_back_and_forward(store, _):
-    with store.stopped(signal.SIGTERM, 1):
-        del (settings := settings_of(store.disks[1]))["server_metadata"]["paces"]
-        (store.disks[1] / "nats.conf").write_text(json.dumps(settings))
-    async with store.at(0) as connection:
-        await until_backups_are_noted(connection)
-
-
-async def until_backups_are_noted(connection):
-    async with asyncio.timeout(120):
-        while not (await patiently(Table(connection, "control").get, BACKED_UP_KEY)).value:
-            await asyncio.sleep(0.2)
-
-
 @pytest.mark.live
-@pytest.mark.parametrize(
-    "history",
-    [back_it_up, list_files_as_an_earlier_command, found_it_as_an_earlier_release, roll_it_back_and_forward],
-)
+@pytest.mark.parametrize("history", [back_it_up, found_it_as_an_earlier_release])
 async def test_a_store_that_may_have_been_backed_up_waits_for_that_backup(start_cluster, tmp_path, history):
     store = Store(start_cluster(small_fleet(regions=1)))
     await store.append(range(1))

@@ -28,7 +28,7 @@ CASES = {
     "a new store takes any name": ("X", THREE, (EMPTY, EMPTY), ""),
     "a founder may be late": ("C", THREE, (WITHOUT_C, WITHOUT_C), ""),
     "one damaged list shuts nobody out": ("C", THREE, (DAMAGED, FULL), ""),
-    "peers of 0.2.0 say nothing": ("X", THREE, (Roster(), Roster()), ""),
+    "peers that say nothing": ("X", THREE, (Roster(), Roster()), ""),
     "the last disk knows the names": ("X", THREE, (FULL, EMPTY), "--name"),
     "a new address that dials the others": ("C", ("0:1", "a:1", "b:1"), (FULL, FULL), ""),
     "a new address that nobody dials": ("C", ("a:1", "b:1", "d:1"), (FULL, FULL), "lacks d:1"),

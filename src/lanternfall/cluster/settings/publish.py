@@ -458,11 +458,11 @@ def _require_only_live_changes(changes: Sequence[str], obstacle: str) -> None:
 async def _require_store_of(count: int, table: Table, published_count: int = 0) -> None:
     """The count never changes, so a fleet that 0.2.0 let count too few keeps its count."""
     size = await table.connection.ask_size()
-    if published_count in STORE_COUNTS and published_count <= (size or 3):
+    if published_count in STORE_COUNTS and published_count <= size:
         if count != published_count:
             raise InputError(f"`stores` is {count}, but must stay {published_count}, as it was published")
-    elif count != size and (size or count == 1):
-        raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
+    elif count != size:
+        raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size}")
 
 
 def _require_compatible(

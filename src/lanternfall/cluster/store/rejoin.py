@@ -25,7 +25,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
-from lanternfall.cluster.store import backup_notes, disk, merging, seed
+from lanternfall.cluster.store import disk, merging, seed
 from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.learning import Learner, drop_superseded
@@ -79,11 +79,10 @@ class Admission:
             roster=read_roster(site.disk, site.client_addresses),
             name=site.name,
             era=disk.current_era(),
-            can_lend=not backup_notes.is_marked(site.disk),
             is_merging=has_merged,
         )
         self.may_be_behind = False  # When it is let in.
-        self._merges_left = 5 if self.me.can_lend else 0
+        self._merges_left = 5
         self._survey = Survey(site, self.me)
         self._learner = Learner(site, self.me, self.reader, self._survey)
         self.comparison = Comparison(site, self.me, self.reader, self._survey)

@@ -350,7 +350,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "server_name": site.name,
         "server_metadata": {
             "stores": str(len(site.route_addresses)),  # For `publish`.
-            "paces": "far readers",  # Even if it has no peers.
+            "paces": "far readers",  # Without it, 0.3.1 would take this node for one that paces nothing.
             "admitted_at": " ".join(map(str, site.admitted_at)),
         },
         "listen": f"{site.bind_host}:{site.port}",
@@ -408,13 +408,6 @@ def was_run_by_older_release(disk: Path) -> bool:
     with suppress(OSError, ValueError, msgspec.DecodeError):
         settings = msgspec.json.decode((disk / "nats.conf").read_bytes(), type=dict[str, Any])
         return "server_metadata" not in settings
-    return False
-
-
-def was_run_without_noting_backups(disk: Path) -> bool:
-    """The releases that noted no backups are those that paced no far reader."""
-    with suppress(OSError):
-        return b'"paces"' not in (disk / "nats.conf").read_bytes()
     return False
 
 

@@ -17,7 +17,7 @@ from lanternfall.cluster.local.layout import (
     lock,
     saying_why_it_cannot_run,
 )
-from lanternfall.cluster.store import backup_notes, disk, eras, keeper, quota, seed
+from lanternfall.cluster.store import disk, eras, keeper, quota, seed
 from lanternfall.cluster.store.archive import process as archiver
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import require_capacity, wait_for_room
@@ -31,7 +31,6 @@ from lanternfall.cluster.store.server import (
     behind_our_monitor,
     behind_our_pacer,
     stores_served_by,
-    was_run_without_noting_backups,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.errors import InputError
@@ -45,8 +44,6 @@ def become_store(site: StoreSite) -> NoReturn:
     lock_disk(site.disk)
     seed.require_no_unfinished_restore(site.disk)
     wait_for_room(site.disk)
-    if site.peers and was_run_without_noting_backups(site.disk):
-        backup_notes.mark(site.disk)
     replays = watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
     disk.lift_nested_leftovers(site.disk)
     ports = FreePorts(LOOPBACK)  # It holds the server's port for routes while no server runs.

@@ -272,7 +272,7 @@ async def open_tenants(where: Path | StoreAccess, scheduler_url: str = "") -> As
             admin, {port_owner(node.name): node.url for node in nodes if node.role == "scheduler"}
         )
         client.expect(expected)
-        if manifest.fleet.pod_doors:  # Schedulers of the last release do not name them.
+        if manifest.fleet.pod_doors:  # No scheduler that answers may know of such a pod.
             client.kind_of_nodes = "schedulers and pods"
             client.expect({node.name: node.url for node in nodes if node.role in POD_ROLES and node.running})
         await client.find_quickest()

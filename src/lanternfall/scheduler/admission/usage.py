@@ -195,8 +195,7 @@ class UsageExchange:
         self._from_aggregators[sender] = _Report(self._io.now_s(), sender, message.by_model)
         if sender != self.aggregator():
             return
-        # An aggregator of an earlier release does not say.
-        counted = self._number if message.counted is None else message.counted
+        counted = message.counted or 0
         self._is_counted = sender == self._reports_to and counted in self._reports
         if self._is_counted:
             self._buckets.adopt(message.used_s, [each for n, each in self._reports.items() if n > counted])

@@ -521,9 +521,6 @@ async def test_files_are_listed_in_pages_and_a_later_backup_parses_few(rig, tota
     monkeypatch.setattr(service, "_PAGE_FILES", 2)
     await rig.overflow()
     assert len((await service.ask_to_flush(rig.connection, 0)).sizes["log"]) == 2
-    while not (answer := await service.ask_archiver(rig.connection, "flush", 0, b"unpaged", dict))["listing"]:
-        pass
-    assert len(answer["listing"]["sizes"]["log"]) == len(rig.archives[0].shelf("log").files)
     await back_up(rig.connection, place := Directory(tmp_path / "backup"))
     assert results(tmp_path, place.folder)["log"] == (len(rig.written), [])
     parsed, read = [], parquet.read

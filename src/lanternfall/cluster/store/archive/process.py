@@ -14,7 +14,7 @@ from typing import NoReturn
 import psutil
 
 from lanternfall.cluster.local.supervisor import die_with
-from lanternfall.cluster.store import backup_notes, disk
+from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.archive import parquet, shelf
 from lanternfall.cluster.store.archive.archiver import Archiver, Timings
 from lanternfall.cluster.store.archive.index import Archive
@@ -108,7 +108,6 @@ async def _run(site: StoreSite) -> None:
     )
     service = Service(connection, site.rank, Library(archive), archiver.flush)
     async with connection.kept(), asyncio.TaskGroup() as group:
-        group.create_task(backup_notes.pass_on_mark(connection, site.disk))
         for job in (
             service.keep_answering,
             archiver.keep_archiving,

@@ -19,7 +19,6 @@ from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
 from lanternfall.cluster.store.archive.ranges import merged, reach
 from lanternfall.cluster.store.archive.shelf import Kind, Span
-from lanternfall.cluster.store.backup_notes import note_backups
 from lanternfall.runtime.archive import (
     BATCH_BYTES,
     NEAREST,
@@ -39,7 +38,7 @@ _FLUSH_POLL_S = 2.0
 _CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
 _MAX_CALLS = 256  # At once. Further callers are told to try again.
 _PAGE_FILES = 4096  # Of one log in one message.
-_TAKES_PAGES = b"pages:"  # A caller whose name lacks this would take the first page for all of the files.
+_TAKES_PAGES = b"pages:"  # To a caller whose name lacks this, an archiver of 0.3.1 sends all files at once.
 
 Sizes = list[tuple[Span, int]]
 
@@ -135,13 +134,10 @@ class Library:
         shelf = self._archive.shelves.get(question.stream)
         return reach(shelf.accounted_for if shelf else [], question.first)
 
-    def files(self, question: Extent, in_pages: bool = True) -> Sizes:
+    def files(self, question: Extent) -> Sizes:
         if not (shelf := self._archive.shelves.get(question.stream)):
             return []
-        return [
-            (span, shelf.size_of(span))
-            for span in islice(shelf.spans_from(question.first), _PAGE_FILES if in_pages else None)
-        ]
+        return [(span, shelf.size_of(span)) for span in islice(shelf.spans_from(question.first), _PAGE_FILES)]
 
     def check(self, question: Piece) -> bool:
         shelf = self._archive.shelves.get(question.stream)
@@ -156,7 +152,7 @@ class Library:
                 return file.read(BATCH_BYTES)
         return b""
 
-    def listing(self, rank: int, flushed: Flushed, in_pages: bool) -> Listing:
+    def listing(self, rank: int, flushed: Flushed) -> Listing:
         listing = Listing(rank, self._archive.folder.name, flushed, {})
         for name, shelf in list(self._archive.shelves.items()):
             if name in flushed.tables:
@@ -168,7 +164,7 @@ class Library:
                     raise Unreadable("a table's file has been set aside since the flush")
                 listing.sizes[name] = [(span, shelf.size_of(span)) for span in files]
             else:
-                listing.sizes[name], listing.ends[name] = self.files(Extent(name, 0), in_pages), shelf.last
+                listing.sizes[name], listing.ends[name] = self.files(Extent(name, 0)), shelf.last
         return listing
 
     def _messages(self, query: ArchiveQuery, span: Span, found: dict[Span, set[str]]) -> list[Message]:
@@ -217,15 +213,13 @@ class Service:
     async def _flush_for(self, caller: bytes) -> _FlushAnswer:
         if caller not in self._flushes:
             self._flushes = {each: task for each, task in self._flushes.items() if not task.done()}
-            self._flushes[caller] = asyncio.create_task(self._flush_and_list(caller.startswith(_TAKES_PAGES)))
+            self._flushes[caller] = asyncio.create_task(self._flush_and_list())
             self._flushes[caller].add_done_callback(lambda task: task.cancelled() or task.exception())
         done, _ = await asyncio.wait([self._flushes[caller]], timeout=_FLUSH_POLL_S)
         return _FlushAnswer(done.pop().result() if done else None)
 
-    async def _flush_and_list(self, in_pages: bool) -> Listing:
-        if not in_pages:  # The caller is the `store backup` of an earlier release.
-            await note_backups(self._connection)
-        return self._library.listing(self._rank, await self._flush(), in_pages)
+    async def _flush_and_list(self) -> Listing:
+        return self._library.listing(self._rank, await self._flush())
 
     async def _take(self, kind: Any, handle: Callable[[Any], Awaitable[object]], request: Msg) -> None:
         async def answer(is_busy: bool) -> None:
