@@ -151,6 +151,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
 - [trusting-no-disk](trusting-no-disk.md): why dates could not tell a good disk, and a rule for restarts that neither loses nor deadlocks.
 - [archiving-the-store](archiving-the-store.md): Parquet files beside each node, a live log that only two archives may trim, and a restore that replays nothing.
+- [restoring-from-a-bucket](restoring-from-a-bucket.md): tables and unsettled records first, then the newest history that fits, past any unusable file.
 - [migrating-the-request-log](migrating-the-request-log.md): copying old answers into verdicts, and the frozen state directories that check it.
 - [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
 - [a-pool-for-each-model](a-pool-for-each-model.md): several models on one fleet, what they share, and prompts too long for a link's quota.

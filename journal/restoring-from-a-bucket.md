@@ -1,0 +1,56 @@
+# Restoring from a bucket that is larger than the disk
+
+## The problem
+
+A node drops old settled records and its bucket keeps them, so after ordinary use a bucket is larger than any store disk. `store restore` copied
+every message, oldest first. With a bucket of 401 MB and a disk of 320 MiB it said `nothing was restored`, and no key or total came back. It also read one
+file at a time, and any error but a failed checksum ended it: a file that a lifecycle rule had just deleted or made cold, for example.
+
+## What was built
+
+The tables are merged first. They say where each log's unsettled records begin, and those are copied for every log. Each log then gets an
+equal share of the room that is left, and fills it from the newest settled message back. The rest gets the marker with which a full archive
+drops its oldest files. So look-ups and settlers needed no change: they already expire such requests, and bill none again.
+
+The room is the archive's own limit, and not the whole disk. The node would drop anything more at once, after its peers had fetched it and it had
+uploaded it all again.
+
+| Other designs, which were reasoned about and not built | Why they lost |
+|---|---|
+| Choose the cut from the listed sizes, and merge forwards as before | Overlapping, empty and cold files make the estimate wrong, and a wrong one fills the disk. It must also try every cold file |
+| Merge all four logs together by date | It gives one cut for all, but holds four logs' files in memory. Pages are spread evenly, so equal shares cut at about the same time |
+| Take all that a stopped node's disk has, and cut only buckets | A month-old disk among the sources would pull in a month of the bucket |
+| End the history at the first unusable file | One rotten file would expire every older request. Its range is marked as lost instead, as in an archive |
+| Serve old look-ups from the bucket | The store would depend on the bucket to answer, and its index would have to cover it |
+
+## Unusable files
+
+My first plan was to pass over any file that fails. But then a bucket's outage in the middle of a restore would bring back a revoked key, with
+exit status 0. So the rest is still restored, but the command exits with 1 if the bucket gave no definite answer for a needed file that no other
+source covers. A refusal is definite, and cold storage answers with one. A store that restores itself has no operator to read a warning, and so
+waits in either case.
+
+I had not expected foreign objects to matter. They did in three ways.
+
+- One key such as `logs//today` fails obstore's whole listing. The restore now lists folder by folder around it.
+- A stray copy of a file, in another folder, passed for a second store or a new stream.
+- Another store's file under a valid name gave the stream its configuration. The manifest now does, and each file is compared with it.
+
+## Measured
+
+Three alternating runs of each version on four cores of a busy machine, with a load average of about 90 and no steal time to speak of. The bucket is a mock on loopback.
+
+| Source | 0.3.1 | Now |
+|---|---|---|
+| 1,000 files of 20 KB, at 30 ms a read | 37.0 to 39.7 s | 3.2 to 4.0 s, of which 2.6 to 2.8 s are CPU |
+| 32 files of 32 MB, in a directory | 8.2 to 11.1 s, in 422 MB | 7.6 to 9.8 s, in 606 to 666 MB |
+
+The whole gain in time is from reading 64 files at once. That holds up to 128 MiB ahead, which is most of the added memory.
+
+## Not done
+
+- No real bucket was tried.
+- Every node's copy of a settled message is read, though one would do.
+- The listing holds each file's name, and the tables are held whole.
+- A folder cannot be listed if it directly holds a key with a control character that sorts after `0`. It is left out, and the warning names the key.
+- If an old file of the usage table is unusable, its totals are counted again only from the records that were restored.
