@@ -203,6 +203,23 @@ async def test_callers_make_way_at_a_store_node_that_waits_to_be_let_in(call, tm
             writer.close()
 
 
+@pytest.mark.parametrize("turns", range(4))
+def test_a_store_node_that_is_let_in_as_somebody_calls_logs_no_exception(tmp_path, caplog, turns):
+    """Admission ends its event loop, which cancels the answer, perhaps before that has begun."""
+    node = rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, b"secret"))
+
+    async def wait_to_be_let_in():
+        async with await asyncio.start_server(node.port.greet, "127.0.0.1", port := PORTS.take()):
+            caller.connect(("127.0.0.1", port))
+            await asyncio.sleep(1e-9)  # After a timer, this runs behind the task that accepts the call.
+            for _ in range(turns):
+                await asyncio.sleep(0)
+
+    with socket.socket() as caller:
+        asyncio.run(wait_to_be_let_in())
+    assert not [record for record in caplog.records if record.exc_info]
+
+
 async def test_a_store_node_describes_its_replicas_only_to_its_own_cluster(tmp_path):
     def node_with(secret):
         return rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, secret))

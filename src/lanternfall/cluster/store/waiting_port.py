@@ -26,16 +26,27 @@ class WaitingPort:
         self._reader = reader
         self._comparison = comparison
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
+        self._answering: dict[asyncio.Task[None], asyncio.StreamWriter] = {}
         self._replicas_request = replicas_request(site)
         self._report_request = report_request(site)  # Both requests have the same length.
 
-    async def greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Anyone may call, so only a few may stay, and not for long. The oldest makes way."""
+    def greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Anyone may call, so only a few may stay, and not for long. The oldest makes way.
+
+        The task is ours, since Python 3.11 logs an exception if a server's own is cancelled, as on admission.
+        """
         if len(self._callers) >= MAX_CALLERS:
             hang_up(self._callers.pop(0))
         self._callers.append(writer)
-        # Python 3.11 logs an exception for each handler that is cancelled, as these are on admission.
-        with suppress(OSError, asyncio.CancelledError):
+        self._answering[task := asyncio.create_task(self._answer(reader, writer))] = writer
+        task.add_done_callback(self._see_off)
+
+    def _see_off(self, task: asyncio.Task[None]) -> None:
+        hang_up(writer := self._answering.pop(task))
+        self._callers = [each for each in self._callers if each is not writer]
+
+    async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError):
             writer.write(bytes(self._me))
             async with asyncio.timeout(TIMEOUT_S):
                 request = await reader.read(len(self._report_request))
@@ -47,8 +58,6 @@ class WaitingPort:
             writer.close()
             async with asyncio.timeout(ANSWER_S):
                 await writer.wait_closed()
-        hang_up(writer)
-        self._callers = [each for each in self._callers if each is not writer]
 
     async def _report(self, seqs: dict[str, int]) -> Report:
         """Once the node votes, its logs grow, so it says what a keeper would. Only then does it give its name."""
