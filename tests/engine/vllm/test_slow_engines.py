@@ -187,9 +187,11 @@ async def test_every_kind_of_reply_is_one_engines_own_while_both_pause_and_messa
         engine, pod = rng.choice(rig.engines), rng.choice(rig.pods).io.me.name
         engine.is_paused, held[pod] = True, []
         await asyncio.sleep(rng.uniform(0.3, 1.5))
-        engine.is_paused = False
         for each in held.pop(pod):
             send(*each)
+        # While one's engine and the other's pod both stand still, no reply can be made a second time.
+        await eventually(lambda: sum(len(each.replies) for each in rig.engines) > len(bodies))
+        engine.is_paused = False
     replies = list(map(outcome, await asyncio.gather(*running)))
     made = rig.engines[0].replies + rig.engines[1].replies
     assert [reply for reply in replies if reply not in made] == []
