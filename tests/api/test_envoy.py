@@ -34,10 +34,11 @@ KEY = {"Authorization": "Bearer ada"}
 
 
 @contextmanager
-def front(folder, *regions):
-    """Runs the configuration with only its addresses changed. Takes each region's URLs, and gives the front's."""
+def front(folder, *regions, **health_check):
+    """Runs the configuration with its addresses changed. Takes each region's URLs, and gives the front's."""
     configuration = yaml.safe_load(CONFIGURATION.read_text())
     (listener, inner), (cluster, _) = configuration["static_resources"].values()
+    cluster["health_checks"][0] |= health_check
     ports = FreePorts("127.0.0.1")  # It holds the port, or another test could take it first.
     port = ports.take()
     listener["address"]["socket_address"] = {"address": "127.0.0.1", "port_value": port}
@@ -115,7 +116,8 @@ async def test_users_outlast_a_frozen_scheduler_and_then_a_dead_region(start_clu
 async def test_a_degraded_scheduler_gets_no_new_requests(rig, tmp_path):
     degraded, well, far = [await rig.start(name) for name in "abc"]
     degraded.api_server.streams.set_degraded(True)
-    with front(tmp_path, [degraded.url, well.url], [far.url]) as url:
+    # A stall of this process would fail the other schedulers' checks, and Envoy would rightly turn to this one.
+    with front(tmp_path, [degraded.url, well.url], [far.url], timeout="30s") as url:
         await until_served_in("us-east", url, rig.http)
         for _ in range(20):
             await rig.http.post(
@@ -136,7 +138,10 @@ async def test_a_stream_that_waits_at_admission_is_not_sent_again(rig, tmp_path)
         await eventually(lambda: waiting)
         await asyncio.sleep(2.5)
         assert len(waiting) < 3  # On a busy machine its first heartbeat may be late.
-        waiting[0]()
+        # After a late heartbeat, Envoy keeps whichever try it hears from first.
+        await eventually(lambda: sum(bool(each.args[0].client) for each in waiting) == 1)
+        (winner,) = [each for each in waiting if each.args[0].client]
+        winner()
         assert (await asking).text.endswith("[DONE]\n\n")
 
 
