@@ -6,8 +6,10 @@ import os
 import random
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import cache
 from pathlib import Path
 
+import httpcore2
 import pytest
 from hypothesis import HealthCheck, settings
 
@@ -23,6 +25,20 @@ settings.register_profile("repeatable", settings.get_profile("exploring"), deran
 _EXPLORES = bool(os.environ.get("THOROUGH"))
 settings.load_profile("exploring" if _EXPLORES else "repeatable")
 os.environ.update(no_proxy="*", NO_PROXY="*")  # Every server here is on this machine.
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _certificates_loaded_once() -> Iterator[None]:
+    """Each HTTP client loads the system's certificates, even for one plain call. That takes 50 to 100 ms of CPU."""
+    load = httpcore2.default_ssl_context
+    load_for = cache(lambda *_places, **options: load(**options))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            httpcore2,
+            "default_ssl_context",
+            lambda **options: load_for(os.getenv("SSL_CERT_FILE"), os.getenv("SSL_CERT_DIR"), **options),
+        )
+        yield
 
 
 @pytest.fixture(autouse=True)

@@ -29,7 +29,7 @@ _RELEASES_WITH_OLD_LOG = ("09c286b", "5f4403d7")  # Those had no aliases, backup
 WITH_BACKUP = [
     name for name in NAMES if name.endswith("stopped") and not name.startswith(_RELEASES_WITH_OLD_LOG)
 ]
-_START_S = 150
+_START_S = 400  # A start has no limit of its own, and a migration took 100 s on a starved core.
 _OUTCOME = (
     "id",
     "final",
