@@ -39,4 +39,13 @@ A page that anyone on the machine can load must not hold a key, yet a new user s
 - The list of requests was a screen away from the request that it opened. It is now just above, and holds still under the pointer.
 - A redraw at full size took 58 ms. Reusing five number formatters, where each number had built its own, took it to 10 ms.
 
+## History and totals
+
+- A gate reports its KV cache as a rate with a memory of 1 s. An unwatched dashboard polls every 5 s, so it would miss most short transfers. Gates now
+  also give a total, which the dashboard differences. Adding up the 10 s rates was dropped too: the window is shorter at the start, so an early burst counts several times.
+- An hour of every link at each poll would be 324,000 numbers. The process keeps means of 20 s, and a page is sent those of the one link that is picked.
+- Tenants were ranked by their present rate, and each one's usage was a call of its own, so the largest vanished once idle. One export now serves all of
+  them. It has a row for each hour, tenant and model, so earlier hours are read only every 10 minutes, and a slow read lengthens the pause after it.
+- An estimate of 0 was called a cut, but a gate that is starved of CPU gives the same. Only the emulator can tell the two apart.
+
 **Not done.** The page has seen 480 pods only as data from the simulator, and has run only in Chromium.

@@ -5,7 +5,8 @@ from urllib.parse import parse_qsl, urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.api.observe.stats import PodStats, RegionStats, StatsSnapshot
+from lanternfall.api.observe.stats import PodStats, RegionStats, StatsSnapshot, TenantStats
+from lanternfall.api.tenants.accounts import TenantTotals
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.snapshot import Answers
@@ -51,12 +52,22 @@ def with_a_failing_pod(answers: Answers) -> Answers:
     return answers
 
 
-def serve_view(page, view: ClusterView, age_s: float = 0) -> None:
+def with_busy_tenants(answers: Answers, names: list[str]) -> Answers:
+    """Deals them out among the schedulers."""
+    totals = TenantTotals(offered=int(1234 * answers.at_s), prompt_tokens=int(7_654_321 * answers.at_s))
+    tenant = TenantStats(totals, 12_345, 2.5, 100, 2000, 0, 9_000_000, {"a-model-with-a-long-name": 50_000})
+    for n, (name, each) in enumerate(answers.snapshots.items()):
+        tenants = dict.fromkeys(names[n :: len(answers.snapshots)], tenant)
+        answers.snapshots[name] = replace(each, tenants=tenants)
+    return answers
+
+
+def serve_view(page, view: ClusterView, age_s: float = 0, unlocked: bool = True) -> None:
     """Answers the page's polls from the view, as the dashboard's process does."""
 
     def answer(route):
         query = msgspec.convert(dict(parse_qsl(urlsplit(route.request.url).query)), PageQuery, strict=False)
-        route.fulfill(body=msgspec.json.encode(view.for_page(query, view.picture["at_s"] + age_s, True)))
+        route.fulfill(body=msgspec.json.encode(view.for_page(query, view.picture["at_s"] + age_s, unlocked)))
 
     page.route("**/api/picture*", answer)
 

@@ -1,6 +1,8 @@
 """The page in a real browser, used as a person would use it."""
 
+import json
 import re
+from itertools import count
 
 import pytest
 from msgspec.structs import replace
@@ -15,8 +17,10 @@ from lanternfall.controller.policy import Decision, Snapshot
 from lanternfall.dashboard.rates import ModelFigures
 from lanternfall.dashboard.snapshot import SnapshotBuilder
 from lanternfall.dashboard.view import ClusterView
+from lanternfall_lab.workloads.herding import RECEIVER, SENDER
 from tests.cluster.live import eventually, fetch
 from tests.dashboard.rig import answers_of, serve_view, with_a_failing_pod
+from tests.link.transports.rig import prompt_of, split_fleet
 
 pytestmark = [pytest.mark.live]
 
@@ -63,6 +67,34 @@ def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_s
     page.locator("#requests tbody tr").first.click()
     expect(page.locator(".timeline")).not_to_contain_text("resumed")
     expect(page.locator(".plans").first).to_contain_text("won")
+
+
+def test_the_kv_cache_that_crosses_a_link_is_counted_and_a_cut_is_listed(start_cluster, page):
+    cluster, seeds = start_cluster(split_fleet()), count()
+    page.goto(link_to(cluster))
+    page.locator(f"#matrix [data-link='{SENDER} → {RECEIVER}']").click()
+    history = page.locator("#link-history p")
+    expect(history).to_contain_text(re.compile(rf"{SENDER} → .* no KV cache", re.DOTALL))
+
+    def moves_a_cold_prompt():
+        url = cluster.nodes("scheduler", RECEIVER)[0].url
+        body = {"prompt": prompt_of(6000, next(seeds)), "max_tokens": 1, "service_tier": "flex"}
+        reply = json.loads(fetch(cluster, f"{url}/v1/completions", body))
+        return json.loads(fetch(cluster, f"{url}/v1/requests/{reply['id']}"))["plan"]["moved_tokens"]
+
+    moved_bytes = (
+        eventually(moves_a_cold_prompt, within_s=120) * cluster.fleet.default_profile.kv_bytes_per_token
+    )
+
+    def has_counted_it():
+        shown = re.search(r"([\d.]+) ([GM])B of KV cache", history.inner_text())
+        counted_bytes = float(shown[1]) * {"G": 1e9, "M": 1e6}[shown[2]] if shown else 0
+        (carried_bytes,) = (link.carried_bytes for link in cluster.links() if link.source == SENDER)
+        return 0.99 * moved_bytes < counted_bytes < 1.05 * carried_bytes
+
+    eventually(has_counted_it)
+    page.get_by_role("button", name="Cut", exact=True).click()
+    expect(page.locator("#changes")).to_contain_text(re.compile(rf"cut\s+{SENDER} → {RECEIVER}"))
 
 
 def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, page):

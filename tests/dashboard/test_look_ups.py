@@ -1,6 +1,7 @@
 """`explain` says no more of a request than its scheduler did, and `usage` waits out an election."""
 
 import io
+import re
 from contextlib import aclosing, redirect_stdout
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from lanternfall.cli import operate
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
+from lanternfall.dashboard.text import print_request
 from lanternfall.records.usage import Export, Query, Row
 from tests.cluster.live import small_fleet
 
@@ -35,6 +37,15 @@ async def test_a_request_whose_record_has_expired_is_not_denied(error, words):
         async with aclosing(Poller(Path(), manifest, None)) as poller:
             with pytest.raises(InputError, match=words):
                 await poller.look_up("req-1")
+
+
+def test_explain_prints_a_timeline_in_order(capsys):
+    times = {"arrived": 0, "cancelled": 9, "resumed": 4}
+    record = dict.fromkeys(("usage", "finish_reason", "error", "plan")) | {"id": "req-1", "status": "running"}
+    print_request(
+        record | {"unaccounted_for": [], "timeline": [{"event": e, "at": at} for e, at in times.items()]}
+    )
+    assert re.findall("|".join(times), capsys.readouterr().out) == ["arrived", "resumed", "cancelled"]
 
 
 async def test_an_export_outlasts_an_election_in_the_store():

@@ -68,6 +68,17 @@ def test_a_link_shows_the_gates_belief_beside_the_truth():
     assert (link.estimated_gbps, link.true_gbps, link.used_gbps, link.cache_gbps) == (4, 3, 1, 0.8)
 
 
+def test_kv_cache_is_counted_through_a_change_of_gate_and_a_restart():
+    builder = SnapshotBuilder(LAPTOP)
+    for at_s, (gate, total) in enumerate(
+        [("a", 900), ("a", 1000), ("b", 5000), ("b", 5020), ("b", 0), ("b", 3)]
+    ):
+        answers = answers_of(LAPTOP, at_s)
+        answers.granted_bytes[gate, "us-east", "eu-west"] = total
+        link = builder.build(answers).links[0]
+    assert (link.cache_bytes, link.cache_gbps) == (123, pytest.approx(8e-9 * 123 / 5))
+
+
 def test_status_does_not_call_a_link_cut_for_want_of_an_estimate(capsys):
     answers = answers_of(LAPTOP)
     links = answers.snapshots["us-east-scheduler-1"].regions["us-east"].links

@@ -421,6 +421,8 @@ async def _run_behind_admin_server(
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
+    if isinstance(node, Gate):
+        server.offer("granted", lambda: {region: link.granted_bytes for region, link in node.links.items()})
     settings = _follow_settings(setup, runtime, node, door.reconfigure if door else None, stopping)
     if door:
         tenants = follower_for(setup, node, door.tenants, runtime.connection)

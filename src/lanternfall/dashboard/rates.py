@@ -89,13 +89,17 @@ class Slope:
     """How fast one total rises."""
 
     totals: deque[tuple[float, float]] = field(default_factory=deque)
+    risen: float = 0.0  # Since the first total that was added.
 
-    def add(self, at_s: float, total: float) -> float | None:
+    def add(self, at_s: float, total: float) -> None:
+        # A process that was killed comes back with the total that it last saved.
+        self.risen += max(total - self.totals[-1][1], 0) if self.totals else 0
         self.totals.append((at_s, total))
         while len(self.totals) > 2 and at_s - self.totals[1][0] >= WINDOW_S:
             self.totals.popleft()
-        then_s, then = self.totals[0]
-        # A process that was killed comes back with the total that it last saved.
+
+    def per_s(self) -> float | None:
+        (then_s, then), (at_s, total) = self.totals[0], self.totals[-1]
         return max(total - then, 0) / (at_s - then_s) if at_s > then_s else None
 
 

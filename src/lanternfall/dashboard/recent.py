@@ -29,9 +29,12 @@ class RecentRequests:
         self._running = [request.id for request in self._seen.values() if request.status == "running"]
 
     def newest(self, containing: str = "") -> list[RequestStats]:
-        found = (
-            each
-            for each in self._seen.values()
-            if containing in f"{each.id} {each.tenant} {each.scheduler} {each.status or ''}"
-        )
+        """Returns those that have every word, in any letter case."""
+        words = containing.casefold().replace(",", " ").split()
+        found = (each for each in self._seen.values() if all(word in _words_of(each) for word in words))
         return nlargest(_LISTED_REQUESTS, found, key=lambda each: each.at_s)
+
+
+def _words_of(request: RequestStats) -> str:
+    remarks = request.status, request.transport, "moved" if request.moved else None
+    return " ".join([request.id, request.tenant, request.scheduler, *filter(None, remarks)]).casefold()

@@ -4,6 +4,7 @@ What nobody answered for is `None` or absent, never an old value: an operator mu
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -60,6 +61,9 @@ class Answers:
     waiting_stores: dict[str, str] = field(default_factory=dict)  # For what.
     settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
     records: dict[str, RecordsStatus] = field(default_factory=dict)  # By node.
+    granted_bytes: dict[tuple[str, str, str], int] = field(
+        default_factory=dict
+    )  # By gate, source and target.
     is_emulated: bool = True
 
 
@@ -101,6 +105,12 @@ class LinkSnapshot(Struct, frozen=True):
     backlog_s: float | None
     true_gbps: float | None  # 0 when cut.
     health: LinkHealth
+    carried_bytes: float | None  # This and the next count from the first poll.
+    cache_bytes: float | None
+
+    @property
+    def name(self) -> str:
+        return f"{self.source} → {self.target}"
 
 
 class ClusterSnapshot(Struct, frozen=True):
@@ -139,14 +149,16 @@ class SnapshotBuilder:
         self._egress_usd: dict[tuple[str, str], float] = {}
         self._spending = Slope()
         self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
+        self._granting: defaultdict[tuple[str, str], Slope] = defaultdict(Slope)
+        self._last_granted: dict[
+            tuple[str, str], tuple[str, int, int]
+        ] = {}  # The gate, its total, and all gates'.
 
     def build(self, answers: Answers) -> ClusterSnapshot:
         for name, stats in answers.snapshots.items():
             self._windows.setdefault(name, RateWindow()).add(stats)
         seen = _stats_by_region(answers)
-        readings = {(reading.source, reading.target): reading for reading in answers.readings}
-        self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
-        carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
+        links = self._links(answers, seen)
         windows = [self._windows[name] for name in answers.snapshots]
         overall = figures(windows)
         spent_usd, usd_per_s = self._spend(answers)
@@ -162,10 +174,7 @@ class SnapshotBuilder:
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
             regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
-            links=[
-                _link(link, seen.get(link.source), readings.get(ends), carried.get(ends))
-                for ends, link in self._fleet.link_between.items()
-            ],
+            links=links,
             controller=answers.controller,
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
             storage_troubles=_storage_troubles(answers) + _records_troubles(answers.records),
@@ -182,11 +191,30 @@ class SnapshotBuilder:
             nodes={node.name: node.url for node in answers.nodes if node.running},
         )
 
+    def _links(self, answers: Answers, seen: dict[str, RegionStats]) -> list[LinkSnapshot]:
+        readings = {(reading.source, reading.target): reading for reading in answers.readings}
+        for ends, reading in readings.items():
+            self._egress_usd[ends] = reading.egress_usd
+            self._carrying[ends].add(answers.at_s, reading.carried_bytes)
+        granted = {}
+        for (gate, source, target), total in answers.granted_bytes.items():
+            # Each gate counts from when it took the link over, and only the owner reports.
+            last_gate, last_total, all_gates = self._last_granted.get((source, target), (gate, total, 0))
+            all_gates += total - last_total if gate == last_gate and total >= last_total else 0
+            self._last_granted[source, target] = gate, total, all_gates
+            granted[source, target] = self._granting[source, target]
+            granted[source, target].add(answers.at_s, all_gates)
+        return [
+            _link(link, seen.get(link.source), readings.get(ends), self._carrying[ends], granted.get(ends))
+            for ends, link in self._fleet.link_between.items()
+        ]
+
     def _spend(self, answers: Answers) -> tuple[float | None, float | None]:
         if answers.pods_usd is None:
             return None, None
         usd = answers.pods_usd + sum(self._egress_usd.values())
-        return usd, self._spending.add(answers.at_s, usd)
+        self._spending.add(answers.at_s, usd)
+        return usd, self._spending.per_s()
 
     def _region(self, region: Region, region_stats: RegionStats | None, answers: Answers) -> RegionSnapshot:
         listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
@@ -299,13 +327,21 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
 
 
 def _link(
-    link: Link, region_stats: RegionStats | None, reading: Reading | None, carried_bytes_per_s: float | None
+    link: Link,
+    region_stats: RegionStats | None,
+    reading: Reading | None,
+    carried: Slope,
+    granted: Slope | None,
 ) -> LinkSnapshot:
     state = (
         next((state for state in region_stats.links if state.to_region == link.target), None)
         if region_stats
         else None
     )
+    carried_bytes_per_s = carried.per_s() if reading else None
+    cache_bytes_per_s = granted.per_s() if granted else None
+    if cache_bytes_per_s is None and state:  # The gate's own rate forgets a transfer within seconds.
+        cache_bytes_per_s = state.used_bytes_per_s
     true_gbps = (0.0 if reading.cut else reading.gbps) if reading else None
     health: LinkHealth = (
         "unknown" if not state else "carrying" if state.capacity_bytes_per_s else "unanswered"
@@ -317,10 +353,12 @@ def _link(
         link.emulated_gbps or link.reserved_gbps,
         state.capacity_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
         carried_bytes_per_s and carried_bytes_per_s / BYTES_PER_S_PER_GBPS,
-        state.used_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        cache_bytes_per_s and cache_bytes_per_s / BYTES_PER_S_PER_GBPS,
         state.backlog_s if state else None,
         true_gbps,
         "cut" if true_gbps == 0 else health,
+        carried.risen if reading else None,
+        granted.risen if granted else None,
     )
 
 

@@ -101,7 +101,7 @@ def print_status(snapshot: ClusterSnapshot) -> None:
 
 def print_request(record: dict[str, Any]) -> None:
     """`record` is the answer to `GET /v1/requests/{id}`."""
-    console, usage, steps = _console(), record["usage"], record["timeline"]
+    console, usage, steps = _console(), record["usage"], _in_order(record["timeline"])
     ending = record["finish_reason"] or record["error"]
     console.print(f"{record['id']}: {record['status']}" + (f" ({ending})" if ending else ""), style="bold")
     if record.get("tenant"):
@@ -144,6 +144,11 @@ def print_request(record: dict[str, Any]) -> None:
                 "won" if plan is won else "lost", *route, *price, style=None if plan is won else "dim"
             )
         console.print(plans)
+
+
+def _in_order(steps: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """A record lists one connection after another, but one may end after the next began."""
+    return [*steps[:1], *sorted(steps[1:], key=lambda step: step["at"])]
 
 
 def _standing_of(record: dict[str, Any]) -> str:

@@ -45,6 +45,7 @@ class OutboundLink:
         self._probing = Probing(self.capacity)
         self._remote_gate = 0
         self._wake_due = False
+        self.granted_bytes = 0  # Of KV cache, in send credits.
         self._used_bytes_per_s, self._used_at_s = 0.0, io.now_s()
 
     def admit(self, transfer: Transfer) -> float | None:
@@ -90,6 +91,7 @@ class OutboundLink:
             transfer.sent_bytes += size_bytes
             self._credit_pacer.take(size_bytes, self.capacity.measured_bytes_per_s, now_s)
             self.capacity.sent((transfer.sender, transfer.id, transfer.ask_number), size_bytes, now_s)
+            self.granted_bytes += size_bytes
             self._count_use(size_bytes, now_s)
             self._io.send(transfer.sender, SendCredit(transfer.id, transfer.ask_number, size_bytes))
 

@@ -9,6 +9,8 @@ let toastTimer;
 /** Takes a key, or a whole link that ends in one. */
 export const setKey = (key) => sessionStorage.setItem("key", key.split("#key=").at(-1).replace(/[^\w-]/g, ""));
 
+export const hasKey = () => Boolean(sessionStorage.getItem("key"));
+
 export function takeKeyFromLink() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");
   if (!key) return;

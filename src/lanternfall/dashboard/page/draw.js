@@ -18,7 +18,16 @@ export const byId = (id) => document.getElementById(id);
 export function draw(id, markup) {
   const template = document.createElement("template");
   template.innerHTML = markupOf(markup);
+  template.content.querySelectorAll("table.stacks").forEach(labelCells);
   patch(byId(id), template.content);
+}
+
+/** On a narrow screen the rows of such a table become cards, whose cells show their columns' headings. */
+function labelCells(table) {
+  const headings = [...table.tHead.rows[0].cells].map((cell) => cell.textContent.trim());
+  for (const row of table.tBodies[0].rows) {
+    for (const cell of row.cells) if (cell.cellIndex && cell.colSpan === 1) cell.dataset.label = headings[cell.cellIndex];
+  }
 }
 
 function patch(parent, wanted) {
@@ -51,6 +60,12 @@ export const number = orDash((value) => fixed(value, value === 0 || value >= 100
 export const percent = orDash((share) => `${fixed(100 * share, (share > 0.99 && share < 1) || (share > 0 && share < 0.01) ? 1 : 0)}%`);
 export const dollars = orDash((usd) => `$${fixed(usd, usd >= 100 ? 0 : usd < 0.1 ? 4 : 2)}`);
 export const duration = orDash((s) => (s < 1 ? `${fixed(1000 * s, 0)} ms` : `${fixed(s, s < 10 ? 2 : 1)} s`));
+const scaled = (units) => orDash((giga) => {
+  const step = [1, 1e-3].findIndex((least) => giga >= 0.9995 * least);
+  return giga === 0 ? "0" : `${+(giga * (step < 0 ? 1e6 : 1e3 ** step)).toPrecision(3).replace(/(\.\d\d)\d+$/, "$1")} ${units.at(step)}`;
+});
+export const bitRate = scaled(["Gb/s", "Mb/s", "kb/s"]);
+export const bytes = scaled(["GB", "MB", "kB"]);
 export const timeOfDay = (at_s) => new Date(1000 * at_s).toLocaleTimeString("en-GB");
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 export const count = (many, thing) => `${whole(many)} ${thing}${many === 1 ? "" : "s"}`;

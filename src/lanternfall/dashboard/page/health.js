@@ -6,7 +6,7 @@ import { podsIn } from "./pools.js";
 const MAX_NAMED_DOWN = 3;
 const MIN_GOOD = 0.95;
 const MIN_SERVING = 0.9;
-const TONES = { "not answering": "bad", failing: "bad", serving: "good", answering: "good", booting: "dim", cut: "bad", carrying: "good" };
+const TONES = { "not answering": "bad", failing: "bad", serving: "good", answering: "good", booting: "dim", cut: "bad", carrying: "good", began: "bad", ended: "good" };
 
 export function drawHealth(snapshot) {
   const { regions, waiting_stores, needs_restart } = snapshot;

@@ -1,6 +1,7 @@
-// Every directed link twice: on a map, to see trouble at a glance, and in a matrix, to read it.
+// Every directed link twice: on a map, to see trouble at a glance, and in a matrix, to read it. One has its history.
 
-import { draw, duration, html, number } from "./draw.js";
+import { chart } from "./chart.js";
+import { bitRate, bytes, draw, duration, html, number } from "./draw.js";
 
 const DEGRADED_SHARE = 0.1;
 const NARROW_SHARE = 0.5; // Of its usual capacity.
@@ -17,35 +18,43 @@ function toneOf({ health, estimated_gbps, usual_gbps, reserved_gbps }) {
 }
 
 const describe = (link) =>
-  `estimated ${number(link.estimated_gbps)}, ${link.true_gbps == null ? "" : `true ${number(link.true_gbps)}, `}` +
-  `reserved ${number(link.reserved_gbps)}, ${link.used_gbps == null ? "" : `using ${number(link.used_gbps)}, `}KV cache ${number(link.cache_gbps)}` +
-  (link.backlog_s > 0 ? ` · backlog ${duration(link.backlog_s)}` : "");
+  `${link.used_gbps == null ? "" : `carrying ${bitRate(link.used_gbps)}, `}KV cache ${bitRate(link.cache_gbps)} · ` +
+  `capacity in Gb/s: estimated ${number(link.estimated_gbps)}, ${link.true_gbps == null ? "" : `true ${number(link.true_gbps)}, `}` +
+  `reserved ${number(link.reserved_gbps)}${link.backlog_s > 0 ? ` · backlog ${duration(link.backlog_s)}` : ""}`;
 
-export function drawLinks({ regions, links }, picked) {
+export function drawLinks({ regions, links, history, charted_link, is_emulated }, picked) {
   const chosen = links.find((link) => idOf(link) === picked) ?? links[0];
+  if (!chosen) return;
   draw("map", map(regions, links, chosen));
-  draw("matrix", chosen ? matrix(regions, links, chosen) : html`<p class="empty">One region has no links.</p>`);
+  draw("matrix", matrix(regions, links, chosen, is_emulated));
+  draw("link-history", html`<p><b>${charted_link}</b> <span class="dim">carried
+    ${is_emulated && `${bytes(history.carried_gb)} in this time, with`} ${history.cache_gb === 0 ? "no" : `${bytes(history.cache_gb)} of`} KV cache${!is_emulated && " in this time"}</span></p>
+    ${chart(history, [["used_gbps", "--amber", "filled"], ["cache_gbps", "--green", "filled"]], bitRate, { x: 3, y: 2 })}
+    <small>Estimated capacity</small>${chart(history, [["estimated_gbps", "--estimated", "filled"]], bitRate, { x: 3, y: 1 })}`);
   const button = (gbps, label, kind) => html`<button class="${kind}" data-gbps="${gbps}"
     data-from="${chosen.source}" data-to="${chosen.target}">${label}</button>`;
-  draw("link-actions", chosen && html`<p><b>${idOf(chosen)}</b> <span class="dim">${describe(chosen)}</span></p>
+  draw("link-actions", html`<p><b>${idOf(chosen)}</b> <span class="dim">${describe(chosen)}</span></p>
     ${button(DEGRADED_SHARE * chosen.usual_gbps, "Degrade to a tenth", "danger")}${button(0, "Cut", "danger")}
     ${button(chosen.usual_gbps, "Restore")}`);
 }
 
-function matrix(regions, links, chosen) {
+/** Only an emulator counts every byte. On real links the bold figure is therefore the KV cache's. */
+function matrix(regions, links, chosen, isEmulated) {
   const named = new Map(links.map((link) => [idOf(link), link]));
   const cell = (link) => {
-    if (!link) return html`<td>`;
-    const along = (gbps) => `${(100 * Math.min((gbps ?? 0) / link.reserved_gbps, 1)).toFixed(1)}%`;
+    if (!link) return html`<td class="none"></td>`;
+    const along = (gbps) => `${(100 * Math.min(gbps / link.reserved_gbps, 1)).toFixed(1)}%`;
+    const bar = (kind, gbps) => gbps > 0 && html`<i class="${kind}" style="width:${along(gbps)}"></i>`;
+    const capacity = ["cut", "unanswered"].includes(link.health) ? link.health : `of ${bitRate(link.estimated_gbps)}`;
     return html`<td><button class="link ${link === chosen && "picked"}" data-link="${idOf(link)}" title="${idOf(link)}: ${describe(link)}">
-      <b class="${toneOf(link)}">${["cut", "unanswered"].includes(link.health) ? link.health : number(link.estimated_gbps)}</b>
-      <small>of ${Math.round(10 * link.reserved_gbps) / 10}</small>
-      <span class="gauge reserved"><i class="estimated" style="width:${along(link.estimated_gbps)}"></i><i class="used"
-        style="width:${along(link.used_gbps ?? link.cache_gbps)}"></i>${link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span></button>`;
+      <b>${isEmulated ? bitRate(link.used_gbps) : `KV ${bitRate(link.cache_gbps)}`}</b><small class="${toneOf(link)}">${capacity}</small>
+      <span class="gauge reserved">${bar("estimated", link.estimated_gbps)}${bar("used", link.used_gbps)}${bar("cache", link.cache_gbps)}${
+        link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span>
+      ${isEmulated && html`<small class="${link.cache_gbps > 0 && "good"}">KV ${bitRate(link.cache_gbps)}</small>`}</button>`;
   };
-  return html`<table style="--columns:${regions.length + 1}">
-    <thead><tr><th>from ↓ to →${regions.map(({ name }) => html`<th>${name}`)}</thead>
-    <tbody>${regions.map((from) => html`<tr><th>${from.name}
+  return html`<table class="stacks" style="--columns:${regions.length}">
+    <thead><tr><th>${regions.map(({ name }) => html`<th>to ${name}`)}</thead>
+    <tbody>${regions.map((from) => html`<tr><th><small>from</small> ${from.name}
       ${regions.map((to) => cell(named.get(idOf({ source: from.name, target: to.name }))))}`)}</tbody></table>`;
 }
 

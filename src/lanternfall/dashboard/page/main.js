@@ -1,6 +1,6 @@
 // Polls the snapshot, keeps what the operator has picked, and turns clicks into orders.
 
-import { get, order, setKey, takeKeyFromLink, toast } from "./api.js";
+import { get, hasKey, order, setKey, takeKeyFromLink, toast } from "./api.js";
 import { chat, drawChat, markFault, send } from "./chat.js";
 import { byId, count, draw, html, number, sum, timeOfDay, whole } from "./draw.js";
 import { drawFigures } from "./figures.js";
@@ -14,10 +14,12 @@ import { drawTenants } from "./tenants.js";
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
 const STALE_S = 15;
-const LISTED_CHATS = 5;
+const KEPT_CHATS = 10;
 
-const picked = { pod: null, link: null, request: null, tenantPage: 0 };
-const chats = []; // This tab's own, which the sample of recent requests may miss.
+const picked = { pod: null, link: "", request: null, tenantPage: 0 };
+// This tab's own, which the sample of recent requests may miss.
+let chats = JSON.parse(sessionStorage.getItem("chats")) ?? [];
+const ordering = new Set(); // The orders that have not been answered yet.
 let snapshot = null;
 let isPointingAtRequests = false;
 let switchedAtMs = -Infinity; // A snapshot asked for before then must not flip the traffic switch back.
@@ -31,14 +33,14 @@ function redraw() {
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
   drawHealth(snapshot);
   drawChanges(snapshot);
-  draw("chats", chats.length > 0 && html`Your chats: ${chats.slice(-LISTED_CHATS).map(({ id, at_s }) =>
+  draw("chats", chats.length > 0 && html`Your chats: ${chats.map(({ id, at_s }) =>
     html`<button type="button" data-request="${id}">${timeOfDay(at_s)}</button>`)}`);
   document.body.classList.toggle("real-links", !snapshot.is_emulated);
   document.body.classList.toggle("real-engines", snapshot.has_real_engines);
   byId("links-card").hidden = !snapshot.links.length;
   draw("origin", regions.map(({ name }) => html`<option value="${name}">from ${name}</option>`));
   for (const fieldset of document.querySelectorAll(".keyed")) fieldset.disabled = !unlocked;
-  byId("unlock").hidden = unlocked;
+  offerUnlock(!unlocked);
   byId("quiet").hidden = Boolean(snapshot.traffic || figures.offered_per_s || figures.streams || chat.id || !unlocked);
   if (performance.now() > switchedAtMs + 3 * POLL_MS) byId("traffic").checked = snapshot.traffic;
   drawFigures(snapshot);
@@ -52,6 +54,11 @@ function redraw() {
   if (!isPointingAtRequests) drawRequests(snapshot, picked.request);
 }
 
+function offerUnlock(isLocked) {
+  byId("unlock").hidden = !isLocked;
+  byId("wrong-key").hidden = !hasKey();
+}
+
 function markStale(why, tone = "bad") {
   document.body.classList.add("stale");
   draw("health", html`<span class="pill ${tone}">● ${why}</span>`);
@@ -62,6 +69,8 @@ const query = () => String(new URLSearchParams({
   tenants: byId("tenant-filter").value.trim(),
   tenant_order: byId("tenant-order").value,
   tenant_page: picked.tenantPage,
+  link: picked.link,
+  span: byId("span").value,
 }));
 
 /** Returns the error, if there was no snapshot to be had. */
@@ -73,7 +82,7 @@ async function refreshSnapshot() {
     snapshot = answer;
   } catch (error) {
     markStale(error.status ? error.message : "No answer from the dashboard's process", error.status === 503 ? "warn" : "bad");
-    if (error.status === 401) byId("unlock").hidden = false;
+    if (error.status === 401) offerUnlock(true);
     return error;
   }
   document.body.classList.remove("stale");
@@ -107,13 +116,19 @@ function pickRequest(id) {
 }
 
 async function breakSomething(path, body, words) {
+  if (ordering.has(words)) return;
+  ordering.add(words);
   if (await order(path, body, words)) markFault(words);
+  ordering.delete(words);
 }
 
 // By the `data-` attribute of what was clicked.
 const CLICKS = {
   pod: ({ pod }) => (picked.pod = pod),
-  link: ({ link }) => (picked.link = link),
+  link({ link }) {
+    picked.link = link;
+    refreshSnapshot();
+  },
   turn({ turn }) {
     picked.tenantPage = +turn;
     byId("tenants").scrollTop = 0;
@@ -132,7 +147,8 @@ const CLICKS = {
     breakSomething("event", { event: "link", from, to, gbps: +gbps }, `${from} → ${to} set to ${number(+gbps)} Gb/s`),
 };
 
-document.addEventListener("click", ({ target }) => {
+document.addEventListener("click", ({ target, detail }) => {
+  if (detail > 1 && target.closest(".danger")) return; // A double click is one order.
   for (const [name, act] of Object.entries(CLICKS)) {
     const element = target.closest(`[data-${name}]`);
     if (element && !element.matches(":disabled")) act(element.dataset);
@@ -146,14 +162,15 @@ byId("traffic").addEventListener("change", ({ target: { checked } }) => {
 });
 
 for (const id of ["tenant-filter", "tenant-order"]) byId(id).addEventListener("input", () => CLICKS.turn({ turn: 0 }));
-byId("request-filter").addEventListener("input", refreshSnapshot);
+for (const id of ["request-filter", "span"]) byId(id).addEventListener("input", refreshSnapshot);
 byId("stop").addEventListener("click", () => chat.stop?.());
 byId("requests").addEventListener("pointerenter", () => (isPointingAtRequests = true));
 byId("requests").addEventListener("pointerleave", () => (isPointingAtRequests = false));
 
 function noteChat(id) {
   if (!id) return redraw();
-  chats.push({ id, at_s: Date.now() / 1000 });
+  chats = [...chats, { id, at_s: Date.now() / 1000 }].slice(-KEPT_CHATS);
+  sessionStorage.setItem("chats", JSON.stringify(chats));
   pickRequest(id);
 }
 

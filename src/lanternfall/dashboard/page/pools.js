@@ -38,7 +38,7 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
       <td>${number(figures.offered_per_s)}<small class="${(figures.good_fraction ?? 1) < 0.95 && "bad"}">${percent(figures.good_fraction)} good</small>
       <td>${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`;
   };
-  draw("pools", html`<table>
+  draw("pools", html`<table class="stacks">
     <thead><tr><th>Region<th class="left">Pods<th title="Pods that hold streams now, of those that serve">Decoding
       ${tiered && html`<th>Host memory`}<th>Requests/s<th>Spot, a pod-hour</thead>
     <tbody>${regions.map(row)}</tbody></table>`);
@@ -70,7 +70,7 @@ export function drawController({ controller }) {
     <span title="${actions.join("\n")}">${summarise(actions)}
       <span class="warn">${doubts.length > 0 && `Rejected inputs: ${doubts.join("; ")}`}</span>
       ${!actions.length && !doubts.length && "All inputs are accepted again"}</span>`;
-  draw("controller", html`<div class="scrolls"><table>
+  draw("controller", html`<div class="scrolls"><table class="stacks">
     <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Booting
       <th title="Work that the region has been too small for">Queue, pod·s</thead>
     <tbody>${Object.entries(regions).map(row)}</tbody></table>

@@ -6,11 +6,11 @@ const TONES = { completed: "good", failed: "bad", cancelled: "dim", unknown: "wa
 
 export function drawRequests({ requests, unlocked }, picked) {
   const row = (request) => html`<tr data-request="${request.id}" class="${request.id === picked && "picked"}">
-    <td><button>${timeOfDay(request.at_s)}</button><td class="left">${request.tenant}
+    <td><button>${timeOfDay(request.at_s)}</button><td class="left tenant" title="${request.tenant}">${request.tenant}
     <td class="left">${request.scheduler.replace(/-scheduler-.*/, "")}
     <td>${whole(request.prompt_tokens)}<td>${request.cached_tokens === null ? "unknown" : percent(request.cached_tokens / request.prompt_tokens)}
     <i class="${request.transport}" title="${request.transport}"></i>
-    <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status ?? "pick to see"}`;
+    <td class="breaks ${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status ?? "pick to see"}`;
   draw("requests", requests.length
     ? html`<table><thead><tr><th>At<th class="left">Tenant<th class="left">Region<th>Prompt<th title="The colour is its KV transport">Hit<th>Status</thead>
         <tbody>${requests.map(row)}</tbody></table>`
@@ -33,8 +33,11 @@ export function drawRequest(record) {
     <p><span class="pill ${TONES[status]}">${status}${error && `: ${error}`}</span>
       <span class="dim">${used}</span></p>
     <p class="dim">${remarks.filter(Boolean).join(" · ")}</p>
-    <h3>Timeline</h3><ol class="timeline">${timeline.map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
+    <h3>Timeline</h3><ol class="timeline">${inOrder(timeline).map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
 }
+
+/** A record lists one connection after another, but one may end after the next began. The arrival stays first. */
+const inOrder = (steps) => [...steps.slice(0, 1), ...steps.slice(1).sort((one, other) => one.at - other.at)];
 
 function detail({ event, scheduler, source_pod, decode_pod, reason }) {
   const fetched = source_pod ? `, with a prefix from ${source_pod}` : "";

@@ -9,17 +9,17 @@ const limitsOf = (tenant) => [
   ...Object.entries(tenant.model_tokens_per_min).map(([model, limit]) => `${count(limit, "token")}/min of ${model}`),
 ].filter(Boolean).join(", ") || "none";
 
-const rates = (now) => html`<td data-label="Streams">${whole(now.streams)}
-  <td data-label="Offered/s">${number(now.offered_per_s)}<small>${number(now.completed_per_s)} completed</small>
-  <td data-label="Rate-limited/s" class="${now.rate_limited_per_s > 0 && "warn"}">${number(now.rate_limited_per_s)}
-  <td data-label="Refused/s" class="${now.refused_per_s > 0 && "bad"}">${number(now.refused_per_s)}
-  <td data-label="Tokens/s">${compact(now.prompt_tokens_per_s)} in<small>${compact(now.output_tokens_per_s)} out</small>
-  <td data-label="Mean TTFT">${duration(now.mean_ttft_ms && now.mean_ttft_ms / 1000)}`;
+const rates = (now) => html`<td>${whole(now.streams)}
+  <td>${number(now.offered_per_s)}<small>${number(now.completed_per_s)} completed</small>
+  <td class="${now.rate_limited_per_s > 0 && "warn"}">${number(now.rate_limited_per_s)}
+  <td class="${now.refused_per_s > 0 && "bad"}">${number(now.refused_per_s)}
+  <td>${compact(now.prompt_tokens_per_s)} in<small>${compact(now.output_tokens_per_s)} out</small>
+  <td>${duration(now.mean_ttft_ms && now.mean_ttft_ms / 1000)}`;
 
 const row = ({ name, requests_today, tokens_today, now }) => html`<tr><td class="wraps"><span class="name">${name}</span>
   ${now && html`<small>weight ${now.weight} · limits: <span class="limits">${limitsOf(now)}</span></small>`}
-  <td data-label="Requests today"><span class="today">${whole(requests_today)}</span><small>${compact(tokens_today)} tokens</small>
-  ${now ? rates(now) : html`<td colspan="6" class="dim wide">Not among the busiest now`}`;
+  <td><span class="today">${whole(requests_today)}</span><small>${compact(tokens_today)} tokens</small>
+  ${now ? rates(now) : html`<td colspan="6" class="dim">Not among the busiest now`}`;
 
 export function drawTenants({ tenants: { rows, page, pages, first, matching, read_at_s }, unlocked, figures }) {
   const name = byId("tenant-filter").value.trim();
