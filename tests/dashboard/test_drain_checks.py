@@ -85,6 +85,8 @@ def poller_hearing(heard: dict[str, set[str]]) -> aclosing[Poller]:
     async def call(url, name, body=None, reply_type=None):
         if name == "records":
             return RecordsStatus([], False)
+        if name == "granted":
+            return {}
         if name != "glance":
             return False if name == "leaving" else SettingsStatus(0)
         regions = set(body.regions) & heard.get(url, set(views))
