@@ -621,7 +621,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A cancelled call to a far store node logged an exception](bugs/bug-a-cancelled-store-call-logs-an-exception.md)
 - [A checked resume times out while the store or a trio is away](bugs/bug-a-checked-resume-needs-every-trio.md) (**given up**)
-- [A cell whose only decode pod crawls hides the rest of its region](bugs/bug-a-crawling-cell-hides-its-neighbours.md) (**open**)
+- [A cell whose only decode pod crawls hides the rest of its region](bugs/bug-a-crawling-cell-hides-its-neighbours.md)
 - [The error for a deadline can come late](bugs/bug-a-deadlines-error-comes-late.md) (**given up**)
 - [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
 - [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up, and open for recoveries**)

@@ -1,6 +1,6 @@
 # A cell whose only decode pod crawls hides the rest of its region
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the campaign (seeds 250000512 and 250000560, at e35dca9a).
 
@@ -8,6 +8,7 @@
 
 **Cause.** The cell counts as a group by itself, though its only decode pod of that model is a thousand times too slow. Its schedulers judge idleness by that group, and show only that group to other regions.
 
-**Fix.** None has been merged, for lack of time.
+**Fix.** A crawling pod does not count as its cell's decode pod when cells are grouped, or as the holder of an adapter, unless every cell's decode pods crawl.
+A digest's stamp now covers whether a pod crawls. Other cells read a load only when its stamp changes, and would otherwise derive different groups.
 
-**Test.** The two cases of `test_a_cell_whose_only_pod_has_nearly_stopped_does_not_hide_its_neighbours_from` in `tests/scheduler/test_mass_failure.py`. They are expected to fail.
+**Test.** The two cases of `test_a_cell_whose_only_pod_has_nearly_stopped_does_not_hide_its_neighbours_from` in `tests/scheduler/test_mass_failure.py`. `test_a_cell_whose_only_decode_pod_crawls_joins_its_neighbour_and_leaves_it_again` in `tests/scheduler/test_several_cells.py` needs no seed.

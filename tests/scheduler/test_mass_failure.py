@@ -378,6 +378,5 @@ def test_a_recovery_is_not_planned_on_a_crawling_pod_for_the_sake_of_its_cache()
 @pytest.mark.parametrize(
     "seed", [250_000_560, 250_000_512], ids=["deferred work", "another region's streams"]
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That cell is a group by itself.")
 def test_a_cell_whose_only_pod_has_nearly_stopped_does_not_hide_its_neighbours_from(seed):
     assert run_seed(seed).breaches == []

@@ -281,3 +281,13 @@ def test_a_scheduler_that_is_cut_off_from_another_cells_schedulers_still_uses_it
 
 def test_it_also_serves_a_model_whose_only_pod_starts_in_that_cell_later():
     assert run_seed(200_002_899).breaches == []
+
+
+def test_a_cell_whose_only_decode_pod_crawls_joins_its_neighbour_and_leaves_it_again():
+    rig = Rig(decode=2, schedulers=4, cell_pods=1, **SERVER)
+    (slow,) = [pod for host, pod in rig.world.pods() if host.me.cell == 0]
+    slow.prefills.measure_slowdown = lambda: None
+    for slowdown, group_pods in ((1000.0, 2), (1.0, 1)):
+        slow.prefills.slowdown = slowdown
+        rig.run_for(2)
+        assert [len(node.pool.cluster_state.local.pods) for node in rig.schedulers()] == [group_pods] * 4

@@ -276,7 +276,9 @@ class DigestPublisher:
             number=self._number,
             cell=self._io.me.cell,
             pods=[pod.name for pod in pods],
-            stamps=[_stamp(load, self._number) for load in loads],
+            stamps=[
+                _stamp(load, pod.is_crawling, self._number) for pod, load in zip(pods, loads, strict=True)
+            ],
             loads=[
                 pack_load(load, pod.current_role.value, now_s - pod.heard_s)
                 for pod, load in zip(pods, loads, strict=True)
@@ -304,9 +306,9 @@ def _rooms(pods: list[PodState]) -> dict[str, Room]:
     }
 
 
-def _stamp(load: Load, number: int) -> int:
+def _stamp(load: Load, is_crawling: bool, number: int) -> int:
     """Covers what a follower must know at once. An ejected pod is news each time, until its streams have left."""
     served = load.model and (load.model.identity.id, load.model.identity.rank, *load.model.adapters)
-    state = load.open, load.decodes, load.is_waking, load.fault, load.window_tokens
+    state = load.open, load.decodes, load.is_waking, load.fault, load.window_tokens, is_crawling
     news = msgspec.msgpack.encode((load.incarnation, load.model_name, state, served, load.ejected and number))
     return int.from_bytes(blake2b(news, digest_size=8).digest()) >> 1  # `hash` differs between processes.

@@ -21,9 +21,15 @@ _MIN_DRAWN = 6
 _DRAWN_DECODERS = 3
 
 
+def _keeps_decoding(pod: PodState) -> bool:
+    return pod.load.decodes and not pod.is_crawling
+
+
 def groups_of(cells: dict[int, list[PodState]], min_pods: int) -> list[list[int]]:
     """Joins cells, in order, until each group has enough pods and one that decodes. Each cell must have a pod."""
-    decoding = {number for number, pods in cells.items() if any(pod.load.decodes for pod in pods)}
+    decoding = {number for number, pods in cells.items() if any(map(_keeps_decoding, pods))} or {
+        number for number, pods in cells.items() if any(pod.load.decodes for pod in pods)
+    }
     groups: list[list[int]] = []
     group: list[int] = []
     size = 0
@@ -85,7 +91,7 @@ class WorkingSet:
         found: list[PodState] = []
         served = state.models.named.get(model)
         for adapter in served.adapters if served else ():
-            if not any(pod.load.decodes and adapter in pod.adapters for pod in own):
+            if not any(adapter in pod.adapters and _keeps_decoding(pod) for pod in own):
                 pods = (
                     pod
                     for pod in state.decoders_with(adapter)
