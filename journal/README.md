@@ -882,7 +882,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The resume of a removed model's stream never ended](bugs/bug-resume-of-a-removed-model-never-ends.md)
 - [A resume kept returning to a cut-off region that lacked its model](bugs/bug-resume-returns-to-a-region-without-its-model.md) (**given up for a client with only a balancer's URL**)
 - [A resume waited behind requests that had not been accepted](bugs/bug-resume-starves-behind-requests-for-a-cold-model.md)
-- [A resume stays on a crawling prefill pod until its deadline](bugs/bug-resume-stays-on-a-crawling-prefill-pod.md) (**open**)
+- [A resume stays on a crawling prefill pod until its deadline](bugs/bug-resume-stays-on-a-crawling-prefill-pod.md)
 - [A request whose resume had failed stayed unknown](bugs/bug-resumed-and-failed-request-stays-unknown.md)
 - [A reply that was resumed before its first token lost its cache hit](bugs/bug-resumed-reply-loses-its-cache-hit.md)
 - [A removed model's files were needed for ever](bugs/bug-retired-models-files-block-roll.md)

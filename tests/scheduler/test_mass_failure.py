@@ -344,13 +344,11 @@ def test_nor_by_one_whose_reply_is_of_unknown_length():
     assert short.outcome == "length"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its prefill stays on a pod that crawls.")
 def test_a_resume_leaves_a_prefill_pod_that_has_nearly_stopped():
     assert run_seed(241_011_225).breaches == []
 
 
 @pytest.mark.parametrize("fault", [Slow(factor=1000, for_s=99), Pause(for_s=99)], ids=["crawls", "freezes"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its first attempt holds the memory.")
 def test_a_recovery_is_not_kept_from_its_decode_pod_by_its_own_attempt_whose_prefill_pod(fault):
     rig = Rig(decode=1, prefill=1, memory_bytes=memory_of(40), **SLOW_SERVER)
     client = resume(rig, 3500, deadline_s=30)
@@ -361,7 +359,6 @@ def test_a_recovery_is_not_kept_from_its_decode_pod_by_its_own_attempt_whose_pre
     assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No other pod is considered.")
 def test_a_recovery_is_not_planned_on_a_crawling_pod_for_the_sake_of_its_cache():
     rig, prefix = Rig(decode=1, prefill=1, engine="server", lanes=1), text(3456)
     slow = decoding(rig, with_prefix(prefix, 1), 1).placements[0].prefill_pod

@@ -36,6 +36,7 @@ from lanternfall.protocol.serving import (
     CacheHit,
     Claimed,
     Declined,
+    DeclineReason,
     Granted,
     Listening,
     Migrate,
@@ -332,7 +333,15 @@ class Scheduler(Node):
             self.dispatcher.note_engine_died(stream, declined.pod)
         if (stream := self.sequencer.find(declined.attempt)) and stream.hedge:
             self.hedging.on_declined(stream, stream.hedge, declined)
+        is_on_offer = stream and stream.pending and stream.pending.attempt == declined.attempt
         self.dispatcher.on_declined(sender, declined)
+        if (
+            stream
+            and is_on_offer
+            and declined.decline_reason is DeclineReason.MEMORY
+            and self.sequencer.holds(stream)
+        ):
+            self.hedging.on_no_memory(stream, declined.pod)
 
     def _on_migrate(self, sender: str, migrate: Migrate) -> None:
         if self._shared.rules_of(sender).attempts_may_differ:

@@ -4,7 +4,6 @@ It also keeps a region of servers in order: streams stay packed in the decode po
 outside it. A stream that has lost its pod need respect neither, and goes to the `RecoveryPlanner`.
 """
 
-from dataclasses import replace
 from operator import attrgetter
 from random import Random
 
@@ -33,12 +32,7 @@ class JointPlanner(PlanSearch):
     def plan(self, routing: RoutingRequest) -> Plan | None:
         if routing.urgency is Urgency.RECOVERY:
             return self.recovery_planner.plan(routing)
-        overlap = OverlapScores(self.cluster_state, routing.hashes)
-        if (spared := self._spared(routing, overlap)) and (
-            plan := self._plan(replace(routing, avoid=routing.avoid | spared), overlap)
-        ):
-            return plan
-        return self._plan(routing, overlap)
+        return super().plan(routing)
 
     def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
         """Pods whose tight deadlines new work would break. They are left alone if that costs it no cache hit."""

@@ -51,6 +51,12 @@ class RecoveryPlanner(PlanSearch):
         super().__init__(cluster_state, rng)
         self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
 
+    def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
+        """A pod that has nearly stopped may hold the context or look idle, and the search would end at it."""
+        return {
+            pod.name for pod in (*overlap.blocks, *self.cluster_state.local.light_pods) if pod.is_crawling
+        }
+
     def _pods_everywhere(self, routing: RoutingRequest) -> list[PodState]:
         """Another cell's decode pool too, which is in no list of prefill pods."""
         line = self.cluster_state.local.next_decoders

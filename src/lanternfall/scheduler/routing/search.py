@@ -11,6 +11,7 @@ The winner becomes a `Plan`, which records why it won and what lost. Two planner
 """
 
 from bisect import bisect
+from dataclasses import replace
 from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
@@ -42,7 +43,16 @@ class PlanSearch(Planner):
         self.pricing = self.pricing_kind(cluster_state, self.weights)
 
     def plan(self, routing: RoutingRequest) -> Plan | None:
-        return self._plan(routing, OverlapScores(self.cluster_state, routing.hashes))
+        overlap = OverlapScores(self.cluster_state, routing.hashes)
+        if (spared := self._spared(routing, overlap)) and (
+            plan := self._plan(replace(routing, avoid=routing.avoid | spared), overlap)
+        ):
+            return plan
+        return self._plan(routing, overlap)
+
+    def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
+        """The pods to use only if there is no plan without them."""
+        raise NotImplementedError
 
     def _rank(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> str:
         """Sorts the options best first, and says why the first won."""
@@ -212,10 +222,9 @@ class PlanSearch(Planner):
         A large pool always has some servers that only just seem to have room, and have none by now. A long context
         would use up its offers on those, so after each decline the next server must have room for one more of it.
         """
-        known = self.cluster_state.pods
-        declines = sum(
-            [name in known and known[name].current_role is CurrentRole.DECODE for name in routing.avoid]
-        )
+        known, declines = self.cluster_state.pods, 0
+        for name in routing.avoid:
+            declines += name in known and known[name].current_role is CurrentRole.DECODE
 
         def fits(pod: PodState) -> bool:
             return pod.has_room(routing.context_tokens * (1 + declines)) and self._decodes(routing, pod)

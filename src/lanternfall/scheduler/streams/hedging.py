@@ -33,9 +33,9 @@ class Hedging:
     stream, and the other is cancelled. If the pod wakes first, the only loss is the work that the second attempt
     had done. The client's record names the second attempt's pods only if they win.
 
-    That is the only way in which a suspicion ends an attempt: the first is given up once a successor has
-    delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
-    pods that are merely slow always get long enough in the end.
+    So the first is given up only once a successor has delivered, or it is known to be gone, or it has made no token
+    and holds the memory that a successor needs. A successor is replaced only after a timeout that doubles each
+    time, so pods that are merely slow always get long enough in the end.
 
     A recovery with a near deadline, or a very long wait, is raced too while it is in a queue, as soon as
     another pod would be much quicker. It was placed in the worst moment, and since then pods may have returned, or
@@ -154,6 +154,19 @@ class Hedging:
                 self._lifecycle.drop_hedge(stream, hedge)
             else:
                 self._lifecycle.return_to_hedge(stream, hedge)
+
+    def on_no_memory(self, stream: Stream, decode_pod: str) -> None:
+        """Gives up a first attempt that keeps its successor out of that pod, while it waits for a stopped one."""
+        first, pods = stream.hedge or stream, stream.pool.cluster_state.pods
+        if first.pods[:1] != (decode_pod,) or self._sequencer.position(stream) > first.context_made:
+            return
+        for name in first.pods[1:]:
+            if name not in pods or not pods[name].up or pods[name].is_crawling:
+                if stream.hedge:
+                    self._lifecycle.drop_hedge(stream, stream.hedge)
+                else:
+                    self._dispatcher.fail_over(stream, name)
+                return
 
     def on_pod_gone(self, name: str) -> None:
         for stream in list(self._sequencer.by_request.values()):
