@@ -49,11 +49,17 @@ test-quick: lint
 peers: setup .peers/routers .peers/dynamo
 	$(BIN)/lanternfall peers
 
-test-real: setup .peers/vllm .peers/aiperf .peers/guidellm
+test-real: setup .tools/vllm-plugin .peers/vllm .peers/aiperf .peers/guidellm
 	$(BIN)/pytest -q -s tests/real
 
-test-kubernetes: setup .peers/vllm .peers/kubernetes
+test-kubernetes: setup .tools/vllm-plugin .peers/vllm .peers/kubernetes
 	$(BIN)/pytest -q -s tests/kubernetes
+
+# An overlay for PYTHONPATH, so that one vLLM serves for tests with the plugin and without.
+.tools/vllm-plugin: plugin/pyproject.toml $(shell find plugin/lanternfall_vllm -name '*.py') | $(UV)
+	rm -rf $@ plugin/build
+	$(UV) pip install --quiet --python .tools/bin/python --reinstall --target $@ ./plugin
+	rm -rf plugin/build
 
 .peers/kubernetes:
 	micromamba create --quiet -y -p $(CURDIR)/$@ -c conda-forge kubernetes-server kubernetes-client kubernetes-helm etcd

@@ -5,9 +5,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from lanternfall.config.errors import InputError
 from lanternfall_lab.studies.peers.processes import HOST, await_reply, free_port, program, running
 
 MODEL_NAME, WINDOW_TOKENS = "tiny", 8192
+PLUGIN = Path(".tools/vllm-plugin")
 CONNECTOR = "--kv-transfer-config=" + json.dumps(
     {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
 )
@@ -35,9 +37,20 @@ def vllm_command(tools: Path, model: Path) -> list[str]:
 
 @contextmanager
 def vllm_servers(
-    tools: Path, model: Path, log: Path, *flags_of_each: list[str], cores: Sequence[int] = (), **settings: str
+    tools: Path,
+    model: Path,
+    log: Path,
+    *flags_of_each: list[str],
+    cores: Sequence[int] = (),
+    with_plugin: Sequence[object] = (),
+    **settings: str,
 ) -> Iterator[dict[str, int]]:
-    """Yields each one's URL and process id. With `cores`, each is kept to one of them."""
+    """Yields each one's URL and process id. With `cores`, each is kept to one of them.
+
+    Those whose numbers are in `with_plugin` have `lanternfall-vllm`, and the rest are stock.
+    """
+    if with_plugin and not PLUGIN.exists():
+        raise InputError(f"{PLUGIN} is missing; `make {PLUGIN}` installs it")
     command, site = vllm_command(tools, model), log.parent / "site"
     site.mkdir(exist_ok=True)
     (site / "sitecustomize.py").write_text(_STAY_ON_OWN_CORES)
@@ -48,6 +61,7 @@ def vllm_servers(
         for number, flags in enumerate(flags_of_each):
             port, pinning = free_port(), ["taskset", "-c", str(cores[number])] if cores else []
             env = SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port()), "PYTHONPATH": str(site)}
+            env["PYTHONPATH"] += f":{PLUGIN.absolute()}" * (number in with_plugin)
             has_several_servers = any(flag.startswith("--api-server-count") for flag in flags)
             launcher = (
                 [program(tools, "vllm", "vllm"), "serve", str(model)] if has_several_servers else command[:4]
