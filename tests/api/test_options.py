@@ -111,4 +111,4 @@ async def test_a_limit_on_where_content_goes_is_refused_alike_on_every_route(sit
     assert (refused.status_code, site.core.last) == (400, None)
     assert refused.json()["error"]["param"] == name
     assert (await site.open(body | {name: wide}, path=path)).response.status_code == 200
-    assert not read_options({"prompt": "Hi", name: wide}, 100, has_real_engines=True).needs_relay
+    assert not read_options({"prompt": "Hi", name: wide}, 100, samples=True).needs_relay

@@ -19,8 +19,8 @@ FLAGS = [
 LETTERS, BUDGET = 300, 30
 NOTE = f"[a-z ]{{{LETTERS}}}"
 A_CALL = r'<tool_call>\n\{"name": "weather", "arguments": \{"note": "' + NOTE + r'"\}\}\n</tool_call>'
-SCHEMA = {"type": "object", "properties": {"note": {"type": "string", "pattern": f"^{NOTE}$"}}}
-SCHEMA |= {"required": ["note"], "additionalProperties": False}
+CITIES, STOPS = ["Oslo", "東京", "Lima"], 30
+SCHEMA = {"type": "array", "items": {"enum": CITIES}, "minItems": STOPS, "maxItems": STOPS}
 JSON = {"response_format": {"type": "json_schema", "json_schema": {"name": "report", "schema": SCHEMA}}}
 THINKS = {"chat_template_kwargs": {"enable_thinking": True}}
 LONG = {"max_tokens": 100, "ignore_eos": True}
@@ -28,7 +28,7 @@ KINDS = {
     "tools": {"tools": TOOLS[:1], "structured_outputs": {"regex": A_CALL + r"\n" + A_CALL}},
     "schema": JSON,
     "reasoning": JSON | THINKS | {"thinking_token_budget": BUDGET},
-    "hidden reasoning": JSON | THINKS | {"include_reasoning": False},
+    "hidden reasoning": JSON | {"include_reasoning": False},
     "penalties": LONG | {"presence_penalty": 1, "frequency_penalty": -1.5, "repetition_penalty": 1.3},
     "logprobs": LONG | {"logprobs": True, "top_logprobs": 2},
 }
@@ -58,10 +58,9 @@ def check_valid(kind: str, reply: dict[str, Any]) -> None:
         return
     if kind == "tools":
         assert [(reply[f"call {n} name"], reply[f"call {n} ids"]) for n in (0, 1)] == [("weather", 1)] * 2
-        texts = [reply[f"call {n} arguments"] for n in (0, 1)]
+        assert all(re.fullmatch(NOTE, json.loads(reply[f"call {n} arguments"])["note"]) for n in (0, 1))
     else:
-        texts = [reply["content"]] if "content" in reply or kind != "hidden reasoning" else []
-    assert all(re.fullmatch(NOTE, json.loads(text)["note"]) for text in texts)
+        assert [city in CITIES for city in json.loads(reply["content"])] == [True] * STOPS
     assert reply["finish_reason"] == ("tool_calls" if kind == "tools" else "stop")
     if kind == "reasoning":
         assert reply["reasoning"] and reply["token_ids"].index(END_OF_THOUGHT) <= BUDGET

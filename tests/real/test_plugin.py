@@ -111,7 +111,7 @@ BAD = {
     "beyond the window": ({"max_tokens": None}, {DELIVERED: [9] * WINDOW_TOKENS}),
     "after EOS": ({}, {DELIVERED: [9, 1, 9]}),
     "after a stop string": ({"stop": ["e"]}, {DELIVERED: prompt_of(0, 19)}),
-    "against the grammar": ({"structured_outputs": {"regex": "[0-9]{30}"}}, {DELIVERED: prompt_of(0, 5)}),
+    "against the grammar": (chat("schema", 0), {DELIVERED: prompt_of(0, 5)}),
     "several choices": ({"n": 2}, {DELIVERED: [9]}),
     "the prompt's logprobs": ({"echo": True, "logprobs": 1}, {DELIVERED: [9]}),
     "a hand-off": ({"kv_transfer_params": {"do_remote_decode": True}}, {DELIVERED: [9]}),

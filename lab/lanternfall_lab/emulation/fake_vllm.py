@@ -21,6 +21,7 @@ from zlib import crc32
 
 from aiohttp import web
 
+from lanternfall_lab.emulation import fake_plugin
 from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
@@ -50,6 +51,7 @@ def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
         token = 1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000
         is_eos = context[:2] == [_EOS_AT, len(context)] and len(tokens) >= body.get("min_tokens", 0)
         tokens.append(EOS if is_eos else token + SPARE_TOKENS * (context[0] == SAYS_SPARE_TOKENS))
+        tokens[-1:] = body.get("delivered", ())[len(tokens) - 1 : len(tokens)] or tokens[-1:]
         context.append(tokens[-1])
     return tokens
 
@@ -102,7 +104,10 @@ def choice_for(
         ending = "tool_calls"
     choice = {"index": 0, "token_ids": tokens[start:end], "finish_reason": ending, "stop_reason": cause}
     if "messages" not in body:
-        logprobs = {"tokens": words[start:end]} if "logprobs" in body else None
+        made_up = len(body.get("delivered", ())[start:end])
+        logprobs = (
+            {"tokens": ["made up"] * made_up + words[start + made_up : end]} if "logprobs" in body else None
+        )
         return choice | {"text": "".join(words[start:end]), "logprobs": logprobs}
     calls: dict[int, Any] = {}
     for position in range(max(start, 5), end):
@@ -193,6 +198,9 @@ class FakeVllm:
             False  # As with Mamba layers, it splits and caches at a prompt's last block boundary.
         )
         self.block_tokens = BLOCK_TOKENS
+        self.has_plugin, self.follows_seeds = False, True  # The second is about replies that it continues.
+        self.replay_token_s = 0.0  # What its parsers take for each delivered token.
+        self.version = ""  # As it shows it.
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
         self.times_calls = False  # Its metrics show how long it has spent on each method.
@@ -256,6 +264,8 @@ class FakeVllm:
             return web.Response(status=503)
         if http.path == "/v1/load_lora_adapter":
             return web.Response(status=405 if self.reloads_adapters else 404)
+        if http.path == "/version":
+            return web.json_response({"version": self.version}, status=200 if self.version else 404)
         if http.path == "/collective_rpc":
             return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
@@ -369,6 +379,9 @@ class FakeVllm:
         if body["model"] == "adapter" and not self.has_adapter:
             self.calls.append(body)
             return web.json_response(_error("The model does not exist.", code=404), status=404)
+        body |= fake_plugin.fields_in(body) if self.has_plugin else {}
+        if fake_plugin.is_a_trial(body):
+            return web.json_response(fake_plugin.answer_to_trial(body, follows_seeds=self.follows_seeds))
         if "logit_bias" in body and body.get("max_tokens") == 1:
             forced = [int(token) for token in body["logit_bias"]]
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
@@ -434,7 +447,9 @@ class FakeVllm:
             return await self._run(http, body)
 
     async def _run(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
-        prompt, is_probe = body["prompt"], body["prompt"] == [0]
+        prompt, is_probe = body["prompt"] + body.get("delivered", []), body["prompt"] == [0]
+        if "delivered" in body and "prompt_tokens" in body.get("kv_transfer_params", {}):
+            return web.json_response(_error("A continuation cannot be used with a hand-off."), status=400)
         await self._fetch(body)
         ends = range(self.block_tokens, len(prompt), self.block_tokens)
         rank = int(http.headers.get(_RANK, next(self._turns) % self.ranks))
@@ -447,6 +462,7 @@ class FakeVllm:
             async with self._lane:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
+        is_seeded &= not self.has_plugin
         is_split = step_tokens > self.step_tokens or (self.is_hybrid and cached_tokens < max(ends, default=0))
         self.is_dead |= (is_seeded and is_split) or prompt == self.dies_of
         if (
@@ -458,6 +474,7 @@ class FakeVllm:
         if body.get("top_p") == 0:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
         self._cached |= {(rank, *prompt[:end]) for end in (ends[-1:] if self.is_hybrid else ends)}
+        cached_tokens *= "delivered" not in body
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
             try:
@@ -552,11 +569,11 @@ class FakeVllm:
             if "messages" in body:
                 opening = {"index": 0, "delta": {"role": "assistant", "content": ""}}
                 await send({"choices": [opening], "prompt_token_ids": body["prompt"]})
-            step = self.event_tokens
+            step, replayed = 1 if body.get("by_token") else self.event_tokens, len(body.get("delivered", ()))
             for start in range(0, len(tokens), step):
                 count = min(start + step, len(tokens))
-                await self._take_time(self.token_s)
-                self.made_tokens += count - start
+                await self._take_time(self.token_s if count > replayed else self.replay_token_s)
+                self.made_tokens += max(count - max(start, replayed), 0)
                 self._cache_reply(int(http.headers.get(_RANK, 0)), body["prompt"], tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
@@ -565,7 +582,7 @@ class FakeVllm:
                 await send(
                     {"choices": [choice]} | ({"usage": {"completion_tokens": count}} if is_counted else {})
                 )
-                if count == self.breaks_after and http.transport:
+                if count == self.breaks_after and count > replayed and http.transport:
                     self.breaks_after, self.is_dead = None, self.is_dead or self.dies_as_it_breaks
                     if not self.breaks_with:
                         http.transport.close()

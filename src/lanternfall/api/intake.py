@@ -25,7 +25,7 @@ from lanternfall.api.options.engines import (
     sampling_for,
     seed_from,
 )
-from lanternfall.api.options.fields import RequestOptions, read_options
+from lanternfall.api.options.fields import ON_ENGINE_LOSS, RequestOptions, read_options
 from lanternfall.api.prompt.building import (
     messages_of,
     one_prompt,
@@ -255,7 +255,7 @@ class Preprocessor:
         tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
         terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
         renders = model.spec.abilities.renders_chats
-        terms = terms_of(relays := renders and self._models.engines_spell_otherwise(model, chat))
+        terms = terms_of(relays := renders and self._models.needs_engines_text(model, options, chat))
         if resumed and renders and not self._is_signed_over(terms, http, account):
             terms = terms_of(not relays)  # Its first scheduler may have heard more of the engines, or less.
         prompt_tokens = len(tokens) // TOKEN_BYTES
@@ -314,6 +314,7 @@ class Preprocessor:
             has_stops=bool(options.stops) and not terms.passthrough,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
+            continues_on_loss=options.given.get(ON_ENGINE_LOSS, account.tenant.on_engine_loss) == "continue",
             has_default_deadline=has_default_deadline,
             may_defer=may_defer(http),
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),

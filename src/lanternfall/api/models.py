@@ -189,9 +189,12 @@ class ModelDirectory:
     def window_tokens(self, model: ApiModel) -> int:
         return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
 
-    def engines_spell_otherwise(self, model: ApiModel, chat: bool) -> bool:
-        """Whether its engines are known to make other text of some tokens than the fleet's tokenizer does."""
-        if not (served := self._served(model.spec.name)):
+    def needs_engines_text(self, model: ApiModel, options: RequestOptions, chat: bool) -> bool:
+        """Whether its engines may act on an unknown field, or are known to spell otherwise than our tokenizer."""
+        served = self._served(model.spec.name)
+        if options.has_unknown_fields and not (served and served.ignores_other_fields):
+            return True
+        if not served:
             return False
         has_other_tokens = served.added_tokens not in (0, model.tokenizer.added_tokens_checksum)
         return has_other_tokens or (chat and served.parses_every_chat)

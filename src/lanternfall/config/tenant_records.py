@@ -19,6 +19,7 @@ NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
 MODEL_LIMIT = "model_tokens_per_min."
 SETTINGS = (
     *("weight", "cache_domain", "max_requests_per_s", "max_streams", "max_tokens_per_min"),
+    "on_engine_loss",
     *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
 )
 

@@ -7,7 +7,7 @@ before it. Keys tell the holders of a name apart.
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from hashlib import sha256
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from lanternfall.config.fields import Name
 from lanternfall.config.objectives import TenantObjectives
 
 KeyDigest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+OnEngineLoss = Literal["repeat", "continue"]
 _KEPT_KEYS = 16  # Of those that a tenant had before its last ones.
 _TokensPerMinute = Annotated[int, Meta(ge=1, le=10**15)]
 
@@ -43,6 +44,10 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     max_streams: Count | None = None  # At each scheduler.
     max_tokens_per_min: _TokensPerMinute | None = None  # Prompts and replies, over the whole fleet.
     model_tokens_per_min: dict[str, _TokensPerMinute | None] | None = None  # The same, for each model named.
+    # `continue`. Gain: in half precision, greedy and seeded replies outlive their engine. Why off: the reply may
+    # then differ from an undisturbed one. Turn on: unless callers compare replies.
+    # See journal/continuing-a-reply.md.
+    on_engine_loss: OnEngineLoss | None = None  # For requests that do not say. By default `repeat`.
     objectives: TenantObjectives = TenantObjectives()
     generation: Count = 1  # Which holder of its name it is. A publication sets this, and no file does.
 

@@ -82,6 +82,7 @@ class PodSnapshot(Struct, frozen=True):
     slowdown: float | None = None  # Its engine's measured time over its profile's.
     model: str | None = None
     is_unproven: bool = False
+    abilities: tuple[str, ...] | None = None  # Those of its real engine, beyond a stock one's.
 
 
 class RegionSnapshot(Struct, frozen=True):
@@ -323,6 +324,7 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
         slowdown=round(heard.slowdown, 2),
         model=heard.model,
         is_unproven=heard.is_unproven,
+        abilities=heard.abilities,
     )
 
 

@@ -44,6 +44,9 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         console.print(
             f"Unproven, since the engine's files or flags cannot be read: {in_runs(unproven)}", style="yellow"
         )
+    for abilities in sorted({pod.abilities for pod in pods if pod.abilities is not None}):
+        kind = f"Engines with the plugin ({', '.join(abilities)})" if abilities else "Stock engines"
+        console.print(f"{kind}: {in_runs([pod.name for pod in pods if pod.abilities == abilities])}")
     if slow := [pod.name for pod in pods if pod.state == "slow"]:
         worst = max(pod.slowdown or 0 for pod in pods)
         console.print(

@@ -130,6 +130,10 @@ class Engine(ABC, Generic[S]):
         """What a real engine serves, once it has shown that."""
         return None
 
+    def restored(self, offer: Offer) -> Offer:
+        """Puts the delivered tokens into the context, if it can restore that reply: see `protocol.restoring`."""
+        return offer
+
     # Memory.
 
     @abstractmethod

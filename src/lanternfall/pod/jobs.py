@@ -116,6 +116,8 @@ class Jobs:
         if offer.urgency >= Urgency.NEW and self._pod.is_starved:
             self._io.send(downstream, Declined(offer.attempt, self._io.me.name, DeclineReason.CPU))
             return
+        if offer.reply and offer.reply.restore_seed is not None:
+            offer = self._engine.restored(offer)
         job = self._open(downstream, offer)
         if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
             self._close(job)
@@ -164,6 +166,7 @@ class Jobs:
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
+        answer.restores = bool(offer.reply and offer.reply.is_restored)
         answer.estimated = not self._engine.capabilities.knows_hits
         expires_s = now_s + offer.timeout_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
         subscribers = self._pod.kv_publisher.subscribers_for(self._pod.region_of(offer.scheduler))

@@ -1,5 +1,7 @@
 """Which model a pod serves, in the few bytes that each of its reports can spare."""
 
+from enum import IntFlag
+
 from msgspec import Struct
 
 from lanternfall.protocol.sampling import SamplingDefaults
@@ -11,6 +13,12 @@ class Identity(Struct, frozen=True, array_like=True, gc=False):
     id: int
     # If pods give one model different identities, as after the store was lost, the highest is the fleet's.
     rank: tuple[int, int, int]
+
+
+class EngineAbility(IntFlag):
+    """What `lanternfall-vllm` adds to an engine. It is sent as a plain number, so that a release can add more."""
+
+    CONTINUES = 1  # It takes delivered tokens as a reply's own output: see `restoring`.
 
 
 class ServedModel(Struct, frozen=True, array_like=True, gc=False):
@@ -25,6 +33,12 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     server: int = 0  # Names one start of the engine's server, which data-parallel ranks share. 0 if unknown.
     added_tokens: int = 0  # The `added_tokens_checksum` of the engine's tokenizer.
     parses_every_chat: bool = False  # Its tool parser is known to read even a chat with no tools.
+    abilities: int = 0  # Each `EngineAbility` that its pod has seen work.
+    ignores_other_fields: bool = False  # It is known to read no field of a request that we do not list.
+
+    @property
+    def ability_names(self) -> tuple[str, ...]:
+        return tuple([str(each.name).lower() for each in EngineAbility if each & self.abilities])
 
     def id_with(self, adapter: str) -> int:
         """Returns the identity of replies that are made with that adapter, or with none. 0 if it is unknown."""

@@ -142,6 +142,7 @@ class Request:
     names_a_sample: bool = (
         True  # Whether its client chose the seed. If not, any fair sample is a right reply.
     )
+    continues_on_loss: bool = False  # Its caller chose that, even if it is greedy or has a seed.
     may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
     model: str = ""  # A key of `Fleet.model_named`.
     # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.

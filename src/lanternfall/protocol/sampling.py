@@ -42,21 +42,25 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     def is_whole(self) -> bool:
         return self.passthrough is not None and self.passthrough.is_whole
 
+    @property
+    def may_have_logprobs(self) -> bool:
+        return self.passthrough is not None and b'"logprobs"' in self.passthrough.fields
+
+    def is_random(self, defaults: "SamplingDefaults | None") -> bool:
+        """Whether each token is known to be drawn at random, so that only a seed could name one reply."""
+        settings = [self._setting(name, defaults) for name in ("temperature", "top_p", "top_k", "min_p")]
+        temperature, top_p, top_k, min_p = settings
+        return (
+            None not in settings and top_k != 1 and bool(min(temperature, top_p, 1 - min_p) > _NEARLY_GREEDY)
+        )
+
     def is_plain(self, defaults: "SamplingDefaults | None") -> bool:
-        """Whether each token is known to be drawn at random from its context alone, wherever the prompt ended."""
-        settings: list[Any] = [
-            self._setting(name, defaults)
-            for name in ("temperature", "top_p", "top_k", "min_p", "presence_penalty", "frequency_penalty")
-        ]
-        temperature, top_p, top_k, min_p, presence, frequency = settings
-        if self.passthrough or None in settings or presence or frequency:
-            return False
-        return top_k != 1 and bool(min(temperature, top_p, 1 - min_p) > _NEARLY_GREEDY)
+        """Whether each token is known to depend on its context alone, wherever the prompt ended."""
+        names = ("presence_penalty", "frequency_penalty")
+        return not self.passthrough and all(self._setting(name, defaults) == 0 for name in names)
 
     def is_plainly_greedy(self, defaults: "SamplingDefaults | None") -> bool:
-        """Whether each token is known to be the likeliest after its context, wherever the prompt ended."""
-        names = ("temperature", "presence_penalty", "frequency_penalty")
-        return not self.passthrough and all(self._setting(name, defaults) == 0 for name in names)
+        return self.is_plain(defaults) and bool(self._setting("temperature", defaults) == 0)
 
     def _setting(self, name: str, defaults: "SamplingDefaults | None") -> Any:
         own = getattr(self, name)

@@ -74,7 +74,7 @@ class Mobility(IntEnum):
 
     NOWHERE = 0  # Its engine has state that cannot leave: of a seed, a grammar, a parser or a penalty.
     AT_BLOCKS = 1  # It is greedy, so it needs its own KV cache, of which only whole blocks can leave.
-    AT_ANY_TOKEN = 2  # It is plain sampling with no seed.
+    AT_ANY_TOKEN = 2  # It may be continued from its last token.
 
 
 class Hop(Struct, frozen=True, array_like=True, gc=False):
@@ -104,7 +104,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     slo_in_s: Seconds | None = None
     # For a resume on a real engine: how many tokens its client has, their digest, and the digest's key.
     resumed: tuple[TokenCount, int, int] | None = None
-    continues: bool = False  # A real engine is to take `so_far` as the end of the prompt.
+    continues: bool = False  # For a real engine, all of `so_far` ends the context.
     known_tokens: TokenCount = 0  # Its request says that it will be at least this long.
     expected_tokens: TokenCount = 0  # How long its tenant's recent replies have been.
     give_up_in_s: Seconds | None = None  # When its scheduler will end it, a little before its deadline.
@@ -119,6 +119,11 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     names_a_sample: bool = True
     has_stops: bool = False
     leaves_room: bool = False  # Its tenant may not have the last part of the pod.
+    restore_seed: int | None = None  # With this, an engine that is able may restore it: see `restoring`.
+
+    @property
+    def is_restored(self) -> bool:
+        return self.continues and self.restore_seed is not None
 
     @property
     def names(self) -> list[AttemptName]:
@@ -174,6 +179,7 @@ class Granted(Message, tag="Granted"):
     awaits_prefix: bool = (
         False  # Another job is computing some of `cached_tokens`, so a correction will follow.
     )
+    restores: bool = False  # The reply goes on from its delivered tokens, as `Reply.restore_seed` allowed.
 
 
 class Declined(Message, tag="Declined"):

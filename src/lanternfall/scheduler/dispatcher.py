@@ -78,6 +78,9 @@ class Dispatcher:
             return
         if stream.silent_until:
             self._sequencer.restore(stream)
+            goes_on = not stream.hedge and stream.rules.continues_at_once(stream)
+            if goes_on and not self._take_clients_tokens(stream):
+                return
         if not stream.hedge and self.fails_for_its_size(stream):
             return
         if urgency is Urgency.RECOVERY and request.resume and not stream.running.was_granted:
@@ -266,12 +269,16 @@ class Dispatcher:
             return True
         if not (stream.accepted and stream.rules.may_continue(stream)):
             return False
-        if (resume := stream.request.resume) and stream.silent_until:
-            self._sequencer.take(stream, 0, resume.tokens, GOES_ON, self._io.now_s())
-        if self._sequencer.holds(stream):
-            stream.running.continues_at = self._sequencer.position(stream)
+        stream.running.has_diverged = True
+        if self._take_clients_tokens(stream):
             self.fail_over(stream, None)
         return True
+
+    def _take_clients_tokens(self, stream: Stream) -> bool:
+        """Lets a resume be continued from the tokens that its client sent back. False if that ended it."""
+        if (resume := stream.request.resume) and stream.silent_until:
+            self._sequencer.take(stream, 0, resume.tokens, GOES_ON, self._io.now_s())
+        return self._sequencer.holds(stream)
 
     def note_engine_died(self, stream: Stream, pod: str) -> None:
         """Fails a request under which two servers have died in a row, since it is the likely cause."""

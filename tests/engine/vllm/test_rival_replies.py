@@ -426,7 +426,7 @@ def test_a_resume_is_not_sent_an_older_attempt_while_the_one_on_record_is_prefil
         async with asyncio.timeout(20):
             while len(engine.calls[-1]["prompt"]) == 1:
                 await asyncio.sleep(0.01)
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(0.3)  # Its pod has granted it by then, which puts it on record.
         reading.cancel()
         had = list(client.tokens)
         await read_from(client, other, -1, 0.5, is_latest=False)

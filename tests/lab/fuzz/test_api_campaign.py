@@ -15,6 +15,7 @@ from lanternfall.records.waivers import Waivers
 from lanternfall.records.withdrawals import Withdrawals
 from lanternfall.records.writer import Writer
 from lanternfall.scheduler.streams import recovery
+from lanternfall.scheduler.streams.continuing import Way
 from lanternfall_lab.fuzz.api.run import (
     CALM_EVERY,
     ENGINES,
@@ -23,6 +24,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_MOVES,
     SEEDS_OF_OVERLOAD,
+    SEEDS_OF_PLUGINS,
     run_api_seed,
 )
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
@@ -55,6 +57,12 @@ def test_every_promise_is_kept_while_streams_move_off_draining_pods():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_MOVES[:6]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
     assert sum(report.seen["moves"] for report in reports)
+
+
+def test_every_promise_is_kept_while_replies_are_continued_by_the_plugin():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_PLUGINS[:9]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    assert sum(report.seen["continued"] for report in reports)
 
 
 def test_every_bill_is_true_for_other_kinds_of_calls_and_while_trios_change():
@@ -100,8 +108,15 @@ PLANTED = {
         "wrong",
         SEEDS_OF_MOVES[2:200:4],
         recovery,
-        "_continues",
-        lambda stream, _: stream.is_moving,
+        "way_to_continue",
+        lambda stream, *_, **__: Way.AS_PROMPT if stream.is_moving else None,
+    ),
+    "a seeded reply is restored unasked": (
+        "wrong",
+        SEEDS_OF_PLUGINS[2:200:4],
+        recovery,
+        "way_to_continue",
+        lambda *_, **__: Way.RESTORED,
     ),
     "an ending is never sent": ("lost", CALM, ResponseStream, "_write_ending", lambda _: None),
     "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),

@@ -60,6 +60,7 @@ def has_ending(response: bytes, index: int = 0) -> bool:
     return (
         any(each["finish_reason"] for each in choices)
         or any(event.get("type") in _LAST_EVENTS for event in events)
+        or any(event.get("status") in ("completed", "incomplete") for event in events)  # A whole response.
         or b"status: 200\n" in response
     )
 

@@ -10,7 +10,9 @@ from lanternfall.protocol import reference
 from lanternfall_lab.fuzz.api import excuses
 from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, tokens_in
 from lanternfall_lab.fuzz.api.clients import SILENCE_S, Client
+from lanternfall_lab.fuzz.api.excuses import may_differ
 from lanternfall_lab.fuzz.api.loop import EPOCH_S
+from lanternfall_lab.fuzz.api.world import RESTORED
 
 _TIMED_OUT = ("deadline_exceeded", "resume_timed_out")
 _NO_ERROR = ("completed", "left", "refused")
@@ -40,10 +42,16 @@ def replies_to(client: Client) -> list[list[int]]:
 
 
 def _may_start_at(client: Client, starts: set[int]) -> bool:
-    """Plain sampling may go on from any token, and a greedy reply from its own KV cache. No other may go on."""
+    """A reply that names no sample, or whose caller allows it, may go on from any token, if its state is in step.
+
+    So may a greedy one from its own KV cache. No other may go on, unless it comes out as it would have.
+    """
     if len(client.body["prompt"]) in starts:
         return True
-    return not client.body.keys() & {"seed", "logprobs"} and ("temperature" not in client.body or 0 in starts)
+    if RESTORED in starts and (client.world.repeats or may_differ(client)):
+        return True
+    is_plain = not client.body.keys() & {"seed", "logprobs", "tools"}
+    return is_plain and (may_differ(client) or 0 in starts)
 
 
 def judge(client: Client, *, is_late: bool = False) -> list[str]:

@@ -21,6 +21,11 @@ def is_checked(connection: Connection) -> bool:
     return connection.is_resume and not (connection.is_latest and connection.event_age_s < _LATEST_FOR_S)
 
 
+def may_differ(client: Client) -> bool:
+    """Whether it asks for no particular reply, or has chosen to let its reply be continued."""
+    return client.body.get("on_engine_loss") == "continue" or not client.body.keys() & {"seed", "temperature"}
+
+
 def may_mismatch(client: Client) -> bool:
     """Whether its reply had to be made again, by an engine that does not repeat itself."""
     if client.world.repeats:
@@ -31,6 +36,9 @@ def may_mismatch(client: Client) -> bool:
         return True
     can_go_on = not (client.dialect or client.body.keys() & {"seed", "temperature", "logprobs"})
     if can_go_on and not is_checked(client.connections[-1]):
+        return False
+    is_restored = may_differ(client) and all(engine.has_plugin for engine in client.world.engines)
+    if is_restored and not any(each.is_resume for each in client.connections):
         return False
     needs_its_attempt = bool(client.body.keys() & {"seed", "temperature", "logprobs", "tools"})
     return _lost_an_attempt(client) or (needs_its_attempt and client.longest_absence_s > _RUNS_ON_S)

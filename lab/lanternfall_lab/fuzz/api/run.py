@@ -47,6 +47,8 @@ FIRST_UPHEAVAL_SEED = (
 _UPHEAVAL_SHARE = 0.4
 FIRST_ENDINGS_SEED = 260_000_000  # In some of these, schedulers are killed as they hold or write endings.
 _ENDINGS_SHARE = 0.4
+# All of their engines have the plugin, or only some. A third call the dialects, and a third hand KV cache off.
+SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
 _CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
@@ -150,6 +152,20 @@ def give_dialect(client: Client) -> None:
         body["prompt"] = memoryview(tokens).cast("I").tolist()
 
 
+def install_plugin(world: World, rng: Random) -> None:
+    share = rng.choice((1.0, 1.0, 0.5))
+    for engine in world.engines:
+        engine.has_plugin, engine.version = rng.random() < share, "0.32.0"
+        engine.replay_token_s = rng.choice((0.0, 0.0, 0.05))
+
+
+def let_continue(client: Client) -> None:
+    """More of them have an engine with state, and some add a field that no engine reads."""
+    rng = client.rng
+    client.body |= rng.choice([{}, {"logprobs": 1}]) | rng.choice([{}, {"on_engine_loss": "continue"}])
+    client.body |= rng.choice([{}, {}, {"team": "search"}])
+
+
 def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Caller]:
     """Defers some clients and hurries others. Returns more kinds of calls to go beside them."""
 
@@ -164,11 +180,11 @@ def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Ca
 
 
 def run_api_seed(seed: int) -> SeedReport:
-    engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES)]
+    engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES or seed in SEEDS_OF_PLUGINS)]
     fleet = draw_fleet(
         Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
     )
-    if seed in SEEDS_OF_MOVES:
+    if seed in SEEDS_OF_MOVES or (seed in SEEDS_OF_PLUGINS and seed % 3 == 1):
         fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
@@ -177,6 +193,8 @@ def run_api_seed(seed: int) -> SeedReport:
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
     report.seen[engines] += 1
     world = World(seed, fleet, repeats=engines in ENGINES[:2])
+    if seed in SEEDS_OF_PLUGINS:
+        install_plugin(world, Random(f"plugin {seed}"))
     try:
         with cpu_limit(HUNG_CPU_S):
             world.run(partial(_story, report))
@@ -191,7 +209,12 @@ async def _story(report: SeedReport, world: World) -> None:
     is_calm = report.seed % CALM_EVERY == 0
     pace = _BRISK if report.seed % _SLOW_EVERY != _SLOW_EVERY - 1 else _SLOW
     clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
-    for client in clients if report.seed in SEEDS_OF_DIALECTS else ():
+    has_plugin = report.seed in SEEDS_OF_PLUGINS
+    for client in clients if has_plugin else ():
+        let_continue(client)
+    for client in (
+        clients if report.seed in SEEDS_OF_DIALECTS or (has_plugin and report.seed % 3 == 2) else ()
+    ):
         give_dialect(client)
     is_mixed = report.seed >= FIRST_MIXED_SEED
     callers = mix(world, rng, clients, pace) if is_mixed else []
@@ -250,6 +273,8 @@ async def _story(report: SeedReport, world: World) -> None:
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
     if report.seed in SEEDS_OF_HANDOVERS:
         report.seen["handovers"] += len(world.retired)
+    if has_plugin:
+        report.seen["continued"] += sum(bool(final.get("continued")) for final in finals)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if backup and not report.breaches:
         upheaval = later.choice(list(Upheaval))

@@ -58,6 +58,7 @@ _TIMES_LEASE_S = 5.0
 _AUDIT_S = 5.0
 _STORE_TIMEOUT_S = 1.0
 _DRAIN_RECORDS_S = 2.0
+RESTORED = -1  # In `starts_of_text`, for an engine that took some of the reply as its own output.
 
 
 def fleet_of_engines(profile: Profile | None = None, *, hands_off: bool = False) -> Fleet:
@@ -278,11 +279,12 @@ class World:
             reply = fake_vllm.reply_to({"seed": random.random(), "weights": weights} | body, quirk)
         else:  # It has other tokens each time, and mostly another length.
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
-            repeated = self._repeated_after(body["prompt"]) if has_moved else []
+            repeated = self._repeated_after(body["prompt"]) if has_moved else body.get("delivered", [])
             reply = [*repeated, *tokens, fake_vllm.EOS][: body["max_tokens"]]
         self.texts[body["prompt"][0]].append(body["prompt"] + reply)
         self.model_of_text[*body["prompt"], *reply] = body["model"]
-        self.starts_of_text[*body["prompt"], *reply].add(0 if has_moved else len(body["prompt"]))
+        start = RESTORED if body.get("delivered") else 0 if has_moved else len(body["prompt"])
+        self.starts_of_text[*body["prompt"], *reply].add(start)
         return reply
 
     def _repeated_after(self, context: list[int]) -> list[int]:

@@ -45,6 +45,7 @@ class PodStats(Struct, frozen=True, array_like=True, gc=False):
     slowdown: float = 1.0  # Its engine's measured time over its profile's.
     model: str = ""
     is_unproven: bool = False  # Its real engine is known only by its answers.
+    abilities: tuple[str, ...] | None = None  # Those of its real engine, beyond a stock one's.
 
 
 class RegionStats(Struct, frozen=True):
@@ -197,6 +198,7 @@ def _pod(pod: PodState, default_model: str) -> PodStats:
         load.slowdown,
         load.model_name or default_model,
         bool(load.model and not load.model.is_proven),
+        load.model.ability_names if load.model else None,
     )
 
 

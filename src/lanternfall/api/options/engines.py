@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from lanternfall.api.errors import invalid
-from lanternfall.api.options.fields import LABELS, NO_SEED, RequestOptions
+from lanternfall.api.options.fields import LABELS, NO_SEED, ON_ENGINE_LOSS, RequestOptions
 from lanternfall.protocol.sampling import Passthrough, Sampling
 
 _MAX_PASSTHROUGH_BYTES = 2**20  # The fields are kept while the reply runs, and go with every offer.
@@ -28,7 +28,7 @@ _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", 
 
 def body_to_render(options: RequestOptions) -> bytes:
     """What a real engine needs in order to make the prompt."""
-    unread = {*LABELS, "delivered_text", "echo", "request_id"} - options.passed_on.keys()
+    unread = {*LABELS, ON_ENGINE_LOSS, "delivered_text", "echo", "request_id"} - options.passed_on.keys()
     fields = {name: value for name, value in options.given.items() if name not in unread}
     if options.messages is not None:
         fields["messages"] = _checked_part(fields["messages"], options.messages)

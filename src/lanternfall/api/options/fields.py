@@ -8,7 +8,7 @@ import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import chain
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -18,6 +18,7 @@ from lanternfall.api.options.body import Fields, Refused, check_refused, convert
 from lanternfall.api.options.conversation import ChatMessage, arguments_of
 from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.tenants import OnEngineLoss
 
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 32_768, 16, 256
 MAX_CHOICES = 128
@@ -103,6 +104,9 @@ LABELS = {
     *("prompt_cache_key", "prediction", "stream_interval"),  # Hints about speed.
     "verbosity",  # vLLM gives it to no template.
 }
+# Ours, which no engine is sent. `continue` lets a greedy or seeded reply go on from its last token. Its tenant has
+# the same setting, beside which its gain is told.
+ON_ENGINE_LOSS = "on_engine_loss"
 
 
 class StreamOptions(Struct, frozen=True):
@@ -120,7 +124,7 @@ class RequestOptions(Struct):
 
     A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
     is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on,
-    unless it could be a path or a URL.
+    unless it could be a path or a URL, or the engines are known to ignore it.
     """
 
     model: str | None = None
@@ -189,12 +193,18 @@ class RequestOptions(Struct):
         return self.seed not in (None, NO_SEED)
 
     @property
+    def has_unknown_fields(self) -> bool:
+        return not KNOWN_FIELDS.issuperset(self.given)
+
+    @property
     def stops(self) -> list[str]:
         return [self.stop] if isinstance(self.stop, str) else self.stop
 
 
 _DERIVED = {"given", "passed_on", "needs_relay"}
-KNOWN_FIELDS = frozenset({*RequestOptions.__struct_fields__, *LABELS, *_PASSED_ON, *_REFUSED} - _DERIVED)
+KNOWN_FIELDS = frozenset(
+    {*RequestOptions.__struct_fields__, *LABELS, *_PASSED_ON, *_REFUSED, ON_ENGINE_LOSS} - _DERIVED
+)
 _TYPES = {
     each.name: each.type
     for each in msgspec.structs.fields(RequestOptions)
@@ -226,9 +236,10 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
     if samples:
         unknown = given.keys() - KNOWN_FIELDS
         _refuse_places(given, unknown)
-        unknown |= given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.
+        asking += given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.
         names = {
             *unknown,
+            "watermarking",
             *_PASSED_ON,
             *_FOR_CHAT,
             "stop",
@@ -239,7 +250,11 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
             names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
         options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}
         options.given = given
-        options.needs_relay = bool(asking or unknown or options.chat_field)
+        options.needs_relay = bool(asking or options.chat_field)
+    if (choice := given.get(ON_ENGINE_LOSS, "repeat")) not in get_args(OnEngineLoss):
+        raise invalid(ON_ENGINE_LOSS, "must be `repeat` or `continue`")
+    if choice == "continue" and options.stream and "n" in asking:
+        raise invalid(ON_ENGINE_LOSS, "cannot be `continue` with `n` above 1", "unsupported_parameter")
     if options.echo and "n" in asking:
         raise invalid("echo", "cannot be used with `n` above 1", "unsupported_parameter")
     if options.echo and "logprobs" in asking and options.messages is None:

@@ -387,7 +387,7 @@ class OutputProcessor:
 
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:
-            stream.source.take_deltas(deltas, from_start=from_start)
+            stream.source.take_deltas(deltas, from_start=from_start, position=stream.sse_encoder.position)
 
     def is_other_text(self, request: Request, deltas: list[Delta]) -> bool:
         stream = request.client

@@ -36,7 +36,8 @@ class Source(Protocol):
 
     def take(self, tokens: list[int], end: int) -> None: ...
 
-    def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None: ...
+    def take_deltas(self, deltas: list[Delta], *, from_start: bool, position: int = 0) -> None:
+        """`position` is as in `next_event`."""
 
     def start_afresh(self) -> None:
         """Forgets the tokens that it has not given out. They will be delivered again."""

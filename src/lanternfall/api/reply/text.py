@@ -110,7 +110,7 @@ class TextSource:
         self._backlog.extend(tokens)
         self.end = end
 
-    def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
+    def take_deltas(self, deltas: list[Delta], *, from_start: bool, position: int = 0) -> None:
         raise TypeError("only a passthrough reply has deltas")
 
     def start_afresh(self) -> None:

@@ -23,6 +23,7 @@ from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
 _ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
+_NEXT_ATTEMPT = Delta(b"", b"")  # Among the deltas that wait, it parts one attempt's from the next's.
 
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
@@ -95,6 +96,8 @@ class Transcript:
             lists = {name: run for name, run in logprobs.items() if run}
             if count := len(self._beyond("logprobs", next(iter(lists.values()), []))):
                 new["logprobs"] = {name: run[-count:] for name, run in lists.items()}
+                if any(None in run for run in new["logprobs"].values()):
+                    raise Diverged  # The attempt was restored from beyond here, so it never had these.
         if choice.get("finish_reason") and self._beyond("endings", [None]):
             self.finish_reason, self.stop_reason = choice["finish_reason"], choice.get("stop_reason")
             new |= {"finish_reason": choice["finish_reason"], "stop_reason": choice.get("stop_reason")}
@@ -180,6 +183,7 @@ class DeltaSource:
         self._decoded: deque[tuple[int, Choice]] = deque()  # The same, for those that are next to go.
         self._received_tokens = 0
         self._waiting_bytes = 0
+        self._are_tokens_forgotten = False  # Others may be released in place of those of the waiting deltas.
         self._packed = bytearray()
         self._packed_count = 0
         self._has_packed_all = False
@@ -200,11 +204,9 @@ class DeltaSource:
         self._backlog.extend(tokens)
         self.end = end
 
-    def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
+    def take_deltas(self, deltas: list[Delta], *, from_start: bool, position: int = 0) -> None:
         if from_start:
-            self._transcript.start_again()
-            self._block_order = self._block_order and BlockOrder(self._transcript.delivered_length("name"))
-            self._drop_waiting()
+            self._end_attempt(position)
             self._received_tokens = 0
             self._forget_packed(starts_again=self._is_resumable)
         if self._has_packed_all:
@@ -216,6 +218,7 @@ class DeltaSource:
 
     def start_afresh(self) -> None:
         del self._backlog[:]
+        self._are_tokens_forgotten = True
         self.end = GOES_ON
 
     def next_event(self, position: int) -> ReplyEvent | None:
@@ -267,8 +270,29 @@ class DeltaSource:
         self._drop_waiting()
         self._forget_packed(starts_again=False)
 
+    def _end_attempt(self, position: int) -> None:
+        """A slow client still gets the logprobs of released tokens, since the next attempt may lack them."""
+        while self._waiting and self._waiting[-1][0] > position + len(self._backlog):
+            self._charge(-_size_bytes(self._waiting.pop()[1]))
+        owed = [b'"logprobs"' in delta.choice for ends_at, delta in self._waiting if ends_at > position]
+        owed += ["logprobs" in choice for _, choice in self._decoded]
+        if any(owed) and not self._are_tokens_forgotten:
+            self._waiting.append((0, _NEXT_ATTEMPT))
+            self._charge(_size_bytes(_NEXT_ATTEMPT))
+        else:
+            self._drop_waiting()
+            self._start_again()
+        self._are_tokens_forgotten = False
+
+    def _start_again(self) -> None:
+        self._transcript.start_again()
+        self._block_order = self._block_order and BlockOrder(self._transcript.delivered_length("name"))
+
     def _decode_next(self, position: int) -> bool:
         """Decodes the next delta, if its tokens have been released."""
+        while self._waiting and self._waiting[0][1] is _NEXT_ATTEMPT:
+            self._charge(-_size_bytes(self._waiting.popleft()[1]))
+            self._start_again()
         if not (self._waiting and self._waiting[0][0] <= position + len(self._backlog)):
             return False
         ends_at, delta = self._waiting.popleft()

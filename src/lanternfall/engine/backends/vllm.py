@@ -5,9 +5,9 @@ from pathlib import Path
 
 from lanternfall.config.engines import endpoints_in, flags_in, is_local
 from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
-from lanternfall.engine.remote.client import Stats
+from lanternfall.engine.remote.client import Stats, Trial
 from lanternfall.engine.remote.evidence import Evidence
-from lanternfall.engine.vllm import fingerprint, launch, text_handling
+from lanternfall.engine.vllm import fingerprint, launch, plugin, text_handling
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
@@ -91,6 +91,9 @@ class VllmBackend(Backend):
 
     async def samples_plainly(self) -> bool:
         return await fingerprint.samples_plainly(self.client, self._alphabet)
+
+    async def try_out(self) -> Trial:
+        return await plugin.try_out(self.client, self._alphabet)
 
     async def follow_cache(self) -> None:
         await self._events.keep_receiving()

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import ClassVar, NamedTuple
 
 from lanternfall.engine.remote.cache_index import CacheIndex
-from lanternfall.engine.remote.client import EngineClient, Stats
+from lanternfall.engine.remote.client import EngineClient, Stats, Trial
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.protocol.reference import Tokens
@@ -123,6 +123,10 @@ class Backend(ABC):
     async def samples_plainly(self) -> bool:
         """Whether defaults for sampling that it does not show are seen to be neither greedy nor a penalty."""
         return False
+
+    async def try_out(self) -> Trial:
+        """Tries each ability that only some engines have."""
+        return Trial()
 
     # Its KV cache.
 

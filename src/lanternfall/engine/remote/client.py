@@ -17,6 +17,7 @@ from lanternfall.engine.remote.leases import Handoff, Leases
 from lanternfall.engine.remote.overflow import Overflow
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.sampling import Passthrough, Sampling
+from lanternfall.protocol.serving import Reply
 from lanternfall.protocol.tokens import GOES_ON
 
 # A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
@@ -71,6 +72,13 @@ class Generation(NamedTuple):
     wants_hit_first: bool = False  # It may be stopped, moved or abandoned before the engine ends it.
     needs_seed: bool = True  # Its client chose the seed.
     sends_seed: bool = True
+    repeated: bytes = b""  # The delivered tokens with which its outputs must begin.
+    restores: bool = False  # The engine is to take those as its own output, and give them out at once.
+
+    @property
+    def context(self) -> bytes:
+        """All that the engine prefills."""
+        return self.prompt + self.repeated if self.restores else self.prompt
 
 
 class Output(NamedTuple):
@@ -84,6 +92,15 @@ class Output(NamedTuple):
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
     hides_steps: bool = False  # With the first: the stream may be silent for long while it makes tokens.
     came_s: float = inf  # It had reached the pod by then, on the monotonic clock.
+    is_replayed: bool = False  # It has only tokens that were restored, so the prefill may not be over.
+
+
+class Trial(NamedTuple):
+    """What an engine was seen to do, beyond what all can."""
+
+    continues: bool = False  # It honours `Generation.restores`.
+    follows_seeds: bool = False  # It then draws the numbers that the seed would have given next.
+    ignores_other_fields: bool = False  # As in `ServedModel`.
 
 
 class PrefillResult(NamedTuple):
@@ -121,6 +138,7 @@ class EngineClient(ABC):
         self.is_alone = True  # No other agent drives the engine just now.
         self.caches_prefixes = True
         self.block_tokens = 1
+        self.trial = Trial()  # As of its last examination.
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.open_calls: set[object] = set()  # For completions.
@@ -179,6 +197,10 @@ class EngineClient(ABC):
     async def max_reply_tokens(self) -> int:
         """Returns the engine's cap on `max_tokens`, which an operator may have set for every request."""
         return self.window_tokens
+
+    def can_restore(self, reply: Reply) -> bool:
+        """Whether the reply's tokens are truly known, for an engine that has the ability."""
+        return True
 
     def may_have_grammar(self, passthrough: Passthrough) -> bool:
         """Whether `compile_grammar` should go before the request."""

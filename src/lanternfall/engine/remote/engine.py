@@ -46,9 +46,10 @@ from lanternfall.engine.remote.sequence import (
 )
 from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.engine.remote.silence import SilenceWatch
-from lanternfall.protocol.identity import ServedModel
+from lanternfall.protocol.identity import EngineAbility, ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.restoring import with_the_reply
 from lanternfall.protocol.serving import (
     DeclineReason,
     Keep,
@@ -236,6 +237,15 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._client.block_tokens = stats.block_tokens
         self._cache_index.capacity_blocks = self.memory.engine_blocks if stats.caches_prefixes else 0
 
+    def restored(self, offer: Offer) -> Offer:
+        reply, served = offer.reply, self._identity.served
+        assert reply and reply.restore_seed is not None
+        if not (served and served.abilities & EngineAbility.CONTINUES and self._client.can_restore(reply)):
+            return offer
+        # Drafts use up an unknown count of a seed's numbers, and none may be drawn twice.
+        seed = reply.restore_seed if self._client.trial.follows_seeds else self._io.rng.getrandbits(56)
+        return with_the_reply(offer, seed, self._hasher)
+
     # Memory.
 
     def open(self, offer: Offer, *, prefix_is_used: bool) -> RemoteSequence:
@@ -254,6 +264,8 @@ class RemoteEngine(Engine[RemoteSequence]):
             is_bound = offer.identity and offer.urgency <= Urgency.MIGRATE
             sequence.failure = DeclineReason.BROKEN if is_bound else DeclineReason.CLOSED
             sequence.error = OTHER_IDENTITY if is_bound else None
+        elif sequence.would_hold_up_a_move:
+            sequence.failure = DeclineReason.CLOSED
         return sequence
 
     def skip_offload(self, sequence: RemoteSequence) -> None:

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.engines import is_trusted, weights_are_fixed
 from lanternfall.engine.remote.backend import Backend, Launch, Start
+from lanternfall.engine.remote.client import Trial
 from lanternfall.engine.remote.errors import OTHER_ADAPTER, EngineAway, EngineError, Refused
 from lanternfall.engine.remote.evidence import NONE, OTHER_BITS, Evidence
 from lanternfall.engine.remote.exact_answers import ExactAnswers
@@ -28,7 +29,7 @@ from lanternfall.engine.remote.identity_records import BASE, Copy, IdentityRecor
 from lanternfall.engine.remote.loaded_files import LoadedFiles
 from lanternfall.engine.remote.model_files import Digests
 from lanternfall.protocol.added_tokens import added_tokens_checksum
-from lanternfall.protocol.identity import ServedModel
+from lanternfall.protocol.identity import EngineAbility, ServedModel
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.sampling import SamplingDefaults
 
@@ -82,6 +83,7 @@ class IdentityCheck:
         """Forgets what holds only for one start of the engine."""
         self._start, self._launch, self._passed_long = start, None, None
         self._exact = ExactAnswers(self._backend)
+        self._client.trial = Trial()
         self._files.on_start(start)
 
     def on_absence(self) -> bool:
@@ -138,6 +140,7 @@ class IdentityCheck:
                         shown = await self._backend.with_long_prompts(shown)
             finally:
                 self.is_on_long_prompts = False
+        self._client.trial = await self._backend.try_out()
         if not self._records.get(BASE) and shown.defaults is None:
             shown = replace(shown, samples_plainly=await self._backend.samples_plainly())
         self._shown[BASE] = shown
@@ -266,6 +269,9 @@ class IdentityCheck:
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
         server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
+        # Without drafts a seed names one reply, and a continuation must keep to it.
+        trial = self._client.trial
+        continues = trial.follows_seeds or (trial.continues and may_draft)
         self.served = ServedModel(
             self._spec.name,
             record.identity,
@@ -276,6 +282,8 @@ class IdentityCheck:
             server,
             self._added_tokens,
             self._backend.parses_every_chat(evidence),
+            EngineAbility.CONTINUES.value * continues,
+            trial.ignores_other_fields,
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:

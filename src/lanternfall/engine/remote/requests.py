@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from math import inf
 
 from msgspec.structs import replace
 
@@ -29,7 +30,7 @@ from lanternfall.engine.remote.sequence import (
     sampling_of,
 )
 from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.reply import ENGINE_DIED
+from lanternfall.protocol.reply import ENGINE_DIED, Delta
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import (
     BLOCK_BYTES,
@@ -44,6 +45,28 @@ log = logging.getLogger(__name__)
 AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _LOST_RACE_S = 0.02
 _QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
+_QUICK_REPLAY_S = 0.3  # So does a replay.
+
+
+class Replayed:
+    """Keeps the deltas of a restored reply's old tokens until the first new one, which ends its prefill."""
+
+    def __init__(self, sequence: RemoteSequence) -> None:
+        self._sequence = sequence
+        self._deltas: list[Delta] = []
+        self._began_s = inf
+
+    def add(self, output: Output) -> None:
+        self._deltas += [output.delta] if output.delta else []
+        self._began_s = min(self._began_s, now_s := time.monotonic())
+        if now_s > self._began_s + _QUICK_REPLAY_S:  # The cost model knows nothing of the parsers' time.
+            self._sequence.is_compiling = True
+            self._sequence.wake()
+
+    def finish(self) -> None:
+        self._sequence.is_compiling = False
+        self._sequence.deltas += self._deltas
+        self._deltas.clear()
 
 
 class EngineRequests:
@@ -160,7 +183,8 @@ class EngineRequests:
         prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
         if passthrough and self._client.may_have_grammar(passthrough):
             await self._compile(sequence, reply.tenant, passthrough)
-        if not (export and export.end_tokens == offer.context_tokens):
+        # A request can fetch only its prompt, which is not all of a restored reply's context.
+        if reply.is_restored or not (export and export.end_tokens == offer.context_tokens):
             await self._fetch(sequence)
             export = None
         # Only a one-token request can show that a whole reply's fetch was in time, and that needs a cache.
@@ -171,7 +195,7 @@ class EngineRequests:
         if reply.moved_tokens and not (export and export.was_all_cached):
             raise EngineError("a greedy reply cannot move, since its own KV cache did not come with it")
         # The engine would count its own cap from here, and not from the reply's start.
-        if reply.given:
+        if reply.given and not reply.is_restored:
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
         expects_hit = sequence.cached_blocks > 0 and not reply.so_far
         continuation = Continuation(reply, sequence.prompt, offer.root, self._window_tokens())
@@ -182,12 +206,16 @@ class EngineRequests:
             wants_hit_first=sequence.measured_hit_tokens is None and (reply.has_stops or expects_hit),
             needs_seed=needs_seed(reply),
         )
-        length = prompt_tokens
+        length, replayed = prompt_tokens, Replayed(sequence)
         self._grow(sequence, length)
         try:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
+                    if output.is_replayed:
+                        continuation.new_tokens(output)
+                        replayed.add(output)
+                        continue
                     sequence.hides_steps |= output.hides_steps
                     has_hit = output.end != GOES_ON or output.cached_tokens is not None
                     if not sequence.knows_hit and (has_hit or (export and output.tokens)):
@@ -197,12 +225,14 @@ class EngineRequests:
                             prompt_tokens, export.hit_tokens if export else output.cached_tokens
                         )
                     if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
+                        replayed.finish()
                         self._take(sequence, continuation.new_tokens(output), output)
                         sequence.is_catching_up = continuation.is_catching_up and not sequence.is_whole
                     if output.end == GOES_ON:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
                         self._grow(sequence, length)
         finally:
+            sequence.is_compiling = False
             self._steps.add_streams(-(sequence.outputs > 0 and sequence.shows_steps), self._io.now_s())
 
     async def _compile(self, sequence: RemoteSequence, tenant: str, passthrough: Passthrough) -> None:

@@ -90,7 +90,7 @@ class RemoteSequence(Sequence):
     has_given_up: bool = False
     hides_steps: bool = False  # As in `Output`.
     is_between_choices: bool = False  # The next one may be in the engine's queue.
-    is_compiling: bool = False  # The engine is taking long over its grammar.
+    is_compiling: bool = False  # The engine is taking long over its grammar, or over a replay.
     is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
     went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
     knows_hit: bool = False  # `computed_tokens` has counted the request for its reply.
@@ -129,6 +129,13 @@ class RemoteSequence(Sequence):
     def takes_over(self) -> bool:
         """Whether it is either end of a running reply's move."""
         return bool(self.offer.route[-1].takes_over)
+
+    @property
+    def would_hold_up_a_move(self) -> bool:
+        """Whether it was to be restored, and could only be made again while its old attempt is held."""
+        reply = self.offer.reply
+        is_made_again = reply and reply.restore_seed is not None and not reply.continues
+        return bool(is_made_again) and self.offer.urgency is Urgency.MIGRATE
 
     @property
     def length(self) -> int:
@@ -276,12 +283,14 @@ class Continuation:
     made again from its start, and each token is checked against what was delivered. Nothing new is released until
     all have matched, so the client gets the reply that one undisturbed engine would have made, or an error.
 
-    There are two exceptions, for which the scheduler gives tokens as context: plain sampling with no seed, and a
-    greedy reply that moves with its KV cache. See `Mobility`.
+    The scheduler may give tokens as context after all: see `Mobility`. They then end the prompt, unless the reply
+    is restored. The engine gives those out again at once, so they are checked in the same way.
     """
 
     def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
         given, sampling = reply.given, sampling_of(reply)
+        if reply.is_restored:
+            given, context = b"", context.removesuffix(given)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
         context_tokens, passthrough = len(context) // TOKEN_BYTES, sampling.passthrough
         due_tokens = min(
@@ -303,7 +312,15 @@ class Continuation:
             self._left_tokens = reply.max_tokens
             self._overrun = EngineError("its choices are too long", _TOO_LONG)
         sampling = replace(sampling, min_tokens=max(sampling.min_tokens - given_tokens, 0))
-        self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
+        self.generation = Generation(
+            context,
+            salt,
+            max_tokens,
+            reply.ignore_eos,
+            sampling,
+            repeated=self._unverified,
+            restores=reply.is_restored,
+        )
 
     @property
     def is_catching_up(self) -> bool:

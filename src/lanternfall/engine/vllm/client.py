@@ -12,6 +12,7 @@ import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -34,8 +35,9 @@ from lanternfall.engine.remote.client import (
 )
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
+from lanternfall.engine.vllm import plugin
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
-from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter
+from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter, ends_in_a_stand_in
 from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHODS, Metrics
 from lanternfall.engine.vllm.wire import (
     CHAT_COMPLETIONS,
@@ -57,6 +59,7 @@ from lanternfall.engine.vllm.wire import (
 )
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.sampling import Passthrough, Sampling
+from lanternfall.protocol.serving import Reply
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
 
 log = logging.getLogger(__name__)
@@ -290,6 +293,9 @@ class VllmClient(EngineClient):
             )
             return await self._one_token(prompt, salt, options, fetch)
 
+    def can_restore(self, reply: Reply) -> bool:
+        return not ends_in_a_stand_in(reply.sampling.passthrough if reply.sampling else None, reply.so_far)
+
     def may_have_grammar(self, passthrough: Passthrough) -> bool:
         return may_have_grammar(passthrough)
 
@@ -301,7 +307,7 @@ class VllmClient(EngineClient):
                 pass
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
-        prompt_tokens = len(generation.prompt) // TOKEN_BYTES
+        prompt_tokens = len(generation.context) // TOKEN_BYTES
         if not self.takes_seeds:
             if generation.needs_seed:
                 raise EngineError("a seed could kill it while it has another agent")
@@ -442,25 +448,32 @@ class VllmClient(EngineClient):
         model = await self._model_for(generation.adapter, generation.offloads)
         is_prompt_checked = not (passthrough and passthrough.chat)
         # With a hand-off the engine computes only the prompt's last token.
-        cold_tokens = 1 if generation.handoff else len(prompt) // TOKEN_BYTES
+        context = generation.context
+        cold_tokens = 1 if generation.handoff else len(context) // TOKEN_BYTES
+        replayed_tokens = (len(context) - len(prompt)) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
             warmed, may_hit = None, self.caches_prefixes and cold_tokens > self.block_tokens
             if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
                 generation.wants_hit_first and may_hit and self._tells_hits
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
-                warmed = await self._one_token(prompt[: sent_tokens * TOKEN_BYTES], salt, model)
+                warmed = await self._one_token(context[: sent_tokens * TOKEN_BYTES], salt, model)
             elif generation.wants_hit_first and not (generation.handoff or may_hit):
                 warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()
             # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
             held, is_fetching = list[Output](), generation.handoff is not None
-            reasoning, made_tokens = ReasoningFilter(passthrough), 0
+            has_plugin, made_tokens = self.trial.continues or generation.restores, 0
+            reasoning = ReasoningFilter(passthrough, generation.repeated, has_plugin=has_plugin)
             options = options_for(generation) | model | reasoning.options
+            if has_plugin:
+                options |= plugin.fields_for(generation, grammar_first=reasoning.needs_plugin)
             async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
                 events,
                 check_cache,
             ):
+                if reasoning.needs_plugin and not self.trial.continues:
+                    raise EngineError("it was restarted without its plugin")
                 yield Output(
                     [],
                     cached_tokens=warmed.cached_tokens if warmed else None,
@@ -471,18 +484,23 @@ class VllmClient(EngineClient):
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
                     for choice in last.choices if ending is None else ():
-                        # A chat's opening follows its prefill, and may be all that shows that.
-                        if choice.token_ids or choice.finish_reason or reasoning.hides_steps:
-                            check_cache()
-                            end_turn()
-                            is_fetching = False
-                        self.last_token_s = time.monotonic()
                         tokens, delta = choice.token_ids or [], None
+                        if (old_tokens := replayed_tokens - made_tokens) > 0 and passthrough:
+                            data = plugin.without_logprobs(data, old_tokens)
                         made_tokens += len(tokens)
+                        is_replayed = len(tokens) <= old_tokens > 0 and not choice.finish_reason
+                        if not is_replayed:
+                            self.last_token_s = time.monotonic()
+                            # A chat's opening follows its prefill, and may be all that shows that.
+                            if tokens or choice.finish_reason or reasoning.hides_steps:
+                                check_cache()
+                                end_turn()
+                                is_fetching = False
+                        of_event = partial(Output, came_s=came_s, is_replayed=is_replayed)
                         if passthrough:
                             *pieces, (tokens, delta) = deltas_of(data, index)
-                            held += [Output(ids, delta=piece, came_s=came_s) for ids, piece in pieces]
-                        output = Output(tokens, ENDS[choice.finish_reason], delta=delta, came_s=came_s)
+                            held += [of_event(ids, delta=piece) for ids, piece in pieces]
+                        output = of_event(tokens, ENDS[choice.finish_reason], delta=delta)
                         while held and not is_fetching:
                             yield held.pop(0)
                         if is_fetching:
@@ -495,7 +513,8 @@ class VllmClient(EngineClient):
             raise EngineError("a stream ended with no finish_reason")
         check_counted(last, made_tokens)
         # A hit on what the one-token request had just computed saved nothing, so report that request's hit.
-        cached_tokens = warmed.cached_tokens if warmed else last.cached_tokens
+        # For a restored reply, the engine says 0 whatever it had.
+        cached_tokens = warmed.cached_tokens if warmed else None if replayed_tokens else last.cached_tokens
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 

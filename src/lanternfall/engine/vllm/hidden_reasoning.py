@@ -1,9 +1,9 @@
 """Serves chats with `include_reasoning: false`, for which vLLM gives no token ids.
 
 A pod needs those to count, stream and check a reply. So it asks for the reasoning, and hides that itself. The
-exception is a chat with a grammar, where the option also makes the grammar apply from the first token. The engine
-is then left to hide, and zeros stand for the tokens that it counts. If such a reply is made again, its text
-is what is checked.
+exception is a chat with a grammar, where the option also makes the grammar apply from the first token. The plugin
+can be asked for just that. A stock engine is left to hide, and zeros stand for the tokens that it counts. If such a
+reply is made again, its text is what is checked.
 """
 
 from typing import Any
@@ -11,22 +11,30 @@ from typing import Any
 import msgspec
 
 from lanternfall.protocol.sampling import Passthrough
+from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _OPTION = "include_reasoning"
+_STAND_IN = bytes(TOKEN_BYTES)
 _COUNTED = {"stream_options": {"include_usage": True, "continuous_usage_stats": True}}
 
 
 class ReasoningFilter:
     """Rewrites the answers to one request. It changes nothing unless that hides its reasoning."""
 
-    def __init__(self, passthrough: Passthrough | None) -> None:
-        self.is_on = False
+    def __init__(
+        self, passthrough: Passthrough | None, known: bytes = b"", *, has_plugin: bool = False
+    ) -> None:
+        """`known` is what an earlier attempt gave for the reply's first tokens."""
+        self.is_on = self.needs_plugin = False
+        self._known = memoryview(known).cast("I")
         self.options: dict[str, Any] = {}  # To add to the request.
         self._counted_tokens = 0
         if passthrough and passthrough.chat and _OPTION.encode() in passthrough.fields:
             fields = msgspec.json.decode(passthrough.fields)
             self.is_on = fields.get(_OPTION) is False
-            if self.is_on and not _has_grammar(fields):
+            has_grammar = self.is_on and _has_grammar(fields)
+            self.needs_plugin = has_grammar and has_plugin and not known.endswith(_STAND_IN)
+            if self.needs_plugin or (self.is_on and not has_grammar):
                 self.options = {_OPTION: True}
             elif self.is_on and not passthrough.is_whole:
                 self.options = _COUNTED
@@ -45,9 +53,15 @@ class ReasoningFilter:
             choice.get("delta", {}).pop("reasoning", None)
             choice.get("message", {})["reasoning"] = choice["logprobs"] = None
             if choice.get("token_ids") is None and (usage := answer.get("usage")):
-                choice["token_ids"] = [0] * (usage["completion_tokens"] - self._counted_tokens)
-                self._counted_tokens = usage["completion_tokens"]
+                start, self._counted_tokens = self._counted_tokens, usage["completion_tokens"]
+                known = self._known[start : self._counted_tokens].tolist()
+                choice["token_ids"] = known + [0] * (self._counted_tokens - start - len(known))
         return msgspec.json.encode(answer)
+
+
+def ends_in_a_stand_in(passthrough: Passthrough | None, tokens: bytes) -> bool:
+    """Whether those tokens of a reply may not be its true ones. Once a reply has a stand-in, all the rest are."""
+    return tokens.endswith(_STAND_IN) and ReasoningFilter(passthrough).hides_steps
 
 
 def _has_grammar(fields: dict[str, Any]) -> bool:

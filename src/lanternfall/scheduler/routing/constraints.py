@@ -63,6 +63,8 @@ def _pods_to_avoid(stream: Stream, context: Context) -> set[str]:
         avoid = avoid | cluster_state.lacking(stream.request.adapter)
     if stream.accepted and stream.request.window_tokens:
         avoid = avoid | _too_small_for(stream, context)
+    if context.tokens * TOKEN_BYTES > len(stream.request.tokens):
+        avoid = avoid | stream.rules.pods_to_avoid(stream)
     return avoid
 
 

@@ -59,4 +59,5 @@ def placement_of(pending: PendingOffer, granted: Granted, offers: int) -> Placem
         granted.estimated,
         None if granted.estimated else min(granted.host_tokens, granted.cached_tokens),
         granted.awaits_prefix,
+        pending.continues or granted.restores,
     )

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender, for_a_link
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.restoring import with_only_the_prompt
 from lanternfall.protocol.serving import (
     Offer,
     Reply,
@@ -173,8 +174,11 @@ class Offers:
         cluster_state = stream.pool.cluster_state
         objectives = cluster_state.fleet.objectives
         first_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES
-        reply = self._reply(stream, plan, context.so_far, rtt_s, now_s)
-        return Offer(
+        reply = stream.rules.adapt(
+            stream, self._reply(stream, plan, context.so_far, rtt_s, now_s), self._io.rng
+        )
+        pending.continues = reply.continues
+        offer = Offer(
             pending.attempt,
             self._io.me.name,
             plan.route,
@@ -186,13 +190,14 @@ class Offers:
             pending.urgency,
             pending.due_s - now_s - rtt_s - 2 * objectives.step_target_s,
             self._lifecycle.timeout_s(stream),
-            stream.rules.adapt(stream, reply, self._io.rng),
+            reply,
             alternates=plan.alternates,
             adapter=request.adapter,
             needed_in_s=_needed_in_s(stream, plan, context, now_s),
             identity=request.identity,
             model=stream.pool.model.name,
         )
+        return offer if reply.restore_seed is None else with_only_the_prompt(offer, bytes(request.tokens))
 
     def _reply(self, stream: Stream, plan: Plan, so_far: bytes, rtt_s: float, now_s: float) -> Reply:
         request, decode = stream.request, stream.pool.cluster_state.pods[plan.route[0].pod]

@@ -89,6 +89,7 @@ class Planner:
             pool = list(filter(has_room, drawn)) or list(islice(filter(has_room, pool), 1))
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
+        targets = [pod for pod in targets if pod.name not in routing.avoid]
         targets = [pod for pod in targets if not pod.is_cut_from(leaving, routing.now_s)]
         if not (targets and leaving.load.transfers):
             return None

@@ -41,6 +41,8 @@ class ServedModels:
             repeats_itself=repeats_itself,
             added_tokens=model.added_tokens or known.added_tokens,
             parses_every_chat=model.parses_every_chat or known.parses_every_chat,
+            abilities=model.abilities | known.abilities,  # Some of its engines have them.
+            ignores_other_fields=model.ignores_other_fields and known.ignores_other_fields,
         )
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id

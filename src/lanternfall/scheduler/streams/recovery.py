@@ -1,8 +1,9 @@
 """One model's rules for replacing a lost attempt. They follow from its `Recovery` mode, and what its engines show.
 
 If every attempt makes the same reply, a new one simply continues from the delivered tokens. If attempts may differ,
-a new one starts from the prompt and must repeat them, and may fail to. A running attempt is then precious, so it is
-kept for longer, and everything that a pod sends is compared with what has been delivered.
+it does so only where `continuing` allows. Otherwise it starts from the prompt and must repeat them, and may fail
+to. A running attempt is then precious, so it is kept for longer, and everything that a pod sends is compared with
+what has been delivered.
 """
 
 from random import Random
@@ -17,7 +18,15 @@ from lanternfall.protocol.serving import (
 )
 from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.state.models import ServedModels
+from lanternfall.scheduler.streams.continuing import (
+    Way,
+    can_be_restored,
+    pods_that_cannot_restore,
+    way_to_continue,
+)
 from lanternfall.scheduler.streams.stream import Stream
+
+_MAX_FAILED_RESTORES = 3  # An engine that has the ability may still be unable to use it on some reply.
 
 
 class RecoveryRules:
@@ -45,6 +54,14 @@ class RecoveryRules:
     def may_continue(self, stream: Stream) -> bool:
         """Whether a reply that could not be made again may go on from its last token instead."""
         return False
+
+    def continues_at_once(self, stream: Stream) -> bool:
+        """Whether it need not even try to be made again."""
+        return False
+
+    def pods_to_avoid(self, stream: Stream) -> set[str]:
+        """For an attempt that has delivered tokens in its context."""
+        return set()
 
     def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
         """How long its attempt should outlive its client's connection. 0 cancels it at once."""
@@ -81,7 +98,7 @@ class RegenerateRules(RecoveryRules):
 
     def given_tokens(self, stream: Stream, position: int) -> int:
         """A greedy move is given its whole blocks and one more token, which an engine computes as a decode step."""
-        if self._continues(stream, position):
+        if self._next_way(stream, position):
             return position
         if not stream.is_moving:
             return 0
@@ -91,28 +108,36 @@ class RegenerateRules(RecoveryRules):
     def adapt(self, stream: Stream, reply: Reply, rng: Random) -> Reply:
         position = len(reply.so_far) // TOKEN_BYTES
         reply = replace(reply, mobility=self.mobility_of(stream))
-        if self._continues(stream, position) and reply.sampling:
-            # The old seed would draw the reply's first random numbers again.
-            return replace(reply, continues=True, sampling=replace(reply.sampling, seed=rng.getrandbits(56)))
+        if (way := self._next_way(stream, position)) and (sampling := reply.sampling):
+            # The old seed might draw some of the reply's random numbers again.
+            seed = rng.getrandbits(56)
+            if way is Way.AS_PROMPT:
+                return replace(reply, continues=True, sampling=replace(sampling, seed=seed))
+            keeps_seed = reply.names_a_sample or self.engines_repeat_themselves()
+            return replace(reply, restore_seed=sampling.seed if keeps_seed else seed)
         if (resume := stream.request.resume) and stream.silent_until:
             return replace(reply, resumed=(*resume.furthest, resume.digest_key))
         return replace(reply, moved_tokens=self.given_tokens(stream, position))
 
-    def _continues(self, stream: Stream, position: int) -> bool:
-        """Whether the next attempt draws a new sample after the delivered tokens."""
-        if stream.hedge:
-            return stream.is_moving and self.mobility_of(stream) is Mobility.AT_ANY_TOKEN
-        return stream.accepted and stream.running.continues_at == position
+    def pods_to_avoid(self, stream: Stream) -> set[str]:
+        return pods_that_cannot_restore(stream) if self._way(stream) is Way.RESTORED else set()
+
+    def _next_way(self, stream: Stream, position: int) -> Way | None:
+        """A resume that is silent has not yet checked the tokens against its client's."""
+        return self._way(stream) if position and not stream.silent_until else None
+
+    def _way(self, stream: Stream, *, has_diverged: bool = False) -> Way | None:
+        if not (model := self._served.named.get(self._model)) or self.may_contradict(stream):
+            return None
+        has_diverged |= stream.accepted and stream.running.has_diverged
+        return way_to_continue(stream, model, has_diverged=has_diverged)
 
     def mobility_of(self, stream: Stream) -> Mobility:
-        request, model = stream.request, self._served.named.get(self._model)
-        if not (model and request.sampling) or self.may_contradict(stream):
-            return Mobility.NOWHERE
-        if request.sampling.is_plainly_greedy(model.defaults):
-            return Mobility.AT_BLOCKS
-        # Where engines repeat themselves, a resume takes every attempt for the same sample.
-        has_one_sample = model.repeats_itself and request.may_resume
-        return Mobility.AT_ANY_TOKEN if self.may_continue(stream) and not has_one_sample else Mobility.NOWHERE
+        sampling, model = stream.request.sampling, self._served.named.get(self._model)
+        if self._way(stream):
+            return Mobility.AT_ANY_TOKEN
+        is_greedy = model and sampling and sampling.is_plainly_greedy(model.defaults)
+        return Mobility.AT_BLOCKS if is_greedy and not self.may_contradict(stream) else Mobility.NOWHERE
 
     def may_contradict(self, stream: Stream) -> bool:
         resume, model = stream.request.resume, self._served.named.get(self._model)
@@ -122,19 +147,13 @@ class RegenerateRules(RecoveryRules):
         return not (resume.is_sure or has_all or model.repeats_itself)
 
     def may_continue(self, stream: Stream) -> bool:
-        """Its client must have asked for no particular sample, and no client may have a later token.
+        way = self._way(stream, has_diverged=True)
+        if way is Way.RESTORED:
+            return stream.engine_failures <= _MAX_FAILED_RESTORES and can_be_restored(stream)
+        return way is Way.AS_PROMPT
 
-        A resume knows that if it is sure or has taken a running attempt over. It also needs the tokens, from a pod
-        or from its client.
-        """
-        request, model = stream.request, self._served.named.get(self._model)
-        has_furthest = not (resume := request.resume) or (
-            (stream.running.took_over or (resume.is_sure and not resume.has_ended))
-            and (not stream.silent_until or bool(resume.tokens and not resume.sent))
-        )
-        if request.names_a_sample or not (has_furthest and request.sampling and model):
-            return False
-        return request.sampling.is_plain(model.defaults)
+    def continues_at_once(self, stream: Stream) -> bool:
+        return self._way(stream) is not None and self.may_continue(stream)
 
 
 RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules, Recovery.REGENERATE: RegenerateRules}

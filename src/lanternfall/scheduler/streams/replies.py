@@ -112,7 +112,7 @@ class Replies:
             return
         if stream and (hedge := stream.hedge):
             # Where an engine hides its token ids, zeros stand for them, and only the text can differ.
-            is_unchecked = news.attempt == stream.live and not (news.first or any(tokens))
+            is_unchecked = news.attempt == stream.live and not (news.first or any(tokens[-TOKEN_BYTES:]))
             if is_unchecked and self._sequencer.api_server.is_other_text(stream.request, news.deltas):
                 self._lifecycle.return_to_hedge(stream, hedge)
                 return

@@ -35,6 +35,7 @@ class PendingOffer:
     context_tokens: int
     due_s: float
     attempt_number: int | None = None
+    continues: bool = False  # As in `Placement`.
 
 
 @dataclass(slots=True, eq=False)
@@ -130,7 +131,7 @@ class Running:
     )
     rewound_s: float = -inf  # When its pod was last asked to send lost tokens again.
     passthrough_at: tuple[int, int] = (0, 0)  # The attempt whose deltas the API server has, and how many.
-    continues_at: int | None = None  # While the reply stands there, a new attempt may go on from it.
+    has_diverged: bool = False  # An attempt that was to repeat the reply has failed to.
     rival: Rival | None = None
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     may_come_back: bool = False  # Its client was sent to look for a better pod, and none is known.

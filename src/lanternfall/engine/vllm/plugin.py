@@ -1,0 +1,101 @@
+"""Asks for the abilities of `lanternfall-vllm`, and finds out by trial whether an engine has them."""
+
+import re
+from contextlib import suppress
+from random import Random
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.engine.remote.client import PROBE_SALT, Generation, Trial
+from lanternfall.engine.remote.errors import EngineAway, EngineError
+from lanternfall.engine.vllm.wire import COMPLETIONS, checked_answer
+from lanternfall.protocol.reference import Tokens
+
+if TYPE_CHECKING:
+    from lanternfall.engine.vllm.client import VllmClient
+
+# The plugin's fields, in `vllm_xargs`. A stock engine ignores them.
+DELIVERED, BY_TOKEN, GRAMMAR_FIRST = (
+    "lanternfall_delivered",
+    "lanternfall_by_token",
+    "lanternfall_grammar_first",
+)
+# The builds whose every request field `api.options.fields` lists.
+_KNOWN_VERSION = re.compile(r"0\.32\.0(\+(cpu|cu\d+|rocm\w*))?")
+_WORDS, _REPLY_TOKENS, _CUT_TOKENS = 32, 8, 4
+_TRIES = 6  # In half precision, a continuation that is in step may still round to another token.
+
+
+class _Version(Struct):
+    version: str = ""
+
+
+def fields_for(generation: Generation, *, grammar_first: bool) -> dict[str, Any]:
+    """What a streamed request adds for an engine that has the plugin."""
+    passthrough = generation.sampling.passthrough
+    fields: dict[str, object] = {BY_TOKEN: 1} if passthrough and passthrough.chat else {}
+    if generation.restores:
+        fields[DELIVERED] = memoryview(generation.repeated).cast("I").tolist()
+    if grammar_first:
+        fields[GRAMMAR_FIRST] = 1
+    return {"vllm_xargs": fields} if fields else {}
+
+
+def without_logprobs(event: bytes, tokens: int) -> bytes:
+    """The plugin replays tokens with made-up logprobs. Those of the event's first tokens become null."""
+    if b'"logprobs"' not in event:
+        return event
+    answer = msgspec.json.decode(event)
+    for choice in answer["choices"]:
+        for run in filter(None, (choice.get("logprobs") or {}).values()):
+            run[:tokens] = [None] * len(run[:tokens])
+    return msgspec.json.encode(answer)
+
+
+async def try_out(client: "VllmClient", alphabet: Tokens) -> Trial:
+    words = sorted({int(token) for token in Random(3).choices(alphabet, k=_WORDS)})
+    ignores_other_fields = bool(_KNOWN_VERSION.fullmatch(await _version_of(client)))
+    # Only the plugin can begin with a token that is not allowed, and only its core would count that one.
+    given, allowed = words[0], words[-1]
+    forced = await _reply(client, [given], temperature=0, allowed_token_ids=[allowed], max_tokens=2)
+    if forced != [given, allowed]:
+        return Trial(ignores_other_fields=ignores_other_fields)
+    follows_seeds = await _goes_on_as_it_was(client, words, temperature=2, frequency_penalty=-2)
+    continues = follows_seeds or await _goes_on_as_it_was(client, words, temperature=0, frequency_penalty=2)
+    return Trial(continues, follows_seeds, ignores_other_fields)
+
+
+async def _version_of(client: "VllmClient") -> str:
+    try:
+        with suppress(ValueError):
+            return msgspec.json.decode(await client.get("/version"), type=_Version).version
+    except EngineAway:
+        raise
+    except EngineError:
+        pass
+    return ""
+
+
+async def _goes_on_as_it_was(client: "VllmClient", words: list[int], **sampling: float) -> bool:
+    """Whether the runner has the delivered tokens for its penalties and its random numbers."""
+    for number in range(_TRIES):
+        options: dict[str, Any] = {"allowed_token_ids": words, "prompt": [words[number]], "seed": number}
+        options |= {"max_tokens": _REPLY_TOKENS, "top_k": 0, "top_p": 1, "min_p": 0} | sampling
+        whole = await _reply(client, [], **options)
+        if len(whole) == _REPLY_TOKENS and await _reply(client, whole[:_CUT_TOKENS], **options) == whole:
+            return True
+    return False
+
+
+async def _reply(client: "VllmClient", delivered: list[int], **options: Any) -> list[int]:
+    body = {"prompt": [0], "cache_salt": PROBE_SALT.hex(), "ignore_eos": True, "return_token_ids": True}
+    body |= {"vllm_xargs": {DELIVERED: delivered}} | options
+    try:
+        answer = checked_answer(bytes(await client.post(COMPLETIONS, body, msgspec.Raw)))
+    except EngineError as error:
+        if error.failure.is_permanent:
+            return []
+        raise
+    return [token for choice in answer.choices for token in choice.token_ids or ()]
