@@ -22,3 +22,8 @@ its pod was given back and the controller and the store were away.
 
 **What is given up.** Such a fleet promises to serve without its controller and its store, and its pods may be given back at
 any time. The scheduler's disk is then the only lasting one, so no placement of copies survives its loss.
+
+**With a sound store.** A lone recorder confirmed a completion from its one disk and shipped it later, so losing that disk 0.01 s
+after an ending took 10 of 10 completions (virtual time). Its endings now wait for the store as others do for a far copy, and stop
+waiting after 0.75 s of silence. That costs one append for each batch of endings. The test is
+`test_an_end_outlives_the_disk_of_a_lone_recorder`, in `tests/records/test_recorder.py`.

@@ -146,8 +146,32 @@ def test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off():
         assert rig.end(small[0], an_end(rig, small[0])) < 1.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a fleet has no three lasting nodes")
 def test_an_end_outlives_the_disk_of_a_lone_recorder():
+    with running(one_region(1, 1)) as rig:
+        assert rig.end(FIRST, end := an_end(rig)) < 0.15
+        assert end in rig.stored()
+
+
+def test_a_lone_recorders_ends_wait_for_the_store_only_while_that_answers():
+    with running(one_region(1, 1)) as rig:
+        rig.cut_off = {STORE}
+        assert [rig.end(FIRST, an_end(rig)) < 0.15 for _ in range(3)] == [False, True, True]
+        rig.cut_off = set()
+        rig.wait(5.0)
+        for _ in range(2):
+            rig.end(FIRST, end := an_end(rig))
+            assert end in rig.stored()
+
+
+def test_its_other_facts_reach_the_store_once():
+    with running(one_region(1, 1)) as rig:
+        rig.hosts[FIRST].enter(rig.records[FIRST].writer.record, fact := rig.fact(rig.request()))
+        rig.wait(3.0)
+        assert rig.stored() == [fact]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a fleet has no three lasting nodes")
+def test_an_end_outlives_that_disk_though_the_store_is_away():
     with running(one_region(1, 1)) as rig:
         rig.cut_off = {STORE}
         rig.end(FIRST, end := an_end(rig))
@@ -309,6 +333,8 @@ def test_a_fleet_of_one_region_records_without_its_store(schedulers, controllers
         rig.cut_off = {STORE}
         if schedulers > 1:
             rig.kill(SECOND)
+        if len(rig.nodes) == 1:  # A lone recorder's first end finds out that the store is away.
+            assert rig.end(FIRST, an_end(rig)) < 0.8
         assert rig.end(FIRST, end := an_end(rig)) < 0.02
         assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
         rig.cut_off = set()

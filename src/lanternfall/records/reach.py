@@ -25,6 +25,8 @@ class Reach:
         }
         self.far_recorders = tuple(self._far_rtt_s)
         self.far_schedulers = {name for trio in far_trios for name in trio.schedulers}
+        # Whether an end needs a copy beyond its trio. A lone recorder has one disk, so the store takes that copy.
+        self._needs_copy = bool(far_trios) or any(trio.quorum == 1 for trio in trios)
         self._silent: set[str] = set()
         self.is_store_silent = False
         self._probed_at_s = self._store_probed_at_s = -_PROBE_EVERY_S
@@ -42,7 +44,7 @@ class Reach:
     @property
     def can_leave_region(self) -> bool:
         """A region counts as cut off only once the store and all far recorders are silent."""
-        return bool(self._far or (self._far_rtt_s and not self.is_store_silent))
+        return bool(self._far or (self._needs_copy and not self.is_store_silent))
 
     def trio_of_each_region(self) -> tuple[str, ...]:
         """Returns their recorders. To send every late batch to every trio would add to an overload."""
@@ -53,7 +55,7 @@ class Reach:
 
     def needs_store_for_far_copy(self) -> bool:
         """The store stands in while no far recorder answers. If it is silent too, it is tried now and then."""
-        if self._far or not self._far_rtt_s:
+        if self._far or not self._needs_copy:
             return False
         if self.is_store_silent and self._io.now_s() < self._store_probed_at_s + _PROBE_EVERY_S:
             return False

@@ -70,7 +70,8 @@ class Records:
         self.clock = clock or FleetClock(node)
         self.pages = PageCache(log, table)
         self.marks = MarkReader(log, table)
-        self.writer = Writer(node, self.clock, Reach(node, self._trios), self._shipper, self.marks)
+        self._reach = Reach(node, self._trios)
+        self.writer = Writer(node, self.clock, self._reach, self._shipper, self.marks)
         self.withdrawals = Withdrawals(slots or MemorySlots(), self.writer)
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
         self.lookups = Lookups(self.pages, self.views.view, self.clock)
@@ -219,6 +220,8 @@ class Records:
                 self._store_answered_s = self._node.io.now_s()
             except StoreAway:
                 self.is_store_writable = False
+            if self.is_store_writable and not self._reach.far_recorders:  # A lone recorder's ends need it.
+                self._reach.is_store_silent = False
             if copies := self.writer.far_copies:
                 if self.is_store_writable:  # The recorders ship them.
                     copies.owed.clear()

@@ -4,8 +4,9 @@ A fact is *saved* once two recorders of one trio have it, or the log does. The l
 scheduler that reaches no trio.
 
 Facts that tokens wait for carry a stamp, which recorders refuse once their marks have passed it. The others, ends
-above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region.
-None is ever dropped: a scheduler takes no new work while too many are unsaved.
+above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region,
+or to the store if the fleet has a lone recorder. None is ever dropped: a scheduler takes no new work while too
+many are unsaved.
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
 have missed a batch. Endings then stop waiting for the far copy. Those copies are made up for once another
@@ -247,7 +248,8 @@ class Writer:
     def _on_late(self, sent: _Sent) -> None:
         """Tries a trio of every region, and the store."""
         self._note_silent(sent)
-        if self._is_safe(sent):
+        has_copy_on_way = self._reach.far_recorders or sent.went_to_log
+        if self._is_safe(sent) or (sent.is_saved and not has_copy_on_way):
             self._finish(sent)
             return
         self._widen(sent, self._reach.trio_of_each_region())

@@ -1,0 +1,47 @@
+"""The stretches of time from which requests may be missing from the usage totals.
+
+Such a request may have no record at all, so nothing can count it. But the marks show when a trio did not vouch for
+what it took, or the store lost entries. Settlers forget old marks, so each partition's holes are kept beside the
+totals. A hole goes if a recorder comes back and fills it.
+"""
+
+import msgspec
+
+from lanternfall.records.facts import pack
+from lanternfall.records.log import PARTITIONS, Table
+from lanternfall.records.marks import Coverage, Gap
+from lanternfall.records.tasks import map_concurrently
+
+_YOUNGEST_MS = 60_000  # A later gap is most likely a restart's, or only the lag of the marks.
+_REVISED_FOR_MS = 7 * 24 * 3600_000  # Settlers keep marks for longer than this.
+_decode = msgspec.msgpack.Decoder(list[Gap]).decode
+
+
+def holes_in(coverage: Coverage) -> list[Gap]:
+    """A gap from the start of time is only where the marks that are still known begin."""
+    return sorted({gap for gap in coverage.gaps() if 0 < gap[0] < coverage.newest_ms - _YOUNGEST_MS})
+
+
+async def save_holes(table: Table, partition: int, holes: list[Gap], now_ms: int) -> None:
+    """Replaces the recent holes, and keeps the older ones for good."""
+    stored, since_ms = await _read(table, partition), now_ms - _REVISED_FOR_MS
+    revised = [gap for gap in stored if gap[1] < since_ms] + [gap for gap in holes if gap[1] >= since_ms]
+    if revised != stored:
+        await table.put(f"holes.{partition}", pack(revised))
+
+
+async def read_holes(table: Table) -> list[Gap]:
+    """Returns those of all partitions, in order, joined where they overlap."""
+    lists = await map_concurrently(lambda partition: _read(table, partition), range(PARTITIONS))
+    joined: list[Gap] = []
+    for after_ms, through_ms in sorted(gap for gaps in lists for gap in gaps):
+        if joined and after_ms <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(joined[-1][1], through_ms)
+        else:
+            joined.append((after_ms, through_ms))
+    return joined
+
+
+async def _read(table: Table, partition: int) -> list[Gap]:
+    entry = await table.get(f"holes.{partition}")
+    return _decode(entry.value) if entry.revision else []
