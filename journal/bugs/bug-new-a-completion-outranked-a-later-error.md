@@ -22,4 +22,5 @@ Every node sees the same in both, and only one is `completed`. Likewise two trie
 
 **Cost.** Such a request is final only after its deadline. A failed resume that knew of the completion [leaves it standing](bug-new-a-failed-resume-voided-a-bill.md).
 
-**Known issue.** On real engines, if one connection completes a reply into a proxy, and a resume without `X-Is-Latest` fails, or two uncounted tries from one event are both served, the request becomes final only at its deadline, as `completed` with `usage_in_doubt`, so send `X-Is-Latest` and `X-Sent-Before` as our client does.
+**The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. A failed resume
+that knew of the completion says so in its facts, and disputes nothing. The test that was expected to fail now asks for that answer.

@@ -318,8 +318,9 @@ async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, east, 
     assert await settled(rig, east, first) == ("failed", 12, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may have had the completion first.")
-async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_latest(rig, east, west):
+async def test_it_is_unknown_and_billed_if_its_client_did_not_say_that_its_event_was_its_latest(
+    rig, east, west
+):
     first, event_id = await begin(east)
     make_another_reply(east)
     resumed = await resume(west, event_id, headers={})
@@ -327,7 +328,7 @@ async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_lates
     west.core.emit(7)
     await fail(west, resumed)
     await finish(east, first, 40)
-    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 12)
+    assert await settled(rig, east, first, 7 * 3600) == ("unknown", 40, True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a false X-Is-Latest looks like a true one")
@@ -446,14 +447,14 @@ async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_complete
     assert await settled(rig, east, first) == ("failed", 5, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latest resume waits for no other region")
-async def test_nor_does_an_uncounted_one_that_cannot_read_the_records(rig, east, west):
+async def test_an_uncounted_one_that_cannot_read_the_records_is_unknown_and_billed(rig, east, west):
     first, event_id = await begin(east)
     await hang_up(east, first)
     rig.cut_off = {FAR}
     await fail(west, await resume(west, event_id))
     await finish(east, await resume(east, event_id), 40)
-    assert (await settled(rig, east, first))[:2] == ("failed", 5)
+    assert await settled(rig, east, first) == ("unknown", 40, True)
+    assert "waived" not in await rig.final(east, first.id)
 
 
 async def test_a_try_that_is_overtaken_takes_no_tokens_off_the_bill(rig, east, west):
@@ -472,6 +473,7 @@ async def test_a_client_may_try_again_as_latest_after_a_checked_resume_has_faile
     again = await resume(east, event_id)
     await rig.legs(east, first.id)
     await finish(east, again, 40)
+    assert (await settled(rig, east, first))[:2] == ("completed", 40)
 
 
 async def test_no_token_is_sent_until_its_resume_and_each_move_are_saved(rig, east):

@@ -333,3 +333,13 @@ async def test_a_checkpoint_has_the_call_of_each_completion_as_4dbbd817_expects(
     await rig.settle()
     checkpoint, _ = await read_checkpoint(rig.table, 0)
     assert CALL in checkpoint.calls
+
+
+@pytest.mark.parametrize("is_unsent", [False, True])
+async def test_a_completion_that_an_error_disputes_is_unknown_and_carries_its_calls_bill(rig, is_unsent):
+    error = ended(REF, Resumes.ANY_REPLY, "failed", reason="resume_mismatch", leg=7, rank=1, position=3)
+    await rig.ship(ended(REF, Resumes.ANY_REPLY, call=CALL, is_unsent=is_unsent), error)
+    assert await billed(rig) == [(1, 100, 10, 0)]
+    assert rig.verdicts()[REF.id].status == "unknown"
+    await rig.ship(ended(NEXT, call=CALL))
+    assert await billed(rig) == [(1, 100, 10, 1)]

@@ -47,6 +47,9 @@ class Outcome(Struct, frozen=True, gc=False, kw_only=True):
     ends_sent_by_ms: int | None
     lacks_receipt: bool  # It is completed, but no fact says that its ending was written.
     may_have_rival: bool  # It is completed, but its client may have had another reply.
+    may_have_failed: (
+        bool  # It is billed as completed, but its client's last try may have been told of an error.
+    )
 
 
 def legs_of(facts: Iterable[Fact]) -> list[Fact]:
@@ -128,11 +131,12 @@ def outcome(
         lacks_receipt = not any(is_receipt(leg) and leg.position == tokens for leg in legs)
         may_differ = not has_every_leg or bool(unended) or _has_rival(winner, legs)
         may_have_rival = winner.resumes is Resumes.ANY_REPLY and may_differ
+        may_have_failed = may_have_rival and any(_may_overrule(leg, winner) for leg in legs)
         is_in_doubt = lacks_receipt or may_have_rival
     else:
         deciding = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
         tokens = max(leg.position for leg in legs)
-        lacks_receipt = may_have_rival = False
+        lacks_receipt = may_have_rival = may_have_failed = False
         # The client went on from each open leg. It may have had more tokens there, so usage is in doubt.
         left_below = deciding.rank if is_overdue or deciding.ending == "failed" else 0
         is_over = all(by_ms or leg.rank < left_below for leg, by_ms in zip(unended, lost_by_ms, strict=True))
@@ -153,6 +157,7 @@ def outcome(
         ends_sent_by_ms=ends_sent_by_ms,
         lacks_receipt=lacks_receipt,
         may_have_rival=may_have_rival,
+        may_have_failed=may_have_failed,
     )
 
 
@@ -217,3 +222,15 @@ def _has_rival(winner: Fact, legs: list[Fact]) -> bool:
         or (leg.rank >= winner.rank and (leg.branch not in (winner.branch, None) or leg.is_last_word))
         for leg in legs
     )
+
+
+def _may_overrule(leg: Fact, winner: Fact) -> bool:
+    """Whether the client may have read that leg's error, and never this completion.
+
+    A leg that knew of the completion only failed to send it again. And a checked resume's error advises its client
+    to try again as latest, which gives a try of the same rank unless the client counts them.
+    """
+    took_advice = (
+        leg.rank == winner.rank and winner.is_latest > leg.is_latest and leg.at_ms <= winner.opened_ms
+    )
+    return leg.is_last_word and leg.rank >= winner.rank and not (leg.repeats_completion or took_advice)

@@ -170,8 +170,9 @@ class Waivers:
             self.repeats.remove(verdict.id)
         elif not verdict.is_waived:
             self.credits.earn(tenant, tokens)
-            if verdict.is_in_doubt and verdict.status == "completed":
-                for leg in decode_facts(verdict.legs):
+            legs = decode_facts(verdict.legs) if verdict.is_in_doubt else []
+            if any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs):
+                for leg in legs:
                     if leg.call and leg.call not in self._calls:
                         self._calls.add(leg.call)
         elif not verdict.is_free:

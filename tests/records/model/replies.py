@@ -51,6 +51,7 @@ class State(NamedTuple):
     saw_completion: bool = False
     faults: int = 0
     verdict: tuple | None = None
+    knew_last_end: bool = False  # The verdict was made from the last leg's end.
 
 
 def _digest(tokens):
@@ -94,7 +95,13 @@ def _decide(records, resumes, bug):
     if bug == "no branch is ever left":
         facts = _facts(tuple(r and r._replace(is_latest=False, branch=0, rank=0) for r in records), resumes)
     found = outcome(facts)
-    return found.status, found.completion_tokens, found.is_in_doubt, found.deciding.digest
+    is_disputed = found.may_have_failed and bug != "an error disputes no completion"
+    return (
+        "unknown" if is_disputed else found.status,
+        found.completion_tokens,
+        found.is_in_doubt,
+        found.deciding.digest,
+    )
 
 
 class Replies:
@@ -126,6 +133,11 @@ class Replies:
             return
         status, tokens, is_in_doubt, digest = s.verdict
         require(tokens <= max(len(leg.now.tokens) for leg in s.legs), "only tokens that were sent are billed")
+        if newest.ending == "failed" and s.knew_last_end and not self._repeats and self._client == "plain":
+            is_highest = newest.rank >= max(leg.now.rank for leg in s.legs)
+            require(
+                status != "completed" or not is_highest, "a verdict has the client's error, or is unknown"
+            )
         if is_in_doubt:
             return
         require(tokens >= len(has), "every delivered token is billed")
@@ -164,7 +176,9 @@ class Replies:
         if not s.verdict:
             verdict = _decide(tuple(leg.saved for leg in s.legs), self._resumes, self._bug)
             if self._is_due(s, verdict, is_busy):
-                yield f"settles as {verdict[:3]}", s._replace(verdict=verdict)
+                last = s.legs[-1]
+                knew = last.phase == "ended" and last.saved == last.now and s.tick > DEADLINE
+                yield f"settles as {verdict[:3]}", s._replace(verdict=verdict, knew_last_end=knew)
 
     def _is_due(self, s, verdict, is_busy):
         status, _, is_in_doubt, _ = verdict

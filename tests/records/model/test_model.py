@@ -129,6 +129,7 @@ def in_replies(bug, promise, client):
         in_replies("a resume is stamped past the deadline", "every delivered token is billed", "shipped"),
         in_replies("a first leg with no record is ignored", "every delivered token is billed", "plain"),
         in_replies("any resume attaches unchecked", "no delivered token changes", "plain"),
+        in_replies("an error disputes no completion", "a verdict has the client's error", "plain"),
         in_replies("digests are not compared", "no delivered token changes", "plain"),
         in_replies("a move is not saved first", "no delivered token changes", "plain"),
     ],

@@ -65,6 +65,16 @@ def has_ending(response: bytes, index: int = 0) -> bool:
     )
 
 
+def is_disputed(final: Answer) -> bool:
+    """Whether one connection completed the reply, and another that may have been the last got an error."""
+    steps = {step["event"] for step in final["timeline"]}
+    return final["status"] == "unknown" and {"completed", "failed"} <= steps
+
+
+def is_billed_as_completed(final: Answer) -> bool:
+    return bool(final["status"] == "completed") or is_disputed(final)
+
+
 def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
     """The exported totals are the sums of the final answers, by hour of arrival, tenant and model."""
     expected: Counter[tuple[float, str, str, str]] = Counter()
@@ -101,7 +111,7 @@ def judge(
 
 
 def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
-    completed = [final for final in tries if final["status"] == "completed"]
+    completed = [final for final in tries if is_billed_as_completed(final)]
     billed = [final["id"] for final in completed if not final.get("waived")]
     if len(billed) != min(len(completed), 1):
         yield f"of {len(completed)} completed tries of one call, these are billed: {billed}"
@@ -118,7 +128,7 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
 
 def _bill(purchase: Purchase, final: Answer, *, is_lost: bool, may_be_unsent: bool) -> Iterator[str]:
     delivery, tokens = purchase.deliveries.get(final["id"], Delivery()), final["usage"]["completion_tokens"]
-    is_completed, is_in_doubt = final["status"] == "completed", final.get("usage_in_doubt")
+    is_completed, is_in_doubt = is_billed_as_completed(final), final.get("usage_in_doubt")
     if final["tenant"] != purchase.tenant:
         yield "it is on another tenant's bill"
     if delivery.is_whole and not is_completed:

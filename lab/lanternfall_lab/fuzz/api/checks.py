@@ -8,7 +8,7 @@ from functools import partial
 
 from lanternfall.protocol import reference
 from lanternfall_lab.fuzz.api import excuses
-from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, tokens_in
+from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, is_disputed, tokens_in
 from lanternfall_lab.fuzz.api.clients import SILENCE_S, Client
 from lanternfall_lab.fuzz.api.excuses import may_differ
 from lanternfall_lab.fuzz.api.loop import EPOCH_S
@@ -169,9 +169,15 @@ def _final(client: Client) -> Iterator[str]:
         yield "doubt: the final answer is in doubt, though nothing of it was lost"
     if status == "unknown" and not is_in_doubt:
         yield "untrue: an unknown outcome is not marked as in doubt"
-    if client.ending == "completed" and status != "completed":
+    is_undecidable = is_disputed(final) and excuses.may_have_rival(client)
+    if client.ending == "completed" and status != "completed" and not is_undecidable:
         yield f"untrue: a reply that was received whole is on record as {status}"
-    may_have_failed = is_in_doubt or excuses.was_overtaken(client) or client.id in client.world.witness.unkept
+    is_error_lost = is_in_doubt and (
+        excuses.is_lost(client, client.connections[-1]) or excuses.is_in_a_gap(client)
+    )
+    may_have_failed = (
+        is_error_lost or excuses.was_overtaken(client) or client.id in client.world.witness.unkept
+    )
     if client.ending == "resume_mismatch" and status == "completed" and not may_have_failed:
         yield "untrue: an error is on record as completed"
     if is_in_doubt and excuses.may_have_rival(client):
