@@ -15,7 +15,7 @@ from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
 from lanternfall.dashboard.text import print_request
-from lanternfall.records.usage import Export, Query, Row
+from lanternfall.records.usage import Export, Hole, Query, Row
 from tests.cluster.live import small_fleet
 
 CASES = {
@@ -86,8 +86,14 @@ async def test_every_region_is_asked_however_many_schedulers_the_first_has():
 @pytest.mark.parametrize("as_json", [False, True])
 def test_a_bill_is_whole_and_in_utf_8_whatever_the_locale(as_json, monkeypatch, capsys):
     row = Row("hour", "tenant", "灯笼", *[0] * (len(Row.__struct_fields__) - 3))
-    monkeypatch.setattr(operate, "with_poller", lambda *_: Export(data=[row], counted_through="noon"))
+    monkeypatch.setattr(
+        operate,
+        "with_poller",
+        lambda *_: Export(data=[row], counted_through="noon", holes=[Hole("dawn", None)]),
+    )
     with redirect_stdout(io.TextIOWrapper(written := io.BytesIO(), "cp1252", write_through=True)):
         operate.usage(state=Path(), as_json=as_json)
         assert "灯笼".encode() in written.getvalue()
-    assert capsys.readouterr().err == "Counted through noon.\n"
+    assert capsys.readouterr().err == (
+        "Counted through noon.\nRequests that arrived since dawn may be missing, since their records may be.\n"
+    )

@@ -1,10 +1,15 @@
 """Hourly totals, and their export."""
 
+import zlib
+
+import msgspec
 import pytest
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.log import PARTITIONS
-from lanternfall.records.usage import Query, Row, add_usage, export_usage, read_time_s
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
+from lanternfall.records.usage import Hole, Query, Row, add_usage, export_usage, read_time_s
 from lanternfall.records.verdicts import Verdict
 from tests.records.rig import NOON_MS, Rig, ended, request
 
@@ -32,9 +37,9 @@ async def test_a_row_adds_up_every_partition_by_the_hour_of_arrival():
         )
         await rig.settle(rig.runner(partition))
     assert await rig.usage() == [
-        Row("2027-01-08T11:00:00Z", "acme", "lanternfall", 4, 400, 256, 40, 0, 0, 0),
-        Row("2027-01-08T12:00:00Z", "acme", "big", 4, 400, 0, 40, 0, 0, 0),
-        Row("2027-01-08T12:00:00Z", "acme", "lanternfall", 4, 400, 0, 40, 0, 4, 0),
+        Row("2027-01-08T11:00:00Z", "acme", "lanternfall", 4, 400, 256, 40, 0, 0, 0, 0),
+        Row("2027-01-08T12:00:00Z", "acme", "big", 4, 400, 0, 40, 0, 0, 0, 0),
+        Row("2027-01-08T12:00:00Z", "acme", "lanternfall", 4, 400, 0, 40, 0, 4, 0, 400),
     ]
 
 
@@ -100,3 +105,53 @@ def test_bad_times(text):
 
 def test_eight_digits_are_a_date():
     assert read_time_s("20270108", "from") == NOON_S - 12 * 3600
+
+
+async def test_prompt_tokens_of_unknown_hit_are_not_known_once_the_release_before_has_dropped_them():
+    rig = Rig()
+    await add_usage(rig.table, 0, [(1, verdict(cached_tokens=None)), (1, verdict(model="known"))], 1)
+    (key,) = await rig.table.keys_under("totals.")
+    as_before = msgspec.msgpack.decode(zlib.decompress((await rig.table.get(key)).value))[:4]
+    assert [len(counts) for counts in as_before[2]["acme"].values()] == [7, 7]
+    await rig.table.put(key, zlib.compress(msgspec.msgpack.encode(as_before)))
+    await add_usage(rig.table, 0, [(2, verdict(cached_tokens=None))], 2)
+    assert [(row.prompt_tokens, row.prompt_tokens_with_unknown_hit) for row in await rig.usage()] == [
+        (5, 0),
+        (10, None),
+    ]
+
+
+FAR = ("x", "y", "z")
+
+
+async def holes_after(rig, minutes, **query):
+    await rig.mark(NOON_MS + 60_000 * minutes)
+    for partition in range(PARTITIONS):
+        await rig.settle(rig.runner(partition))
+    return (await export_usage(rig.table, Query(**query))).holes
+
+
+async def test_a_silent_trio_is_a_hole_until_it_has_shipped():
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    assert await holes_after(rig, 1) == []
+    assert await holes_after(rig, 2) == [Hole("2027-01-08T12:00:00Z", None)]
+    await rig.mark(NOON_MS + 180_000, FAR, FAR)
+    assert await holes_after(rig, 3) == []
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
+    rig, back_ms = Rig(), NOON_MS + 120_000
+    await rig.mark(NOON_MS, FAR, FAR)
+    if is_retired:
+        await Shipper(rig.log).mark(retirement("x+y+z", back_ms))
+    for minutes in 3, 30 * 24 * 60, 31 * 24 * 60:
+        if not is_retired:
+            await rig.mark(NOON_MS + 60_000 * minutes, FAR, FAR, from_ms=back_ms)
+        assert await holes_after(rig, minutes) == [Hole("2027-01-08T12:00:00Z", "2027-01-08T12:02:01Z")]
+    assert (
+        await holes_after(rig, minutes, to_s=NOON_S)
+        == await holes_after(rig, minutes, from_s=NOON_S + 3600)
+        == []
+    )

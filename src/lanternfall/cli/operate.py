@@ -107,6 +107,9 @@ def usage(
     # Nothing is printed until all has come, so that a failure cannot pass for a short bill.
     export = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
     print(f"Counted through {export.counted_through or 'a time that is not known'}.", file=sys.stderr)
+    for hole in export.holes:
+        span = f"from {hole.since} to {hole.until}" if hole.until else f"since {hole.since}"
+        print(f"Requests that arrived {span} may be missing, since their records may be.", file=sys.stderr)
     if not (rows := export.data):
         print(f"No usage is on record{f' for {tenant}' if tenant else ''} in that time.", file=sys.stderr)
     if as_json:

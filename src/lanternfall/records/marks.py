@@ -178,6 +178,10 @@ class Coverage:
             runs[mark.key] = mark
             self._gaps.pop(mark.trio, None)
 
+    def gaps(self) -> list[Gap]:
+        """Returns the stretches that some trio has not covered, or of which the log has lost entries."""
+        return [*self._voids, *(gap for trio in self._runs if trio != NO_TRIO for gap in self._gaps_of(trio))]
+
     def covers(self, from_ms: int, through_ms: int) -> bool:
         """Whether every trio has covered both of those moments, and all between them."""
         return self.covered_through_ms(from_ms) >= through_ms

@@ -22,8 +22,10 @@ from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
+from lanternfall.records.holes import holes_in, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
+from lanternfall.records.marks import Gap
 from lanternfall.records.settler import MAX_HELD, Settler
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.tasks import finish_all, map_concurrently
@@ -234,6 +236,7 @@ class PartitionRunner:
         self._pages_written = 0  # In this round.
         self._saved_through = 0
         self._saved_chunks = 0
+        self._saved_holes: list[Gap] | None = None
         self._counted_through = 0
         self._loads_at_once = _LOADS_AT_ONCE
         self._gaps: set[int] = set()
@@ -325,7 +328,7 @@ class PartitionRunner:
     async def _save(self, settler: Settler) -> None:
         """Saves the settler as it is now. The checkpoint goes last, since a successor reads only from there."""
         checkpoint, needed_from, marks_ms = settler.checkpoint(), settler.needed_from, settler.now_ms
-        verdicts, begun_ms = settler.uncounted.copy(), settler.begun_ms
+        verdicts, begun_ms, holes = settler.uncounted.copy(), settler.begun_ms, holes_in(settler.coverage)
         chunks = list(enumerate(settler.calls.chunks, settler.calls.first_chunk))
 
         async def save_chunk(chunk: tuple[int, bytes]) -> None:
@@ -353,6 +356,9 @@ class PartitionRunner:
             value = zlib.compress(pack(checkpoint), 1)
             if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = checkpoint.through
+                if holes != self._saved_holes:  # Before the totals are said to have got that far.
+                    await save_holes(self._table, self._partition, holes, marks_ms)
+                    self._saved_holes = holes
                 settled = Settled(marks_ms, checkpoint.horizons)
                 await finish_all(
                     save_settled(self._table, self._partition, settled),
@@ -383,7 +389,7 @@ class PartitionRunner:
         self._unapplied.clear()
         self._unwritten.clear()
         self._saved_through = self._counted_through = start.through
-        self._saved_chunks = numbers.stop
+        self._saved_chunks, self._saved_holes = numbers.stop, None
         self._settler = self._progress.settlers[self._partition] = Settler(
             start, calls, self._pace.max_held, counted
         )

@@ -16,10 +16,11 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.facts import pack
+from lanternfall.records.holes import read_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import PARTITIONS, Table
 from lanternfall.records.marks import FOREVER_MS
@@ -51,6 +52,15 @@ class Row(Struct, frozen=True, gc=False):
     requests_in_doubt: int  # Among `requests`. They count only the tokens that are proven.
     requests_with_unknown_hit: int  # Among `requests`. They add nothing to `cached_tokens`.
     waived_requests: int  # Not among `requests`, and in no other total.
+    # Among `prompt_tokens`, and neither hits nor misses. `None` if an earlier release counted any such request.
+    prompt_tokens_with_unknown_hit: int | None = None
+
+
+class Hole(Struct, frozen=True):
+    """Requests that arrived in this time may be missing from the rows."""
+
+    since: str = field(name="from")
+    until: str | None = field(name="to")  # `None` while it lasts.
 
 
 class Export(Struct, frozen=True, kw_only=True):
@@ -59,6 +69,7 @@ class Export(Struct, frozen=True, kw_only=True):
     has_more: bool = False
     next_from: str | None = None  # With `has_more`, the `from` of the next page.
     counted_through: str | None = None  # The rows count every request that was final by then.
+    holes: list[Hole] = []
 
 
 class Settled(Struct, frozen=True, tag=1):
@@ -76,8 +87,9 @@ class Query(NamedTuple):
     to_s: float = _LAST_S
 
 
-Counts = list[int]  # The numbers of a `Row`, in its order.
-_NUMBERS = len(Row.__struct_fields__) - 3
+Counts = list[int]  # The numbers of a `Row` up to `waived_requests`, in its order.
+_NUMBERS = 7
+_NO_UNKNOWN_HITS = [0, 0]
 
 
 class _Totals(Struct, array_like=True, tag=1):
@@ -86,6 +98,9 @@ class _Totals(Struct, array_like=True, tag=1):
     through: int = 0
     by_tenant: dict[str, Raw] = {}  # Each is its `Counts` by model. A query decodes only its own tenant's.
     begun_ms: int = FOREVER_MS  # With `through`, it makes a `Horizon`.
+    # Like `by_tenant`, with the requests whose hit is unknown and their prompt tokens. The release before drops
+    # this field as it adds to a total, and the number of requests then shows that it is incomplete.
+    unknown_hits: dict[str, Raw] = {}
 
 
 _decode_totals = msgspec.msgpack.Decoder(_Totals).decode
@@ -146,14 +161,33 @@ async def add_usage(
     await map_concurrently(add, by_key)
 
 
-def _add(totals: _Totals, verdicts: Iterable[Verdict]) -> None:
-    changed: dict[str, dict[str, Counts]] = {}
-    for verdict in verdicts:
-        if (by_model := changed.get(verdict.tenant)) is None:
-            stored = totals.by_tenant.get(verdict.tenant)
-            by_model = changed[verdict.tenant] = _decode_models(stored) if stored else {}
+class _Sums:
+    """Stored counts by tenant and model. Only the tenants that change are decoded."""
+
+    def __init__(self, stored: dict[str, Raw], numbers: int) -> None:
+        self._stored = stored
+        self._numbers = numbers
+        self._changed: dict[str, dict[str, Counts]] = {}
+
+    def of(self, verdict: Verdict) -> Counts:
+        if (by_model := self._changed.get(verdict.tenant)) is None:
+            by_model = self._changed[verdict.tenant] = _models_of(self._stored, verdict.tenant)
         if (counts := by_model.get(verdict.model)) is None:
-            counts = by_model[verdict.model] = [0] * _NUMBERS
+            counts = by_model[verdict.model] = [0] * self._numbers
+        return counts
+
+    def write_back(self) -> None:
+        self._stored |= {tenant: Raw(pack(by_model)) for tenant, by_model in self._changed.items()}
+
+
+def _models_of(by_tenant: dict[str, Raw], tenant: str) -> dict[str, Counts]:
+    return _decode_models(stored) if (stored := by_tenant.get(tenant)) else {}
+
+
+def _add(totals: _Totals, verdicts: Iterable[Verdict]) -> None:
+    sums, unknown_hits = _Sums(totals.by_tenant, _NUMBERS), _Sums(totals.unknown_hits, len(_NO_UNKNOWN_HITS))
+    for verdict in verdicts:
+        counts = sums.of(verdict)
         if verdict.is_waived:
             counts[6] += 1
             continue
@@ -162,8 +196,13 @@ def _add(totals: _Totals, verdicts: Iterable[Verdict]) -> None:
         counts[2] += verdict.cached_tokens or 0
         counts[3] += verdict.completion_tokens
         counts[4] += verdict.is_in_doubt
-        counts[5] += verdict.cached_tokens is None
-    totals.by_tenant |= {tenant: Raw(pack(by_model)) for tenant, by_model in changed.items()}
+        if verdict.cached_tokens is None:
+            counts[5] += 1
+            unknown = unknown_hits.of(verdict)
+            unknown[0] += 1
+            unknown[1] += verdict.prompt_tokens
+    sums.write_back()
+    unknown_hits.write_back()
 
 
 async def save_settled(table: Table, partition: int, settled: Settled) -> None:
@@ -199,6 +238,13 @@ async def export_usage(table: Table, query: Query) -> Export:
     )
     counted_through = _written(marks_ms // 1000) if marks_ms else None
     hours = range(int(query.from_s // 3600), -int(-query.to_s // 3600))
+    holes = [
+        Hole(
+            _written(after_ms // 1000), _written(through_ms // 1000 + 1) if through_ms < FOREVER_MS else None
+        )
+        for after_ms, through_ms in await read_holes(table)
+        if after_ms // _HOUR_MS < hours.stop and hours.start <= through_ms // _HOUR_MS
+    ]
     days = await _days(table)
     group = "" if query.tenant is None else f"{_group_of(query.tenant)}."
     rows: list[Row] = []
@@ -214,10 +260,11 @@ async def export_usage(table: Table, query: Query) -> Export:
                     has_more=True,
                     next_from=_written(3600 * _hour_in(batch[0])),
                     counted_through=counted_through,
+                    holes=holes,
                 )
             rows += await _read_rows(table, batch, query.tenant)
             keys_read += len(batch)
-    return Export(data=rows, counted_through=counted_through)
+    return Export(data=rows, counted_through=counted_through, holes=holes)
 
 
 def _whole_hours(keys: list[str]) -> list[list[str]]:
@@ -234,9 +281,11 @@ def _whole_hours(keys: list[str]) -> list[list[str]]:
 async def _read_rows(table: Table, keys: list[str], only_tenant: str | None) -> list[Row]:
     sums: dict[tuple[int, str, str], Counts] = {}
     for key, entry in zip(keys, await map_concurrently(table.get, keys, _KEYS_AT_ONCE), strict=True):
-        hour, by_tenant = _hour_in(key), _decode_totals(zlib.decompress(entry.value)).by_tenant
-        for tenant in by_tenant if only_tenant is None else by_tenant.keys() & {only_tenant}:
-            for model, counts in _decode_models(by_tenant[tenant]).items():
+        hour, totals = _hour_in(key), _decode_totals(zlib.decompress(entry.value))
+        for tenant in totals.by_tenant if only_tenant is None else [only_tenant]:
+            unknown_hits = _models_of(totals.unknown_hits, tenant)
+            for model, counts in _models_of(totals.by_tenant, tenant).items():
+                counts += unknown_hits.get(model, _NO_UNKNOWN_HITS)
                 before = sums.get((hour, tenant, model))
                 sums[hour, tenant, model] = (
                     list(map(sum, zip(before, counts, strict=True))) if before else counts
@@ -244,8 +293,14 @@ async def _read_rows(table: Table, keys: list[str], only_tenant: str | None) -> 
         await asyncio.sleep(0)  # The caller may be serving streams.
     written = {hour: _written(3600 * hour) for hour in map(_hour_in, keys)}
     return [
-        Row(written[hour], tenant, model, *sums[hour, tenant, model]) for hour, tenant, model in sorted(sums)
+        _row(written[hour], tenant, model, sums[hour, tenant, model]) for hour, tenant, model in sorted(sums)
     ]
+
+
+def _row(hour: str, tenant: str, model: str, numbers: list[int]) -> Row:
+    requests, prompt, cached, completion, in_doubt, unknown, waived, measured, unknown_prompt = numbers
+    known_counts = requests, prompt, cached, completion, in_doubt, unknown, waived
+    return Row(hour, tenant, model, *known_counts, unknown_prompt if measured == unknown else None)
 
 
 def _group_of(tenant: str) -> int:

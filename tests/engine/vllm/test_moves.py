@@ -155,6 +155,7 @@ def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_
             engine.reports_hits = False
         hit_tokens, row = await bill_a_warm_reply_that_moves(world, {})
         assert hit_tokens is None and row["requests_with_unknown_hit"] == 2
+        assert row["prompt_tokens_with_unknown_hit"] == row["prompt_tokens"]
 
     run(story, hands_off=False)
 

@@ -17,6 +17,7 @@ _TOTALS = (
     "completion_tokens",
     "requests_in_doubt",
     "waived_requests",
+    "prompt_tokens_with_unknown_hit",
 )
 _LAST_EVENTS = ("message_stop", "response.completed", "response.incomplete")
 
@@ -82,7 +83,9 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
         counts = {"waived_requests": 1}
         if not final.get("waived"):
             counts = {name: final["usage"][name] for name in ("prompt_tokens", "completion_tokens")}
-            counts["cached_tokens"] = final["usage"]["prompt_tokens_details"]["cached_tokens"] or 0
+            hit = final["usage"]["prompt_tokens_details"]["cached_tokens"]
+            counts["cached_tokens"] = hit or 0
+            counts["prompt_tokens_with_unknown_hit"] = counts["prompt_tokens"] if hit is None else 0
             counts |= {"requests": 1, "requests_in_doubt": bool(final.get("usage_in_doubt"))}
         hour_s = final["created"] // 3600 * 3600
         expected.update({(hour_s, final["tenant"], final["model"], name): counts[name] for name in counts})
