@@ -859,7 +859,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rejected request was quoted in a pod's log](bugs/bug-rejected-request-is-quoted-in-the-log.md)
 - [The chart did not give a removed model its hour](bugs/bug-removed-model-is-not-given-its-hour.md)
 - [Removing a drained region made `publish` exit with 1](bugs/bug-removing-a-region-fails-its-publish.md)
-- [Removing a region in good order makes other regions' hang-ups `unknown`](bugs/bug-removing-a-region-makes-outcomes-unknown.md) (**given up**)
+- [Removing a region in good order makes other regions' hang-ups `unknown`](bugs/bug-removing-a-region-makes-outcomes-unknown.md)
 - [A repeated backup crawled after four weeks](bugs/bug-repeated-backup-crawls-after-weeks.md)
 - [A repeated call was billed twice in a partition](bugs/bug-repeated-call-billed-twice-in-partition.md)
 - [Replacing the store's disks in turn destroyed the archive](bugs/bug-replacing-disks-in-turn-loses-archive.md)

@@ -1,6 +1,6 @@
 # Removing a region in good order makes other regions' hang-ups `unknown`
 
-**Status:** given up
+**Status:** fixed
 
 **Found by:** a model that tested the operator's procedures.
 
@@ -13,7 +13,12 @@
 then. A model that tested this restarted the trio while it was cut off, had it complete resumes, and then destroyed it. Those
 requests were final as `cancelled`, with no doubt, so we undid the fix.
 
-**Why it is given up.** The log is the same in both histories, as long as a trio that restarts while cut off must serve
-resumes. The record says that it is in doubt, and bills what it proves.
+The log is the same in both histories, as long as a trio that restarts while cut off must serve resumes.
 
-**Test.** The last two tests in `tests/records/test_regrouping.py`, of which the first is expected to fail.
+**Fix.** A node cannot tell a stop from a removal, but the operator can. `recorders --remove` puts a notice in the log, and a recorder
+that finds it as it stops closes, so it saves nothing more until the log lists it again. A flag on `drain` was the other option. But
+Kubernetes and systemd restart a node that has drained, and then stop it with SIGTERM, which would leave it open.
+
+**Cost.** Every recorder's orderly stop reads the marks once, as a pod's did. Without the store that takes up to 2 s.
+
+**Test.** `test_a_trio_that_is_removed_in_good_order_leaves_no_gap` and the three after it, in `tests/records/test_regrouping.py`.

@@ -1,12 +1,14 @@
 """Planned stops, and changes of trios, leave no gap in the marks. A gap that waits for a node is shown."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.log import Kind
-from lanternfall.records.marks import encode_mark
-from lanternfall.records.roster import listed_trios, retire, retirement
+from lanternfall.records.marks import Coverage, Mark, encode_mark, removal_mark
+from lanternfall.records.roster import give_notice, listed_trios, retire, retirement
 from lanternfall.records.shipping import Shipper
 from tests.records.recorders import FIRST, GATE, LAPTOP, SECOND, STORE, one_region, running
 
@@ -120,17 +122,47 @@ def test_a_retirement_that_reached_one_partition_can_be_finished():
         assert len(listed_trios(*rig.finish(FAR, records.marks.coverages()))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log is the same as in the next test.")
-def test_retiring_a_trio_that_stopped_in_order_leaves_no_gap():
+def give_notice_of_removal(rig):
+    records = rig.records[FAR]
+    rig.finish(FAR, give_notice(Shipper(records.log), rig.finish(FAR, records.marks.coverages()), GATE))
+
+
+@pytest.mark.parametrize("is_restarted_once", [False, True])
+@pytest.mark.parametrize("order", permutations([FIRST, SECOND, GATE]), ids="+".join)
+def test_a_trio_that_is_removed_in_good_order_leaves_no_gap(order, is_restarted_once):
     with running() as rig:
         began_ms = rig.now_ms()
+        give_notice_of_removal(rig)
+        for name in order if is_restarted_once else ():
+            stop(rig, name)
+            rig.start(name)
+            rig.wait(5.0)
+        for name in order:
+            stop(rig, name)
+            rig.wait(3.0)
+        rig.wait(20.0)
+        assert is_covered_since(rig, began_ms) and len(listed_trios(rig.coverage())) == 2
+
+
+def test_it_saves_no_resume_if_it_starts_again_while_cut_off():
+    with running() as rig:
+        give_notice_of_removal(rig)
         stop(rig, FIRST, SECOND, GATE)
-        rig.wait(70.0)
-        retire_gate(rig)
-        assert is_covered_since(rig, began_ms)
+        rig.cut_off = {FIRST, SECOND, GATE}
+        for name in FIRST, SECOND, GATE:
+            rig.start(name)
+        rig.wait(5.0)
+        assert not rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
 
 
-def test_retiring_it_leaves_a_gap_if_it_had_run_again_while_cut_off():
+def test_a_notice_of_removal_lasts_a_day():
+    coverage = Coverage([removal_mark("a+b+c", 1000)])
+    for hours, is_in_force in (23, True), (25, False):
+        coverage.add(Mark("a+b+c", "a", 0, 0, 0, hours * 3600_000))
+        assert coverage.is_being_removed("a+b+c") == is_in_force
+
+
+def test_retiring_a_trio_that_had_no_notice_leaves_a_gap_if_it_had_run_again_while_cut_off():
     with running() as rig:
         stop(rig, FIRST, SECOND, GATE)
         rig.cut_off = {FIRST, SECOND, GATE}

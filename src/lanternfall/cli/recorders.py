@@ -26,8 +26,17 @@ def recorders(
         Option(
             "--retire",
             metavar="NODE",
-            help="Stop waiting for that recorder's trio. Its nodes must be gone, and not just cut off: "
-            "resumes that it still saved would be missing from final answers.",
+            help="Stop waiting for that recorder's trio. Its nodes should be gone, and not just cut off. "
+            "Unfinished requests of the time since its last marks become unknown.",
+        ),
+    ] = None,
+    leaving: Annotated[
+        str | None,
+        Option(
+            "--remove",
+            metavar="NODE",
+            help="Have that recorder's trio close as its nodes stop, within a day. "
+            "Do this before you drain a region for good, and no outcome is left unknown.",
         ),
     ] = None,
     state: RunningState = None,
@@ -36,14 +45,14 @@ def recorders(
     tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
-    """List the trios of recorders that final answers wait for, or retire one."""
+    """List the trios of recorders that final answers wait for, or remove or retire one."""
     import asyncio
     from contextlib import suppress
 
     from lanternfall.records.jetstream import StoreLog, UsageTable
     from lanternfall.records.marks import Coverage
     from lanternfall.records.reading import MarkReader
-    from lanternfall.records.roster import listed_trios, retire
+    from lanternfall.records.roster import give_notice, listed_trios, retire
     from lanternfall.records.shipping import Shipper
     from lanternfall.runtime.store import StoreAway
 
@@ -58,10 +67,11 @@ def recorders(
             while True:
                 with suppress(StoreAway):
                     coverages = coverages or await marks.coverages()
-                    if not gone:
-                        return coverages
-                    await retire(Shipper(log), coverages, gone)
-                    return await marks.coverages()
+                    if gone:
+                        await retire(Shipper(log), coverages, gone)
+                    if leaving:
+                        await give_notice(Shipper(log), coverages, leaving)
+                    return await marks.coverages() if gone or leaving else coverages
                 await asyncio.sleep(0.1)
 
     try:
@@ -73,4 +83,5 @@ def recorders(
         return
     for trio in trios:
         awaited = f", waiting for {', '.join(trio.awaited)}" if trio.awaited else ""
-        print(f"{', '.join(trio.recorders)}: {trio.behind_s:.0f} s behind{awaited}")
+        notice = ", closing as its nodes stop" if trio.is_being_removed else ""
+        print(f"{', '.join(trio.recorders)}: {trio.behind_s:.0f} s behind{awaited}{notice}")

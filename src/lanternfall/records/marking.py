@@ -11,7 +11,7 @@ A run that stops in order ships all that it has, and says so on its disk. The ne
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
 A pod may never come back, so it also closes as it stops (see `closures`). So does any node of a trio that a peer
-has left.
+has left, or that the operator is removing.
 """
 
 import asyncio
@@ -253,15 +253,17 @@ class Marker:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            may_leave = self._io.me.role in POD_ROLES or self._is_dissolving
-            if may_leave and self._run.from_ms < FOREVER_MS and await self._may_close():
+            if self._run.from_ms < FOREVER_MS and await self._may_close():
                 await self._write(kept := replace(self._kept, mark=replace(self._run, is_closing=True)))
                 await self._shipper.mark(kept.mark)
 
     async def _may_close(self) -> bool:
-        self._compare_with_log((await self._source.coverage(0)).marks_of(self._trio))
-        if self._is_dissolving or self._closures.names or not self._peer_times_ms():
-            return self._is_dissolving
+        coverage = await self._source.coverage(0)
+        self._compare_with_log(coverage.marks_of(self._trio))
+        if self._is_dissolving or coverage.is_being_removed(self._trio):
+            return True
+        if self._io.me.role not in POD_ROLES or self._closures.names or not self._peer_times_ms():
+            return False
         self._asks_to_close, asked_s = True, self._io.now_s()
         self.beat()
         while self._io.now_s() < asked_s + _AWAIT_VOTE_S:

@@ -20,6 +20,7 @@ FOREVER_MS = 2**62
 _AHEAD_OF_MARKS_MS = 10_000
 _RESENT_MS = 5000  # A scheduler sends its unsaved ends again more often than this.
 _GAPS_MATTER_MS = 30 * 3600_000  # A request may be resumed for a day, and then waits six hours for a gap.
+_NOTICE_LASTS_MS = 24 * 3600_000  # A trio of the same name may be added again later.
 # In place of a trio's name, in a mark that only tells the time. Schedulers write those while no recorder marks.
 NO_TRIO = ""
 OPERATOR = ""  # In place of a recorder's name, in the mark that retires a trio whose recorders are gone.
@@ -69,6 +70,11 @@ def start_mark(scheduler: str, started_ms: int, incarnation: int = 0) -> Mark:
     return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0, incarnation=incarnation)
 
 
+def removal_mark(trio: str, at_ms: int) -> Mark:
+    """Returns the operator's notice that a trio's nodes are about to stop for good. It vouches for nothing."""
+    return start_mark(run_name(trio, 0), at_ms)  # No scheduler's run has that name.
+
+
 Gap = tuple[int, int]  # The moments after the first, up to and including the second.
 
 
@@ -114,6 +120,10 @@ class Coverage:
     def open_trios(self) -> list[str]:
         """Returns the trios that verdicts wait for."""
         return [trio for trio in self._runs if self.whole_through_ms(trio) < FOREVER_MS]
+
+    def is_being_removed(self, trio: str) -> bool:
+        notice_ms = self.starts_ms.get(run_name(trio, 0))
+        return notice_ms is not None and notice_ms > self._newest_ms - _NOTICE_LASTS_MS
 
     def reached_ms(self, trio: str) -> int:
         """Returns the last moment that the trio has covered, though there may be gaps behind it."""

@@ -1,10 +1,10 @@
-"""Lists the trios that settlers wait for, and retires one whose recorders are gone for good."""
+"""Lists the trios that settlers wait for, gives notice of one's removal, and retires one that is gone."""
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
-from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, trio_name
+from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, removal_mark, trio_name
 from lanternfall.records.shipping import Shipper
 
 _SILENT_FOR_MS = 60_000  # A trio whose marks are less far behind than this is taken to be running.
@@ -14,12 +14,18 @@ class ListedTrio(Struct, frozen=True):
     recorders: list[str]
     behind_s: float  # How far its coverage is behind the newest mark.
     awaited: list[str] = []  # The silent recorders that it needs to vouch for a past restart of another.
+    is_being_removed: bool = False
 
 
 def listed_trios(*coverages: Coverage) -> list[ListedTrio]:
     """Takes each partition's coverage, and describes each trio as it is where it is furthest behind."""
     listed = [
-        ListedTrio(recorders_of(trio), _behind_ms(each, trio) / 1000, sorted(each.awaited_since_ms(trio)))
+        ListedTrio(
+            recorders_of(trio),
+            _behind_ms(each, trio) / 1000,
+            sorted(each.awaited_since_ms(trio)),
+            each.is_being_removed(trio),
+        )
         for each in coverages
         for trio in each.open_trios()
     ]
@@ -32,16 +38,18 @@ def retirement(trio: str, at_ms: int) -> Mark:
     return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True)
 
 
+async def give_notice(shipper: Shipper, coverages: list[Coverage], recorder: str) -> None:
+    """Has each node of that recorder's trio close as it stops, so that the trio leaves no gap."""
+    at_ms = max(each.newest_ms for each in coverages)
+    for trio in sorted({trio for _, trio in _open_trios_of(recorder, coverages)}):
+        await shipper.mark(removal_mark(trio, at_ms))
+
+
 async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> None:
     """Retires the silent trios that have that recorder. Of a trio that still marks, it gives up only that disk."""
-    found = [
-        (each, trio) for each in coverages for trio in each.open_trios() if recorder in recorders_of(trio)
-    ]
-    if not found:
-        raise InputError(f"{recorder} is in no trio that is waited for; `lanternfall recorders` lists them")
     at_ms = max(each.newest_ms for each in coverages)
     marks: dict[str, Mark] = {}
-    for coverage, trio in found:
+    for coverage, trio in _open_trios_of(recorder, coverages):
         silent_since_ms = coverage.newest_ms - _SILENT_FOR_MS
         if coverage.reached_ms(trio) < silent_since_ms:
             marks[trio] = retirement(trio, at_ms)
@@ -53,6 +61,15 @@ async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> 
         )
     for mark in marks.values():
         await shipper.mark(mark)
+
+
+def _open_trios_of(recorder: str, coverages: list[Coverage]) -> list[tuple[Coverage, str]]:
+    found = [
+        (each, trio) for each in coverages for trio in each.open_trios() if recorder in recorders_of(trio)
+    ]
+    if not found:
+        raise InputError(f"{recorder} is in no trio that is waited for; `lanternfall recorders` lists them")
+    return found
 
 
 def _behind_ms(coverage: Coverage, trio: str) -> int:
