@@ -637,7 +637,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A record was in doubt though no fact was lost](bugs/bug-a-record-is-in-doubt-with-no-fact-lost.md) (**not a bug**)
 - [Metrics count a reply twice if it is fetched again after a restart](bugs/bug-a-refetched-reply-is-counted-twice.md) (**given up**)
 - [A page that was reloaded before its verdicts were appended was decided twice](bugs/bug-a-reloaded-page-is-decided-twice.md)
-- [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up**)
+- [A verdict can be wrong if a trio that was only cut off is retired](bugs/bug-a-retired-trio-was-only-cut-off.md) (**given up for what is left**)
 - [A running request was called waived](bugs/bug-a-running-request-says-waived.md)
 - [A store that restored itself overlooked backups that an earlier release had made](bugs/bug-a-self-restore-overlooks-earlier-backups.md)
 - [A look-up got `503` though the store was sound](bugs/bug-a-slow-store-gives-503.md) (**given up for a store that answers no read in time**)

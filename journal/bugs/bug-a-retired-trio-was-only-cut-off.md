@@ -1,6 +1,6 @@
 # A verdict can be wrong if a trio that was only cut off is retired
 
-**Status:** given up
+**Status:** given up for what is left, and otherwise fixed
 
 **Found by:** the model of the records.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A dead trio and a cut-off one look alike, so retiring is the operator's word.
 
-**Why no fix is possible.** The cut-off side must go on serving, and cannot hear that it was retired. The other side must
+**Why no fix seemed possible.** The cut-off side must go on serving, and cannot hear that it was retired. The other side must
 either wait for good for a trio that is really gone, or give final answers without it. Final answers never change. The model's
 other case is alike: a trio that restarts with no store, an old disk and every clock set back sees just what it would have
 seen at that earlier time, when it had to serve.
@@ -16,6 +16,13 @@ seen at that earlier time, when it had to serve.
 **Fix.** The silence is fixed. A settler that reads the completion of a request which was settled as unfinished logs its id
 and counts it, and `RecordsCameTooLate` fires.
 
-**Test.** In `tests/records/test_lost_legs.py`, `test_a_resume_counts_though_its_trio_was_retired_while_only_cut_off` is
-expected to fail, and `test_a_completion_that_comes_after_another_verdict_is_reported_once` passes.
-`test_a_stated_limit_is_real` in `tests/records/model/test_model.py` shows both cases.
+**A second attempt.** The cut-off side can hear of it after all, from the client that comes to resume. Event ids name the trios
+that the request's first scheduler knew to be retired, and their word does not save a resume of it. A request whose ids lack the
+name settles in doubt. A count of retirements would have been shorter. But a scheduler that restarts without the store knows no
+count, and would then have refused every resume in any fleet that had ever retired a trio.
+
+It costs one byte in each fact. For a week after a retirement it costs three more in a resumable request's facts, and six characters
+in each event id. A scheduler of 0.3.1 takes those for the end of the plan's reason, and ignores them.
+
+**Test.** `tests/api/test_retired_trios.py`, and `test_a_hang_up_is_unknown_if_a_retired_trio_may_have_saved_a_resume` in
+`tests/records/test_lost_legs.py`. The model of the roster has the rule, and the model of a trio shows the case that is left.

@@ -5,6 +5,7 @@ import pytest
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Entry, Kind, Pages
 from lanternfall.records.marks import Mark, encode_mark, start_mark
+from lanternfall.records.retirements import tag_of
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
@@ -99,17 +100,24 @@ async def test_a_hang_up_keeps_its_status_though_two_disks_were_lost():
     assert rig.verdicts()[REF.id].status == "cancelled"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retired trio is not waited for.")
-async def test_a_resume_counts_though_its_trio_was_retired_while_only_cut_off():
+RETIREMENTS = {
+    "its scheduler had not heard": (1000, (), "unknown"),
+    "it had heard only of another": (1000, (tag_of("p+q+r"),), "unknown"),
+    "its ids name the trio": (1000, (tag_of("x+y+z"),), "cancelled"),
+    "the trio has been silent for over a week": (8 * 24 * 3600_000, (), "cancelled"),
+    "an earlier release served it": (1000, None, "cancelled"),
+}
+
+
+@pytest.mark.parametrize(("age_ms", "retired", "status"), RETIREMENTS.values(), ids=RETIREMENTS)
+async def test_a_hang_up_is_unknown_if_a_retired_trio_may_have_saved_a_resume(age_ms, retired, status):
     rig, far = Rig(), ("x", "y", "z")
-    await rig.mark(NOON_MS - 90_000, far, far)
-    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 1000))
-    await rig.ship(ended(REF, ending="cancelled"))
+    await rig.mark(NOON_MS - age_ms - 90_000, far, far)
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - age_ms))
+    await rig.ship(ended(REF, ending="cancelled", retired=retired))
     await rig.mark(DEADLINE_MS)
     await rig.settle()
-    await rig.ship(ended(REF, **RESUME))
-    await rig.settle()
-    assert rig.verdicts()[REF.id].status == "completed"
+    assert rig.verdicts()[REF.id].status == status
 
 
 async def test_a_completion_that_comes_after_another_verdict_is_reported_once(caplog):

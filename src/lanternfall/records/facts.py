@@ -144,6 +144,8 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     carried_through: int = 0
     incarnation: int = 0  # Of its scheduler.
     repeats_completion: bool = False  # It knew that another leg had completed, and was held to that reply.
+    # The trios that may not save its request's resumes (see `retirements`). `None` in facts of earlier releases.
+    retired: tuple[int, ...] | None = None
 
     @property
     def begun_ms(self) -> int:

@@ -121,6 +121,11 @@ class Coverage:
         """Returns the trios that verdicts wait for."""
         return [trio for trio in self._runs if self.whole_through_ms(trio) < FOREVER_MS]
 
+    def retirements(self) -> list[tuple[str, int, int]]:
+        """Returns each trio that the operator has retired, with when, and when it was listed again."""
+        marks = (mark for mark in self.marks if mark.recorder == OPERATOR and mark.is_closing)
+        return [(mark.trio, mark.started_ms, _reach_ms(mark, self.marks_of(mark.trio))) for mark in marks]
+
     def is_being_removed(self, trio: str) -> bool:
         notice_ms = self.starts_ms.get(run_name(trio, 0))
         return notice_ms is not None and notice_ms > self._newest_ms - _NOTICE_LASTS_MS

@@ -18,6 +18,7 @@ from lanternfall.records.memory import MemorySlots
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
+from lanternfall.records.retirements import retired_tags
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
@@ -60,7 +61,8 @@ class Records:
         self._limits = limits
         self._trios = planned_trios(node.config.fleet)
         self._shipper = Shipper(log, entry_bytes)
-        self.is_store_writable = False  # Only a scheduler keeps this up to date.
+        self.is_store_writable = False  # Only a scheduler keeps this up to date, and the next.
+        self.retired: tuple[int, ...] = ()  # As in `Fact`.
         self._store_answered_s = 0.0
         self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
         self._relieved_disk: Disk | None = None
@@ -231,7 +233,8 @@ class Records:
 
     async def _ensure_fresh_marks(self) -> bool:
         """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
-        newest_ms = (await self.marks.coverage(0)).newest_ms
+        coverage = await self.marks.coverage(0)
+        newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage)
         self.clock.keep_after((newest_ms + TRAIL_MS) / 1000)
         now_s, through_ms = self._node.io.now_s(), self.clock.now_ms() - TRAIL_MS
         if newest_ms != self._newest_mark[0]:

@@ -28,6 +28,7 @@ from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import Page, Pending
+from lanternfall.records.retirements import Retirement, may_be_resumed_unseen, retirements_in
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
 
@@ -95,7 +96,8 @@ class Settler:
             start.last_arrival_ms if start.through else 0
         )  # The last arrival outside memory.
         self._gap_ends_ms: dict[int, int] = {}
-        self._covered_from: dict[int, int] = {}  # It lasts for one round.
+        self._covered_from: dict[int, int] = {}  # It lasts for one round, as does the next.
+        self._retirements: list[Retirement] = []
 
     @property
     def pending_requests(self) -> int:
@@ -274,6 +276,7 @@ class Settler:
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
         self._covered_from.clear()
+        self._retirements = retirements_in(self.coverage)
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
             if (reached_ms := self.coverage.covered_through_ms(from_ms)) >= from_ms:
@@ -501,8 +504,9 @@ class Settler:
         if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
-            if not is_sure:
-                is_covered = self._covers(found, covered_ms)
+            is_unseen = self._retirements and may_be_resumed_unseen(found.legs, covered_ms, self._retirements)
+            if not is_sure or is_unseen:
+                is_covered = self._covers(found, covered_ms) and not is_unseen
                 found = outcome(
                     found.legs, self.coverage.starts_ms, has_every_leg=is_covered, is_overdue=True
                 )

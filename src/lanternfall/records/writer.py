@@ -19,7 +19,9 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import groupby
 from math import inf
+from operator import attrgetter
 
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import FactsRefused, FactsSaved, FactsStranded, PackedFact, SaveFacts
@@ -29,6 +31,7 @@ from lanternfall.records.log import partition_of
 from lanternfall.records.marks import quorum_of, recorders_of
 from lanternfall.records.reach import Reach
 from lanternfall.records.relay import FarCopies
+from lanternfall.records.retirements import tag_of
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
 
@@ -48,6 +51,7 @@ _FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to
 _BATCH_BYTES = 96 * 1024
 # All of a region's schedulers send these to one recorder, which must ship them beside its own.
 _MAX_OWED_COPIES = 2000
+_retired_of = attrgetter("retired")
 
 
 @dataclass(eq=False, slots=True)
@@ -58,6 +62,7 @@ class _Save:
     not_before_ms: int
     not_after_ms: int
     is_saved: asyncio.Future[bool]
+    retired: tuple[int, ...]  # The trios whose word does not count. It is the same throughout a batch.
 
 
 @dataclass(eq=False, slots=True)
@@ -86,6 +91,8 @@ class _Sent:
 
     def has_quorum(self, trio: str) -> bool:
         """For a stamped batch, a recorder does not count if another that answered knows of a later run of it."""
+        if self.saves and tag_of(trio) in self.saves[0].retired:
+            return False
         names = recorders_of(trio)
         runs = {
             place: answer.runs
@@ -167,7 +174,9 @@ class Writer:
         The fact may reach the log even then, or if this is cancelled.
         """
         is_saved: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._queue([_Save(packed_fact(fact), fact.request.arrived_ms, not_after_ms, is_saved)])
+        self._queue(
+            [_Save(packed_fact(fact), fact.request.arrived_ms, not_after_ms, is_saved, fact.retired or ())]
+        )
         return await is_saved
 
     async def flush(self, within_s: float) -> None:
@@ -299,7 +308,8 @@ class Writer:
         if early := [save for save in saves if stamp_ms < save.not_before_ms <= save.not_after_ms]:
             self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._queue, early)
         timely = [save for save in saves if save.not_before_ms <= stamp_ms <= save.not_after_ms]
-        for some in _in_batches(timely):
+        alike = groupby(sorted(timely, key=_retired_of), _retired_of)
+        for some in (batch for _, group in alike for batch in _in_batches(list(group))):
             sent = self._send([save.fact for save in some], stamp_ms, self._reach.holders())
             sent.saves = some
             self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)

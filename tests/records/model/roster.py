@@ -23,6 +23,7 @@ class State(NamedTuple):
     is_dead: bool = False
     new_mark: int = 0
     is_retired: bool = False  # By the operator's command.
+    ids_name_it: bool = False  # The request's scheduler knew of the retirement.
     is_saved: bool = False
     is_stored: bool = False
     verdict: str | None = None
@@ -54,7 +55,8 @@ class Roster:
         is_needed = s.is_listed[0] and s.listed_from < LIFE[-1] and s.new_mark < LIFE[-1]
         if s.old_mark >= LIFE[-1] and not s.verdict and (s.is_retired or not is_needed):
             verdict = "resumed" if s.is_stored else "no resume"
-            is_flagged = is_needed and self._bug != "retiring a trio flags nothing"
+            is_unseen = s.is_retired and not s.ids_name_it and self._bug != "a retired trio is taken for dead"
+            is_flagged = (is_needed or is_unseen) and self._bug != "retiring a trio flags nothing"
             yield "the request is settled", s._replace(verdict="flagged" if is_flagged else verdict)
 
     def _new_trio(self, s):
@@ -78,9 +80,13 @@ class Roster:
             for tick in range(s.now + 1):
                 yield f"the operator adds a trio from tick {tick}", s._replace(listed_from=tick)
         if s.refuses_through is not None and not s.is_dead:
-            if any(s.refuses_through < stamp <= s.now for stamp in LIFE) and not s.is_saved:
+            is_shunned = s.ids_name_it and self._bug != "a resume ignores its id's retired trios"
+            if any(s.refuses_through < stamp <= s.now for stamp in LIFE) and not (s.is_saved or is_shunned):
                 yield "the new trio saves a resume", s._replace(holds_fact=True, is_saved=True)
             yield "the new trio is told to close", s._replace(is_closing=True)
             yield "the new trio is destroyed", s._replace(is_dead=True, holds_fact=False)
-            if self._bug == "a trio that is only cut off is retired":
-                yield "the operator retires the new trio", s._replace(is_retired=True, new_mark=LAST_TICK)
+            if s.is_listed[0] and not (s.is_retired or s.verdict):
+                retired = s._replace(is_retired=True, new_mark=LAST_TICK)
+                yield "the operator retires the new trio, which is only cut off", retired
+                if not s.is_saved:
+                    yield "so it does, before the request arrives", retired._replace(ids_name_it=True)

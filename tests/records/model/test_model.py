@@ -105,6 +105,8 @@ def in_replies(bug, promise, client):
                 "a new trio ignores earlier marks": MISSED,
                 "a closed trio still takes facts": MISSED,
                 "retiring a trio flags nothing": MISSED,
+                "a retired trio is taken for dead": MISSED,
+                "a resume ignores its id's retired trios": MISSED,
                 "a trio leaves with no closing mark": "the request is settled",
             }.items()
         ),
@@ -139,12 +141,5 @@ def test_a_planted_bug_is_caught(explore, model, promise):
     assert (result.broken or "").startswith(promise), result
 
 
-@pytest.mark.parametrize(
-    "model",
-    [
-        case("an old disk while every clock goes back", Trio({"old disk", "all clocks"}, 2)),
-        case("a trio is retired that was only cut off", Roster("a trio that is only cut off is retired")),
-    ],
-)
-def test_a_stated_limit_is_real(model):
-    assert search(model).broken == MISSED
+def test_the_stated_limit_of_an_old_disk_while_every_clock_goes_back_is_real():
+    assert search(Trio({"old disk", "all clocks"}, 2)).broken == MISSED

@@ -10,6 +10,10 @@ from msgspec.structs import replace
 from lanternfall.cluster.handover import interim_name
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import scheduler_names
+from lanternfall.records.marks import removal_mark
+from lanternfall.records.memory import MemoryLog
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.emulation.fake_vllm import UNBOUNDED
@@ -157,6 +161,27 @@ class Faults:
             if is_cut_off:
                 world.far_side = set()
             await asyncio.sleep(rng.uniform(1, 6))
+
+    async def misjudge_a_trio(self, seconds: float, rng: Random) -> None:
+        """An operator gives a trio notice and then keeps it, or retires one that is only cut off."""
+        world = self._world
+        await asyncio.sleep(after_s := rng.uniform(0, seconds / 4))
+        trio, now_ms = rng.choice(self._first_trios), int(1000 * world.outside.wall_s())
+        shipper = Shipper(MemoryLog(world.store))
+        if len(self._first_trios) == 1 or world.far_side or rng.random() < 0.3:
+            self._note(f"gives {trio.name} notice", 0)
+            await shipper.mark(removal_mark(trio.name, now_ms))
+            return
+        self._note(f"cuts off {trio.region}, and retires {trio.name}", for_s := seconds - after_s)
+        nodes = {name for name, host in world.cluster.hosts.items() if host.me.region == trio.region}
+        world.far_side = nodes | {client.name for client in self._clients if rng.random() < 0.3}
+        for client in self._clients:
+            client.lose_path(only_if_cut_off=True)
+        await asyncio.sleep(_MAX_LATE_S)
+        await shipper.mark(retirement(trio.name, int(1000 * world.outside.wall_s())))
+        world.witness.gaps_s.append(self.calm_from_s)
+        await asyncio.sleep(for_s - _MAX_LATE_S)
+        world.far_side = set()
 
     async def _lose_cell(self, for_s: float) -> None:
         """Kills or pauses all of a cell's schedulers."""

@@ -47,6 +47,7 @@ FIRST_UPHEAVAL_SEED = (
 _UPHEAVAL_SHARE = 0.4
 FIRST_ENDINGS_SEED = 260_000_000  # In some of these, schedulers are killed as they hold or write endings.
 _ENDINGS_SHARE = 0.4
+_OPERATOR_SHARE = 0.25  # Of the same seeds. An operator removes or retires a trio that goes on running.
 # All of their engines have the plugin, or only some. A third call the dialects, and a third hand KV cache off.
 SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
 _CALLERS = 3
@@ -237,6 +238,9 @@ async def _story(report: SeedReport, world: World) -> None:
         at_endings = Random(f"endings {report.seed}")
         if report.seed >= FIRST_ENDINGS_SEED and not is_calm and at_endings.random() < _ENDINGS_SHARE:
             group.create_task(faults.crash_at_endings(pace.faults_s - 3, at_endings))
+        operator = Random(f"operator {report.seed}")
+        if report.seed >= FIRST_ENDINGS_SEED and not is_calm and operator.random() < _OPERATOR_SHARE:
+            group.create_task(faults.misjudge_a_trio(pace.faults_s, operator))
         if is_mixed and not is_calm and rng.random() < 0.25:
             report.seen["changes of trios"] += 1
             group.create_task(faults.regroup(rng.uniform(0, pace.faults_s / 2), rng.uniform(3, 6)))

@@ -91,6 +91,7 @@ class Outcome:
             at_ms=0,
             attempt=0,
             branch=0,
+            retired=token.stem.retired if token else records.retired if parsed.is_resumable else (),
         )
         self.last_fact = self.leg
 
@@ -111,6 +112,7 @@ class Outcome:
             self._cut_to_tokens,
             self._request.window_tokens,
             self._request.call_seed,
+            self.leg.retired or (),
         )
 
     # What happens to the leg.

@@ -38,6 +38,7 @@ _EVENT_ID = re.compile(
     r"\.(?P<attempt>(?:[0-9a-f]{1,8}-){2}[0-9a-f]{1,8})?\.(?P<dating>[wsc])(?P<token_ms>[0-9a-f]{1,12})"
     r"\.(?P<source>[A-Za-z0-9_-]*)~(?P<dialect>[A-Za-z0-9_-]*)"
     r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*?)"
+    r"(?:~r(?P<retired>(?:[0-9a-f]{4})+))?"
     r"(?:~w(?P<window>[0-9]{1,9})s(?P<seed>[0-9a-f]{1,14}))?(?:~(?P<cut>[0-9]{1,9}))?\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
     re.ASCII,
@@ -85,6 +86,7 @@ class Stem(NamedTuple):
     cut_to_tokens: int = 0
     window_tokens: int = 0  # As in `Request`, like the next.
     call_seed: int = 0
+    retired: tuple[int, ...] = ()  # As in `Fact`.
 
     def around_marks(self, request_id: str) -> tuple[str, str]:
         """Spells what comes before its marks, and what comes after them."""
@@ -92,6 +94,8 @@ class Stem(NamedTuple):
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
         # Clients treat an id as one word.
         plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
+        if self.retired:
+            plan += "~r" + "".join([f"{tag:04x}" for tag in self.retired])
         if self.window_tokens or self.call_seed:
             plan += f"~w{self.window_tokens}s{self.call_seed:x}"
         if self.cut_to_tokens:
@@ -153,6 +157,7 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         cut_to_tokens=int(parts["cut"] or 0),
         window_tokens=int(parts["window"] or 0),
         call_seed=int(parts["seed"] or "0", 16),
+        retired=tuple([int(tag, 16) for tag in re.findall("....", parts["retired"] or "")]),
     )
 
 

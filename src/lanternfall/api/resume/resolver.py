@@ -160,7 +160,7 @@ class Resolver:
             ) as self._timeout:
                 await self._pace.wait_for_turn(request.id)
                 if not self._needs_tokens:
-                    self._serve_ending()
+                    await self._serve_ending()
                 elif is_late:
                     await self._serve_if_completed()
                 else:
@@ -172,11 +172,14 @@ class Resolver:
         finally:
             self._timeout = None
 
-    def _serve_ending(self) -> None:
+    async def _serve_ending(self) -> None:
         """A resume from the last event is sent no token, so it waits only as any ending does."""
         if attempt := self._token.stem.attempt:
             self._stream.outcome.adopt(attempt.number, attempt.branch, self._token.stem.plan)
-        self._stream.release()
+        if self._token.stem.retired:  # Any trio takes an end, even one that no verdict waits for.
+            await self._open()
+        else:
+            self._stream.release()
 
     async def _serve(self) -> None:
         stream, leg = self._stream, self._stream.outcome.leg

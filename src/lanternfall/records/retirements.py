@@ -1,0 +1,59 @@
+"""Keeps verdicts true if a trio is retired that was only cut off, and goes on saving resumes.
+
+Such a trio cannot hear that nobody waits for it, but a client can carry the news. A request's event ids name the
+trios that its first scheduler knew to be retired, and no scheduler lets those save a resume of it. A request whose
+ids lack such a name may have been resumed unseen, so it settles as it would in a gap of the marks.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+from zlib import crc32
+
+from lanternfall.records.facts import Fact
+from lanternfall.records.marks import FOREVER_MS, Coverage
+
+_DOUBTED_FOR_MS = (
+    7 * 24 * 3600_000
+)  # A trio that is silent for so long after its retirement is taken to be gone.
+_NAMED_FOR_MS = _DOUBTED_FOR_MS + 3600_000
+_MAX_NAMED = 16
+
+
+class Retirement(NamedTuple):
+    tag: int
+    from_ms: int
+    through_ms: int  # Until its trio was listed again, or is taken to be gone.
+
+
+def tag_of(trio: str) -> int:
+    """Names a trio in an event id. One that shares a retired trio's tag only leaves some resumes to others."""
+    return crc32(trio.encode()) & 0xFFFF
+
+
+def retired_tags(coverage: Coverage) -> tuple[int, ...]:
+    """Returns the trios that may not save resumes of a request that arrives now."""
+    since_ms = coverage.newest_ms - _NAMED_FOR_MS
+    spans = coverage.retirements()
+    named = sorted(
+        (at_ms, trio) for trio, at_ms, end_ms in spans if end_ms == FOREVER_MS and at_ms > since_ms
+    )
+    return tuple(tag_of(trio) for _, trio in named[-_MAX_NAMED:])
+
+
+def retirements_in(coverage: Coverage) -> list[Retirement]:
+    return [
+        Retirement(tag_of(trio), at_ms, min(end_ms, at_ms + _DOUBTED_FOR_MS))
+        for trio, at_ms, end_ms in coverage.retirements()
+    ]
+
+
+def may_be_resumed_unseen(legs: Collection[Fact], through_ms: int, retirements: list[Retirement]) -> bool:
+    """Whether a retired trio could have saved a resume of that request, by that time."""
+    return any(
+        each.from_ms <= through_ms
+        and leg.request.arrived_ms <= each.through_ms
+        and each.tag not in leg.retired
+        for each in retirements
+        for leg in legs
+        if leg.retired is not None
+    )
