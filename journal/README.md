@@ -894,9 +894,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`revoke` denied that a working key existed](bugs/bug-revoke-denies-that-a-live-key-exists.md)
 - [`revoke` could find no scheduler while no store node answered](bugs/bug-revoke-fails-while-no-store-node-serves.md) (**partly fixed**)
 - [`roll` restarted a store node beside a hung one](bugs/bug-roll-stops-the-store.md)
-- [A rollback can bill a repeated call twice](bugs/bug-rollback-forgets-a-calls-first-try.md) (**open**)
-- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md) (**given up, and open for a double bill**)
-- [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md) (**given up if only**)
+- [A rollback can bill a repeated call twice](bugs/bug-rollback-forgets-a-calls-first-try.md)
+- [A rollback forgets carried requests](bugs/bug-rollback-forgets-carried-requests.md)
+- [Rolling back part of a small region holds up verdicts](bugs/bug-rollback-in-a-small-region-stops-verdicts.md)
 - [A rollback to the first revision did not publish first](bugs/bug-rollback-to-the-install-has-no-hook.md)
 - [A store that was rolled back spoiled its bucket](bugs/bug-rolled-back-disk-spoils-its-bucket.md)
 - [A model that was rolled back left a pod closed](bugs/bug-rolled-back-model-leaves-a-pod-closed.md)

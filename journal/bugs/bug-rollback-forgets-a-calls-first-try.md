@@ -1,6 +1,6 @@
 # A rollback can bill a repeated call twice
 
-**Status:** open
+**Status:** closed, since a cluster no longer rolls back to that release. Its tests are gone
 
 **Found by:** a model that tested the operator's procedures.
 

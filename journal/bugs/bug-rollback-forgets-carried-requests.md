@@ -1,6 +1,6 @@
 # A rollback forgets carried requests
 
-**Status:** given up. The double bills that our fix for it caused are fixed.
+**Status:** closed, since a cluster no longer rolls back to that release. Its tests are gone
 
 **Found by:** a model that tested carrying beside the earlier release. Another, which tested the operator's procedures, found
 the double bills.

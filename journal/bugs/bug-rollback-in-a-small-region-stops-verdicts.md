@@ -1,6 +1,6 @@
 # Rolling back part of a small region holds up verdicts
 
-**Status:** given up if only `pod-0` stays on the new release, and otherwise fixed
+**Status:** closed, since a cluster no longer rolls back to that release. Its tests are gone
 
 **Found by:** a model that tested the changes to the records.
 

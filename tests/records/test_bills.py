@@ -327,14 +327,6 @@ async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
     assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a receipt claims a call.")
-async def test_a_checkpoint_has_the_call_of_each_completion_as_4dbbd817_expects(rig):
-    await rig.ship(replace(UNSENT, call=CALL))
-    await rig.settle()
-    checkpoint, _ = await read_checkpoint(rig.table, 0)
-    assert CALL in checkpoint.calls
-
-
 @pytest.mark.parametrize("is_unsent", [False, True])
 async def test_a_completion_that_an_error_disputes_is_unknown_and_carries_its_calls_bill(rig, is_unsent):
     error = ended(REF, Resumes.ANY_REPLY, "failed", reason="resume_mismatch", leg=7, rank=1, position=3)

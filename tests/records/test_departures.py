@@ -74,22 +74,15 @@ def test_pods_that_restart_without_the_store_save_resumes(how):
         assert rig.records[pods[0]].recorder.is_caught_up == (how != "stopped with the store")
 
 
-LEFT_ALONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="They look as if they were restarting."
-)
-
-
-@pytest.mark.parametrize(
-    "gone", [(SCHEDULER, POD), (POD, GATE), pytest.param((SCHEDULER, GATE), marks=LEFT_ALONE)], ids="+".join
-)
-def test_marks_go_on_while_two_nodes_are_rolled_back_to_a_release_without_their_trio(gone):
+@pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE)], ids="+".join)
+def test_marks_go_on_while_a_pod_and_another_node_of_its_trio_are_stopped(gone):
     with running(SMALL) as rig:
         since_ms = rig.now_ms()
         stop(rig, *gone)
         assert is_covered_since(rig, since_ms)
 
 
-def test_so_they_do_if_one_of_the_two_was_never_upgraded():
+def test_so_they_do_if_one_of_the_two_never_started():
     rig = Fleet(SMALL)
     try:
         for name in sorted(rig.nodes.keys() - {POD}):

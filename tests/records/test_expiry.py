@@ -4,10 +4,8 @@ from itertools import permutations
 from random import Random
 
 import pytest
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
-from lanternfall.records.checkpoint import OpenPage
-from lanternfall.records.facts import decode_facts
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind, Pages
 from lanternfall.records.lookups import Expired
@@ -173,35 +171,6 @@ async def test_a_request_that_was_settled_without_its_first_leg_is_not_billed_ag
     assert await requests_billed(rig) == 3
 
 
-async def roll_back_after_carrying(rig, monkeypatch):
-    """4dbbd817 cannot tell a carried fact from a repeat."""
-
-    def decode_as_before(body):
-        return [replace(fact, carried_through=0) for fact in decode_facts(body)]
-
-    await rig.ship(ended(request(1), ending="cancelled"), opened(request(2)), OLD)
-    await rig.settle()
-    rig.store.wanted_through[0] = rig.store.end(0)
-    await rig.settle()
-    rig.drop_released()
-    monkeypatch.setattr("lanternfall.records.settler.decode_facts", decode_as_before)
-    monkeypatch.setattr(OpenPage, "from_store", lambda page: OpenPage(*astuple(page)[:6]))
-
-
-async def test_a_rollback_bills_no_dropped_request_of_a_carried_page_again(rig, monkeypatch):
-    await roll_back_after_carrying(rig, monkeypatch)
-    assert rig.store.dropped_through[0] >= rig.store.wanted_through[0]
-    await rig.ship(OLD)
-    assert await requests_billed(rig) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 takes the copy for a repeat.")
-async def test_a_carried_request_is_billed_after_a_rollback(rig, monkeypatch):
-    await roll_back_after_carrying(rig, monkeypatch)
-    await rig.ship(ended(request(1), leg=7, rank=1))
-    assert await requests_billed(rig) == 2
-
-
 async def test_a_new_request_is_billed_just_after_a_recount_began(rig):
     await test_a_recount_from_the_start_bills_no_dropped_request_again(rig, ["checkpoint.0"])
     await rig.ship(FRESH["a new request"])
@@ -213,12 +182,4 @@ async def test_a_hang_up_from_before_a_restore_settles_soon_after_its_deadline(r
     rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
     for at_ms in NOON_MS + 60_000, DEADLINE_MS + 60_000:
         await rig.mark(at_ms)
-    assert await requests_billed(rig) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4dbbd817 forgets what was released.")
-async def test_nothing_is_billed_again_if_4dbbd817_loaded_a_carried_page_before_its_drop(rig, monkeypatch):
-    await roll_back_after_carrying(rig, monkeypatch)
-    monkeypatch.setattr(OpenPage, "from_store", lambda _: OpenPage(first_sequence=1, whole_since_ms=0))
-    await rig.ship(OLD)
     assert await requests_billed(rig) == 1
