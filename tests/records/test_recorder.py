@@ -333,9 +333,10 @@ def test_a_fleet_of_one_region_records_without_its_store(schedulers, controllers
         rig.cut_off = {STORE}
         if schedulers > 1:
             rig.kill(SECOND)
+        end = an_end(rig)
         if len(rig.nodes) == 1:  # A lone recorder's first end finds out that the store is away.
-            assert rig.end(FIRST, an_end(rig)) < 0.8
-        assert rig.end(FIRST, end := an_end(rig)) < 0.02
+            assert rig.end(FIRST, end) < 0.8
+        assert rig.end(FIRST, end) < 0.02
         assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
         rig.cut_off = set()
         assert rig.view(FIRST, resume.request)[:2] == ([resume], True)

@@ -128,7 +128,7 @@ def give_notice_of_removal(rig):
 
 
 @pytest.mark.parametrize("is_restarted_once", [False, True])
-@pytest.mark.parametrize("order", permutations([FIRST, SECOND, GATE]), ids="+".join)
+@pytest.mark.parametrize("order", [*permutations([FIRST, SECOND, GATE])], ids="+".join)
 def test_a_trio_that_is_removed_in_good_order_leaves_no_gap(order, is_restarted_once):
     with running() as rig:
         began_ms = rig.now_ms()
