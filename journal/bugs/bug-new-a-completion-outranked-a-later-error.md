@@ -22,5 +22,6 @@ Every node sees the same in both, and only one is `completed`. Likewise two trie
 
 **Cost.** Such a request is final only after its deadline. A failed resume that knew of the completion [leaves it standing](bug-new-a-failed-resume-voided-a-bill.md).
 
-**The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. A failed resume
-that knew of the completion says so in its facts, and disputes nothing. The test that was expected to fail now asks for that answer.
+**The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. At first a failed
+resume that knew of the completion disputed nothing, but the tightened campaign showed clients that had truly lost the end there.
+The test that was expected to fail now asks for that answer.

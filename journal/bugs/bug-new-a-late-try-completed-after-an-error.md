@@ -27,8 +27,9 @@ passes, and `test_nor_does_an_uncounted_one_that_cannot_read_the_records` is exp
 At first that refusal began a new branch, as a fault does, which took the first connection's later tokens off the bill. A
 model that read the change saw it, and `test_a_try_that_is_overtaken_takes_no_tokens_off_the_bill` shows it.
 
-**The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. A failed resume
-that knew of the completion says so in its facts, and disputes nothing. The test that was expected to fail now asks for that answer.
+**The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. At first a failed
+resume that knew of the completion disputed nothing, but the tightened campaign showed clients that had truly lost the end there.
+The test that was expected to fail now asks for that answer.
 
 **What is given up.** Across a partition, such a resume looks like one that its client is reading. To hold it would stop
 failover in every partition.

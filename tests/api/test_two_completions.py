@@ -263,7 +263,9 @@ async def test_a_client_cannot_undo_its_bill_by_resuming_once_its_pod_has_forgot
     west.core.api_server.attempt_stopped(west.core.last)
     await fail_over(west)
     await (hang_up if then == "hangs up" else fail)(west, resumed)
-    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("completed", 40)
+    status = "completed" if then == "hangs up" else "unknown"  # It may truly have lost the end.
+    assert (await settled(rig, east, first, 7 * 3600))[:2] == (status, 40)
+    assert "waived" not in await rig.final(east, first.id)
 
 
 @pytest.mark.parametrize("first_completes", [True, False])

@@ -300,5 +300,8 @@ async def test_a_look_up_waits_for_a_store_that_is_slower_than_its_timeouts(monk
 async def test_a_completion_is_unknown_if_its_client_was_then_told_that_it_failed(rig, reason, doubt):
     resume = resumed(resumes=Resumes.ANY_REPLY, ending="failed", reason=reason, position=3, branch=0)
     answer = await rig.look_up(REF, View([ended(REF, Resumes.ANY_REPLY, branch=0), resume]))
-    assert (answer["status"], answer.get("usage_in_doubt")) == ("unknown" if doubt else "completed", doubt)
-    assert answer["usage"]["completion_tokens"] == 10
+    assert (answer["status"], answer["usage"] is None) == (
+        ("unknown", True) if doubt else ("completed", False)
+    )
+    assert (answer.get("last_known") or answer)["usage"]["completion_tokens"] == 10
+    assert "usage_in_doubt" not in answer

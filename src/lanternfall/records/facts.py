@@ -143,7 +143,6 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     # In a copy that a settler made, so that the original could be dropped: it had no verdict up to this entry.
     carried_through: int = 0
     incarnation: int = 0  # Of its scheduler.
-    repeats_completion: bool = False  # It knew that another leg had completed, and was held to that reply.
     # The trios that may not save its request's resumes (see `retirements`). `None` in facts of earlier releases.
     retired: tuple[int, ...] | None = None
 

@@ -148,7 +148,7 @@ class Lookups:
             return _unsettled(request, found) | _RUNNING if is_sole_leg else None
         is_overdue = 1000 * self._clock.now_s() > request.deadline_ms
         found = outcome(found.legs, view.starts_ms, has_every_leg=view.is_complete, is_overdue=is_overdue)
-        if found.status == "unknown":
+        if found.status == "unknown" or found.may_have_failed:
             return None
         answer = answer_of(request, verdict_of(found), is_final=False)
         is_doubted = found.is_in_doubt and (found.status == "completed" or found.ends_sent_by_ms is None)

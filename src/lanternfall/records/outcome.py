@@ -227,10 +227,10 @@ def _has_rival(winner: Fact, legs: list[Fact]) -> bool:
 def _may_overrule(leg: Fact, winner: Fact) -> bool:
     """Whether the client may have read that leg's error, and never this completion.
 
-    A leg that knew of the completion only failed to send it again. And a checked resume's error advises its client
-    to try again as latest, which gives a try of the same rank unless the client counts them.
+    A checked resume's error advises its client to try again as latest. Unless the client counts its tries, that
+    gives a later one of the same rank.
     """
     took_advice = (
         leg.rank == winner.rank and winner.is_latest > leg.is_latest and leg.at_ms <= winner.opened_ms
     )
-    return leg.is_last_word and leg.rank >= winner.rank and not (leg.repeats_completion or took_advice)
+    return leg.is_last_word and leg.rank >= winner.rank and not took_advice

@@ -199,7 +199,6 @@ class Outcome:
             position=self._sent.position,
             digest=self._sent.digest,
             cached_tokens=self.cached_tokens,
-            repeats_completion=self._dating is Dating.COMPLETED,
             first_token_ms=self._ms(self.first_token_s) if self.first_token_s else 0,
             plans=self._inherited
             + tuple([Plan.of(plan, self._ms(at_s), self._plan_number(n)) for n, (at_s, plan) in plans]),
