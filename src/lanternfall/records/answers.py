@@ -86,9 +86,14 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
     return {
         **{name: getattr(plan or latest, name) for name in _OUTLINE},
         **({"continued": True} if any(each.continues for each in whole) else {}),
-        "plan": plan,
-        "earlier_plans": [_placement(each) for each in whole if each is not chosen],
+        "plan": plan and _as_shown(plan),
+        "earlier_plans": [_as_shown(_placement(each)) for each in whole if each is not chosen],
     }
+
+
+def _as_shown(plan: Placement) -> Placement:
+    """A final answer never changes, so a field that is newer than it is left out unless it is set."""
+    return plan if plan.continues else replace(plan, continues=msgspec.UNSET)
 
 
 def _is_whole(plan: Plan) -> bool:
