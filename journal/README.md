@@ -128,6 +128,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
+- [limits-on-a-body](limits-on-a-body.md): limits that follow the window, and count nothing inside strings.
 - [recording-first](recording-first.md): recorders in place of witnesses, what a batch of facts costs, and four bugs that seeded faults found.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.

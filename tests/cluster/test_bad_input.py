@@ -10,7 +10,7 @@ from random import Random
 import psutil
 import pytest
 
-from lanternfall.api.http.connection import MAX_BODY_BYTES
+from lanternfall.api.options.sizes import MIN_BODY_LIMIT_BYTES
 from lanternfall.cluster.manifest import MANIFEST_FILE, read_users_manifest
 from lanternfall.runtime.process import MIN_ALLOWANCE_BYTES, GrowthWatch
 from tests.cluster.live import eventually, serves_exactly, small_fleet
@@ -40,7 +40,7 @@ def bad_inputs(api_key: str, operator_key: str) -> list[bytes]:
         post("/nowhere", long),
         post("/tokenize", noise, api_key, "Content-Encoding: deflate\r\n"),
         post("/tokenize", long + long, api_key),
-        post("/tokenize", b"x" * (MAX_BODY_BYTES + 1), api_key),
+        post("/tokenize", b"x" * (MIN_BODY_LIMIT_BYTES + 1), api_key),
         post("/v1/completions", long, "a wrong key"),
         post("/v1/completions", b'{"prompt": "%b", "max_tokens": -1}' % long, api_key),
         post("/v1/completions", b'{"prompt": "%b", "max_tokens": -1}' % (long + long), api_key),

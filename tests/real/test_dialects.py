@@ -12,6 +12,7 @@ from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, Reader, text_of
 from lanternfall_lab.studies.peers.processes import kill
 from tests.api.dialects import CHAT, CONVERSATIONS, greeting, limit
+from tests.api.test_window import ROUTES, asking, check_is_known, numbers_in
 from tests.cluster.live import eventually
 from tests.engine.vllm.agents import QUESTION, added_up, events_in
 from tests.engine.vllm.rig import await_engines, counted, wrapping
@@ -162,6 +163,33 @@ def test_each_dialect_gets_vllms_own_answer(engines, cluster):
         httpx2.request(**request(to, f"{MESSAGES}/count_tokens", CONVERSATIONS[MESSAGES])) for to in both
     ]
     assert counts[0].json()["input_tokens"] == counts[1].json()["input_tokens"]
+
+
+def test_each_overflow_is_refused_in_the_words_that_clients_know(cluster):
+    for route in ROUTES:
+        for text in ("word " * 20_000, "word " * 30_000 + "a" * 40_000):
+            check_is_known(
+                error := httpx2.request(**request(cluster, f"/v1/{route}", asking(route, text))).json()[
+                    "error"
+                ]
+            )
+            assert numbers_in(error)[0] > numbers_in(error)[1]
+        error = httpx2.request(**request(cluster, f"/v1/{route}", asking(route, "Hi", 100_000))).json()[
+            "error"
+        ]
+        assert numbers_in(error)[1] == 100_000
+
+
+def test_edge_values_of_messages_and_bundled_schemas_are_served(cluster):
+    def answer(**fields):
+        return summary(httpx2.request(**request(cluster, MESSAGES, greeting(MESSAGES, 30) | fields)))
+
+    assert answer(max_tokens=0) == ([], [None, "max_tokens", None], (answer()[2][0], 0))
+    assert answer(top_p=0, temperature=1) == answer()
+    assert answer(thinking={"type": "between_tools"}) == answer(thinking={"type": "disabled"})
+    city = CITY | {"$id": "https://shop.example/city"}
+    schema = {"properties": {"to": {"$ref": city["$id"]}}, "$defs": {"city": city}}
+    assert answer(tools=[{"name": "go", "input_schema": schema}])[0]
 
 
 def test_what_vllm_takes_is_taken_and_answered_alike(engines, cluster):

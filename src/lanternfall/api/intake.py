@@ -38,7 +38,7 @@ from lanternfall.api.prompt.building import (
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.api.window import limit_too_large, prompt_too_long
+from lanternfall.api.window import limit_too_large, overflow, prompt_too_long
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
@@ -54,8 +54,10 @@ from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
+from lanternfall.runtime.connection import MAX_FRAME_BYTES
 
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
+_MAX_RENDER_BYTES = MAX_FRAME_BYTES - 2**16
 _USUAL_EXTRA_BYTES = 1024
 _ALWAYS_TOKENIZED_TOKENS = 512_000
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
@@ -168,11 +170,13 @@ class Preprocessor:
             for name in options.given.keys() & {"max_tokens", "max_completion_tokens"}:
                 options.given[name] = min(options.given[name], window_tokens)
         body = body_to_render(options)
+        field = "prompt" if options.messages is None else "messages"
+        if len(body) > _MAX_RENDER_BYTES:
+            raise overflow(f"An engine can be sent {_MAX_RENDER_BYTES} bytes of text.", field)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
         if len(body) > (most_tokens := self._most_to_tokenize(model)):
             tokens = model.tokenizer.encoder.encode(body.decode())
             if len(tokens) > most_tokens * TOKEN_BYTES:
-                field = "prompt" if options.messages is None else "messages"
                 raise prompt_too_long(field, None, window_tokens)
         return model, Render(0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits)
 
@@ -185,7 +189,7 @@ class Preprocessor:
         read_elsewhere: Collection[str] = (),
     ) -> tuple[RequestOptions, ApiModel, bytes, TemplateHabits | None]:
         """Returns what a body asks for, its model, what its reply must repeat, and any habits that mattered."""
-        fields = read_fields(http.body)
+        fields = read_fields(http.body, http.window_tokens)
         for name in read_elsewhere:
             fields.pop(name, None)
         fields, echo, may_join, wants_least_effort, only_prefills = (

@@ -150,6 +150,11 @@ class ModelDirectory:
     def offer(self, offering: Offering) -> None:
         self._tag(offering.named.values())
         self._offering = offering
+        self.review_windows()
+
+    def review_windows(self) -> None:
+        """Called each second, since engines report theirs. A model that has none yet may turn out to have any."""
+        self.largest_window_tokens = max(map(self.window_tokens, self.loaded), default=0)
 
     def _tag(self, models: Collection[ApiModel]) -> None:
         with self._tagging:

@@ -313,6 +313,7 @@ class ApiServer:
                     self.streams.limits.end_superseded()
             self.listener.sweep(time.monotonic())
             self._keyring.close_idle(time.monotonic())
+            self._models.review_windows()
             self.streams.limits.tokens.charge_replies()
             self.streams.limits.review()
 
@@ -351,6 +352,7 @@ class ApiServer:
         quota = (
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
         )
+        http.window_tokens = self._models.largest_window_tokens if account else 0
         origins = () if route and route.access is Access.OPERATOR else self._cors_origins
         http.style = route.style if route else PLAIN_STYLE
         if headers := headers_to_return(http, origins):

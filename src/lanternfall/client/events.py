@@ -14,7 +14,10 @@ DEADLINE_ERROR = {
 }
 _MAX_PROXY_503S = 4
 DRAINING_CODE = b'"scheduler_draining"'
-TOO_LARGE_ERROR = {"message": "The body is over 4 MiB.", "code": "body_too_large"}
+TOO_LARGE_ERROR = {
+    "message": "The body is over 16 MiB. If it is text, the prompt is too long.",
+    "code": "body_too_large",
+}
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 

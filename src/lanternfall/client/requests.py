@@ -13,7 +13,7 @@ from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
 REPLY_PATHS = ("/completions", "/messages", "/responses")
 DEFERRABLE_DEADLINE_S = 900.0
-MAX_BODY_BYTES = 4 * 1024 * 1024  # No scheduler takes more.
+MAX_BODY_BYTES = 16 * 1024 * 1024  # No scheduler takes more, whatever its models' windows.
 
 
 def makes_reply(request: httpx2.Request) -> bool:

@@ -76,7 +76,7 @@ def mode_of(http: HttpRequest) -> Mode:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
     try:
         inflate_body(inflated := replace(http))
-        fields = read_fields(inflated.body)
+        fields = read_fields(inflated.body, http.window_tokens)
     except ApiError:
         return Mode.VERBATIM
     if _resumes_by_itself(http):

@@ -30,6 +30,7 @@ from lanternfall.api.tenants.quotas import Quota, Quotas
 from lanternfall.client.endpoints import PAUSE_TICK_S, ClientTimeouts, PauseDetector
 from lanternfall.cluster.handover import PortHandover
 from lanternfall.cluster.stopping import Stopping
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import Tenant
 from lanternfall.front.relay import KEEP_ALIVE_S, Mode, Relay, mode_of
@@ -94,6 +95,9 @@ class Front:
             return Routed(
                 self._quotas.probes, lambda connection, _: connection.respond(200, b""), is_urgent=True
             )
+        http.window_tokens = (
+            MAX_CONTEXT_TOKENS if any(credentials) else 0
+        )  # Only schedulers know the fleet's.
         http.style = _REPLY_STYLES.get(path, PLAIN_STYLE)
         relay = partial(self._relay, caller, path in _REPLY_STYLES)
         return Routed(self._quotas.probes if path == b"/health" else quota, relay, keeps_body=True)

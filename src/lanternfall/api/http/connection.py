@@ -43,6 +43,7 @@ from lanternfall.api.http.sockets import (
     limit_buffers,
     unsent_bytes,
 )
+from lanternfall.api.options.sizes import MIN_BODY_LIMIT_BYTES, body_too_large, max_body_bytes
 from lanternfall.api.overload import TURN_S
 from lanternfall.api.tenants.quotas import PoolUsage
 from lanternfall.runtime.inlet import read_at_s, unread_s
@@ -50,7 +51,6 @@ from lanternfall.runtime.inlet import read_at_s, unread_s
 log = logging.getLogger(__name__)
 
 MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
-MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_PIPELINED = 16
 _FREE_HEAD_BYTES = 4096
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
@@ -64,7 +64,6 @@ _SPOILED_CONNECTION_S = 0.002  # The same for accepting and closing one, with sl
 
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
 TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
-_BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
 _HEAD_TOO_LARGE = ApiError(
     431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
 )
@@ -583,8 +582,10 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._unparsed_bytes = 0
         self._body_bytes += len(part)
         self._chunks += 1
-        if self._body_bytes > MAX_BODY_BYTES:
-            raise replace(_BODY_TOO_LARGE)
+        if self._body_bytes > MIN_BODY_LIMIT_BYTES and self._body_bytes > max_body_bytes(
+            request.window_tokens
+        ):
+            raise body_too_large(max_body_bytes(request.window_tokens))
         if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
             raise replace(_CHUNKS_TOO_SMALL)
         if tiny_chunks > _CHUNKS_ON_CREDIT and not routed.quota.cpu.is_free(time.monotonic()):

@@ -6,8 +6,9 @@ from collections.abc import Collection
 from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
+from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.options.sizes import body_too_large, max_body_bytes
 from lanternfall.protocol.request import DEFERRABLE_DEADLINE_S
 
 _MAX_ID_BYTES = 512  # As at OpenAI.
@@ -98,15 +99,13 @@ def inflate_body(http: HttpRequest) -> None:
     """The limit on a body's size applies to what it becomes, and no more than that is ever made."""
     if _encoding(http) != b"gzip" or not http.body:
         return
-    inflater = zlib.decompressobj(_GZIP)
+    inflater, most_bytes = zlib.decompressobj(_GZIP), max_body_bytes(http.window_tokens)
     try:
-        body = inflater.decompress(http.body, MAX_BODY_BYTES + 1)
+        body = inflater.decompress(http.body, most_bytes + 1)
     except zlib.error:
         body = b""
-    if len(body) > MAX_BODY_BYTES:
-        raise ApiError(
-            413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes once it is decompressed."
-        )
+    if len(body) > most_bytes:
+        raise body_too_large(most_bytes)
     if not inflater.eof or inflater.unused_data:
         raise invalid("Content-Encoding", "is gzip, but the body is not one whole gzip member")
     http.body = bytearray(body)

@@ -39,6 +39,7 @@ class HttpRequest:
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
+    window_tokens: int = 0  # The largest that it could be for, which limits its body. Set when it is routed.
     style: ResponseStyle = PLAIN_STYLE  # Set when it is routed.
     keyring_changes: int = -1  # `Keyring.changes`, when its key was found.
 

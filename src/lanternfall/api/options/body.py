@@ -7,17 +7,13 @@ from math import isinf
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 
 from lanternfall.api.errors import ApiError, invalid, unsupported
+from lanternfall.api.options.sizes import check_structure
 
 T = TypeVar("T")
 Fields = dict[str, Any]  # A JSON object.
 
-# Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
-# since they are quicker counted than told apart, so this is more than the default window has tokens.
-MAX_BRACKETS = 150_000
-MAX_DIGITS = 1_600_000  # The same for long integers. A prompt of 262,144 token ids has fewer.
 # msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
 _NEVER_READ = ("user", "metadata", "client_metadata", "safety_identifier", "session_id", "prompt_cache_key")
@@ -30,11 +26,13 @@ class Refused(NamedTuple):
     neutral: tuple[Any, ...] = ()  # The values that ask for nothing, and so are accepted.
 
 
-def read_fields(body: bytes | bytearray) -> Fields:
+def read_fields(body: bytes | bytearray, window_tokens: int = 0) -> Fields:
     """Returns the fields of a body that are not null."""
     try:
+        if (encoding := json.detect_encoding(body)) != "utf-8":  # Its structure is counted in UTF-8.
+            body = body.decode(encoding, "surrogatepass").encode(errors="surrogatepass")
         try:
-            fields = read_json(body)
+            fields = read_json(body, window_tokens)
         except ValueError:
             fields = _read_as_vllm_does(body)
     except (ValueError, RecursionError) as error:
@@ -45,11 +43,11 @@ def read_fields(body: bytes | bytearray) -> Fields:
 
 
 def _read_as_vllm_does(body: bytes | bytearray) -> Any:
-    """Python's slower parser also takes a byte-order mark, UTF-16, `NaN` and halves of surrogate pairs.
+    """Python's slower parser also takes `NaN` and halves of surrogate pairs.
 
-    Those last two cannot be passed on as JSON, so a field that has one is refused unless nothing reads it.
+    Those cannot be passed on as JSON, so a field that has one is refused unless nothing reads it.
     """
-    fields = json.loads(body, parse_float=_fraction_reader())
+    fields = json.loads(body.decode(errors="surrogatepass"), parse_float=_fraction_reader())
     if isinstance(fields, dict):
         for name, value in list(fields.items()):
             try:
@@ -66,15 +64,9 @@ def without_nulls(fields: Fields) -> Fields:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def read_json(text: bytes | bytearray) -> Any:
+def read_json(text: bytes | bytearray, window_tokens: int = 0) -> Any:
     """Refuses what would stop the event loop for long. Raises `ValueError` or `RecursionError` for bad JSON."""
-    if (
-        len(text) > MAX_BRACKETS
-        and max(_count(text, "[") + _count(text, "{"), _count(text, ":")) > MAX_BRACKETS
-    ):
-        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
-    if len(text) > MAX_DIGITS and len(text) - len(text.translate(None, b"0123456789")) > MAX_DIGITS:
-        raise ApiError(400, "invalid_json", f"The body has over {MAX_DIGITS} digits.")
+    check_structure([text], window_tokens)
     return msgspec.json.Decoder(float_hook=_fraction_reader()).decode(text)
 
 
@@ -91,11 +83,6 @@ def _fraction_reader() -> Callable[[str], float]:
         return number
 
     return read_fraction
-
-
-def _count(text: bytes | bytearray, character: str) -> int:
-    """It is ten times as quick as `bytes.count`."""
-    return int(np.count_nonzero(np.frombuffer(text, np.uint8) == ord(character)))
 
 
 def convert(value: Any, kind: type[T], field: str = "") -> T:

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, field
 
 from lanternfall.api.errors import unsupported
 from lanternfall.api.options.body import Fields, read_json, without_nulls
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 
 
 class TextPart(Struct, tag="text", gc=False):
@@ -101,7 +102,7 @@ def arguments_of(call: ToolCall) -> dict[str, Any]:
     arguments = call.function.arguments
     if isinstance(arguments, str):
         try:
-            arguments = msgspec.convert(read_json(arguments.encode()), dict[str, Any])
+            arguments = msgspec.convert(read_json(arguments.encode(), MAX_CONTEXT_TOKENS), dict[str, Any])
         except (ValueError, RecursionError):
             arguments = None
     return arguments or {}

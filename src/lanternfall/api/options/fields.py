@@ -17,6 +17,7 @@ from lanternfall.api.errors import invalid
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, is_neutral, read_json
 from lanternfall.api.options.conversation import ChatMessage, arguments_of
 from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
+from lanternfall.api.options.sizes import check_structure
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.tenants import OnEngineLoss
 
@@ -274,6 +275,8 @@ def _in_its_type(name: str, value: Any) -> Any:
 
 def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:
     calls = [call for message in options.messages or () for call in message.tool_calls or ()]
+    arguments = [each.function.arguments for each in calls]
+    check_structure([each.encode() for each in arguments if isinstance(each, str)], MAX_CONTEXT_TOKENS)
     printed = {"tools": options.tools, "chat_template_kwargs": [options.chat_template_kwargs]}
     for name, values in (printed | {"messages": list(map(arguments_of, calls))}).items():
         depth = 0

@@ -15,11 +15,12 @@ from typing import cast
 from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
 from lanternfall.api.errors import DEADLINE, UNREAD, ApiError, invalid, unsupported
-from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
+from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.options.body import read_fields
+from lanternfall.api.options.sizes import MIN_BODY_LIMIT_BYTES
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stages import Stage
 from lanternfall.api.reply.stream import ResponseStream, StreamOwner
@@ -43,13 +44,13 @@ def may_be_batch(http: HttpRequest) -> bool:
 
 def split_batch(http: HttpRequest, max_streams: int | None) -> list[HttpRequest]:
     """Returns a request for each prompt."""
-    fields = read_fields(http.body)
+    fields = read_fields(http.body, http.window_tokens)
     prompts = fields.pop("prompt", None)
     if not (isinstance(prompts, list) and len(prompts) > 1 and isinstance(prompts[0], str | list)):
         return [http]
     if len(prompts) > (most := min(MAX_PROMPTS, max_streams or MAX_PROMPTS)):
         raise invalid("prompt", f"may hold at most {most} prompts for this key")
-    if len(to_json(fields)) * len(prompts) > MAX_BODY_BYTES:
+    if len(to_json(fields)) * len(prompts) > MIN_BODY_LIMIT_BYTES:
         raise invalid("prompt", "holds too many prompts for other fields that are so large")
     for header in _FOR_RESUMING:
         if http.headers.get(header.lower().encode(), b"0").strip() != b"0":
