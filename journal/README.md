@@ -922,7 +922,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A leader whose disk stalled stopped billing](bugs/bug-stalled-leader-stops-usage.md)
 - [`status` gave no reason for a booting pod that was refused](bugs/bug-status-hides-why-a-booting-pod-was-refused.md)
 - [An orderly stop on a full or stalled disk lost facts](bugs/bug-stop-on-a-bad-disk-loses-facts.md)
-- [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md) (**given up in part**)
+- [A stop sequence hid a whole tool call](bugs/bug-stop-sequence-hides-tool-use.md)
 - [A reply that a stop string ended lost its cache hit](bugs/bug-stop-string-loses-the-cache-hit.md)
 - [Stopping every node at once lost the last scheduler's records](bugs/bug-stopping-every-node-loses-completions.md)
 - [A store node did not stop while a far client's answer was stuck](bugs/bug-store-cannot-stop-behind-a-stalled-reader.md)

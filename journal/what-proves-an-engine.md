@@ -55,3 +55,13 @@ I also left `--dtype` and the flags that name files to the probes. A model that 
 The precision is now compared, and such a file is digested. A flag that names a folder, or a file that the pod cannot read, leaves the engine unproven.
 
 And I forgot that the chart rolls out any change of `engine.args`. With a new parser, it ended the only engine and started one that was refused. The chart now refuses that upgrade while the model has a ready pod.
+
+## Engines that pass, and fail their chats
+
+vLLM's Rust frontend passed all of this and then failed 12 of 12 chats, since it ignores `kv_transfer_params.prompt_token_ids`. The examination now tries that field.
+
+| Option | Result |
+|---|---|
+| Always send a chat's messages | Not used. Every offer would carry the prompt twice, and a stock engine would render it again. |
+| Send them only where the trial fails, and check the prompt that is reported | Used. They are added after a resume's fingerprint is taken, so schedulers need not agree. |
+| Close a pod whose chats fail | Not used. Its completions may be sound, and one tenant's bad requests could close every pod. It is only shown as failing. |

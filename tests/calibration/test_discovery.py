@@ -13,6 +13,7 @@ from lanternfall.calibration import probe
 from lanternfall.calibration.fit import Points, describe
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.node import engine_urls
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from lanternfall_lab.fuzz.api.world import engine_url, run_in_virtual_time
 from tests.api.rig import TOKENIZER
@@ -52,6 +53,47 @@ async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_the
     assert fleet.regions[0].engines == (first, f"{second}?device=gpu")
     assert fleet.tokenizer == str(tmp_path / "models--maker--model/snapshots/abc/tokenizer.json")
     assert fleet.objectives.tpot_s > fleet.default_profile.step_s(16, 16_000) > 0.12
+
+
+async def fleet_for(urls, folder, report=print):
+    (path := folder / "fleet.toml").write_text(await probe.fleet_file_for(urls, None, report))
+    return load_fleet(str(path))
+
+
+@pytest.mark.parametrize("second_model", ["base", "org/base.2"])
+async def test_an_engines_other_names_become_aliases(engines, tmp_path, second_model):
+    first, second = engines.values()
+    first.other_names = ["org/chat-1.5"]
+    vars(second).update(
+        served_name=second_model, other_names=["org/chat-1.5", "base"], has_adapter=second_model == "base"
+    )
+    shares = {"base": 2} if second_model == "base" else {"base": 1, second_model: 1}
+    assert (await fleet_for(list(engines), tmp_path)).aliases == {"org/chat-1.5": shares}
+
+
+async def test_every_setting_of_a_url_is_kept_and_its_model_dir_has_the_tokenizer(engines, tmp_path):
+    (url, engine), _ = engines.items()
+    engine.model_source, folder = "/on/another/machine", tmp_path / "models--maker--model/snapshots/abc"
+    url += (
+        f"?backend=vllm&rank=0&device=cpu&step_tokens=1024&model_dir={folder}&weights=fixed&trust=1&shared=a"
+    )
+    url += '&kv_events=5557&kv_replay=5657&flag=--hf-overrides&flag={"a":%20"\\é"}'
+    fleet = await fleet_for([url], tmp_path)
+    assert (list(engine_urls(fleet).values()), fleet.tokenizer) == ([url], str(folder / "tokenizer.json"))
+
+
+async def test_an_embedding_model_is_refused_for_what_it_is(engines, tmp_path):
+    (url, engine), _ = engines.items()
+    engine.generates, engine.capacity_blocks = False, 0
+    with pytest.raises(InputError, match="embedding model"):
+        await fleet_for([url], tmp_path)
+
+
+async def test_an_engine_that_hides_its_cache_hits_gets_a_warning(engines, tmp_path):
+    (url, engine), _ = engines.items()
+    engine.reports_hits, said = False, []
+    await fleet_for(list(engines), tmp_path, said.append)
+    assert [line.split()[-1] for line in said if "--enable-prompt-tokens-details" in line] == [url]
 
 
 async def test_each_data_parallel_rank_gets_a_pod(engines):

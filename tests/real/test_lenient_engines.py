@@ -7,7 +7,7 @@ import httpx2
 import pytest
 
 from lanternfall.engine.vllm.launch import PARSERS_OF_EVERY_CHAT
-from lanternfall_lab.fuzz.api.dialects import MESSAGES
+from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from tests.engine.vllm.agents import QUESTION
 from tests.real.servers import vllm_servers
 from tests.real.test_dialects import cluster as cluster
@@ -28,6 +28,7 @@ CALL = (
 @pytest.fixture(scope="module")
 def engines(tools, tool_model, tmp_path_factory):
     flags = ["--enable-auto-tool-choice", "--tool-call-parser=qwen3_coder", f"--chat-template={TEMPLATE}"]
+    flags += ["--enable-prompt-tokens-details"]
     with vllm_servers(tools, tool_model, tmp_path_factory.mktemp("vllm") / "log", flags) as pids:
         yield pids
 
@@ -67,3 +68,26 @@ def test_a_chat_with_no_tools_goes_through_a_parser_that_reads_every_chat(cluste
     before = chats_of_engines()
     message(cluster, max_tokens=1)
     assert chats_of_engines() != before
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(("stop", "reason"), [("Done", "tool_use"), (".tmp", "stop_sequence")])
+def test_a_call_is_run_after_a_stop_string_only_if_the_model_closed_it(cluster, stream, stop, reason):
+    """The whole one omits an optional parameter, and the cut one has begun all that its tool has."""
+    names = ("path", "only", "force")[: 3 if stop == "Done" else 2]
+    schema = {"type": "object", "properties": {name: {"type": "string"} for name in names}}
+    body = {"messages": QUESTION, "max_tokens": 200, "stop_sequences": [stop], "stream": stream}
+    body |= {
+        "structured_outputs": {"choice": [CALL + "Done."]},
+        "tools": [{"name": "delete", "input_schema": schema}],
+    }
+    assert f'"stop_reason":"{reason}"' in httpx2.request(**request(cluster, MESSAGES, body)).text
+
+
+def test_cache_writes_are_the_engines_own(cluster, engines):
+    def details(to, text):
+        asked = request(to, RESPONSES, {"input": text * 1500, "max_output_tokens": 2})
+        counts = httpx2.request(**asked).raise_for_status().json()["usage"]["input_tokens_details"]
+        return counts["cached_tokens"], counts["cache_write_tokens"]
+
+    assert details(cluster, "plum ") == details(next(iter(engines)), "plum ") == (0, 1408)

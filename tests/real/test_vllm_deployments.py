@@ -13,10 +13,11 @@ import httpx2
 import psutil
 import pytest
 
-from lanternfall_lab.studies.peers.processes import kill, program
+from lanternfall_lab.studies.peers.engines import SETTINGS, vllm_command
+from lanternfall_lab.studies.peers.processes import free_port, kill, program, running
 from tests.cluster.live import eventually, health
 from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
-from tests.real.servers import CPU_ENGINE, prompt_of, up_with, vllm_servers
+from tests.real.servers import CPU_ENGINE, LANTERNFALL, prompt_of, up_with, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -216,3 +217,28 @@ def test_a_hybrid_model_is_exact_computed_once_and_followed(
         for seed in range(1, 9):
             ask(engine, "", prompt_of(seed, 7000), 1)
         assert expected_and_real_hit(long) == (0, 0)
+
+
+def test_up_serves_an_engines_other_names_and_says_that_it_hides_its_hits(tools, model, tmp_path):
+    with (
+        vllm_servers(
+            tools,
+            model,
+            tmp_path / "log",
+            ["--served-model-name=tiny", "--served-model-name", "tiny", "org/other"],
+        ) as engines,
+        up_with(list(engines), tmp_path / "state") as cluster,
+    ):
+        assert len(through(cluster, [5], 3, model="org/other").tokens) == 3
+        status = subprocess.check_output([*LANTERNFALL, "status", f"--state={tmp_path / 'state'}"], text=True)
+        assert "--enable-prompt-tokens-details" in status
+
+
+def test_up_says_what_is_wrong_with_an_embedding_model(tools, model, tmp_path):
+    port = free_port()
+    command = [*vllm_command(tools, model), "--runner=pooling", "--convert=embed", f"--port={port}"]
+    with running(command, tmp_path / "log", SETTINGS):
+        up = [*LANTERNFALL, "up", f"--engine=http://127.0.0.1:{port}", f"--state={tmp_path / 'state'}"]
+        eventually(
+            lambda: "embedding model" in subprocess.run(up, capture_output=True, text=True).stderr, 300
+        )

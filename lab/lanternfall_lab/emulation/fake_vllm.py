@@ -145,11 +145,14 @@ class FakeVllm:
         self.checks_window = False  # As it renders a chat.
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
-        self.reports_hits = self.takes_chat_tokens = True
+        self.reports_hits, self._trial_salts = True, set[str]()
+        self.reports_misses = self.takes_chat_tokens = True  # The Rust frontend does neither.
+        self.chats_fail_with, self.fails_trial_chats = 0, True  # The status of its chat route, if that fails.
         self.has_render_route, self.parses_reasoning = True, False
         self.window_tokens = self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.parses_tools, self.preamble = True, ""  # Its template puts that before an examination's chats.
-        self.served_name = "base"
+        self.served_name, self.other_names = "base", list[str]()
+        self.generates = True  # An embedding model does not.
         # If there is one, it gives the texts of a chat's prompt, or nothing if it refuses that chat.
         self.template: Callable[[dict[str, Any]], list[str] | None] | None = None
         self.renders, self.model_source = 0, "maker/model"
@@ -266,6 +269,8 @@ class FakeVllm:
             return web.Response(status=405 if self.reloads_adapters else 404)
         if http.path == "/version":
             return web.json_response({"version": self.version}, status=200 if self.version else 404)
+        if http.path == "/v1/completions":
+            return web.Response(status=405 if self.generates else 404)
         if http.path == "/collective_rpc":
             return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
@@ -276,20 +281,10 @@ class FakeVllm:
             "parent": self.served_name,
             "max_model_len": None,
         }
-        return web.json_response(
-            {
-                "data": [
-                    *[adapter] * self.has_adapter,
-                    *[adapter | {"id": name} for name in self.other_adapters],
-                    {
-                        "id": self.served_name,
-                        "root": self.model_source,
-                        "parent": None,
-                        "max_model_len": self.window_tokens,
-                    },
-                ]
-            }
-        )
+        adapters = [*[adapter] * self.has_adapter, *[adapter | {"id": name} for name in self.other_adapters]]
+        base = {"root": self.model_source, "parent": None, "max_model_len": self.window_tokens}
+        bases = [base | {"id": name} for name in (self.served_name, *self.other_names)]
+        return web.json_response({"data": adapters + bases})
 
     def _learn_words(self, body: dict[str, Any]) -> None:
         self.word_caches.reverse()
@@ -354,9 +349,15 @@ class FakeVllm:
         if body.get("tool_choice") == "auto" and not self.parses_tools:
             return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
         usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
-        return web.json_response({"prompt_token_ids": self.prompt_for(body), "usage": usage})
+        return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage})
+
+    def _usage_with(self, cached_tokens: int) -> dict[str, Any]:
+        is_shown = self.reports_hits and (cached_tokens or self.reports_misses)
+        return {"prompt_tokens_details": {"cached_tokens": cached_tokens} if is_shown else None}
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
+        if not self.generates:
+            return web.json_response({"detail": "Not Found"}, status=404)
         body = self.defaults | await http.json()
         places = len(body["prompt"]) if isinstance(body.get("prompt", [0])[0], list) else 1
         if self._queued + places > self.max_queued:
@@ -414,11 +415,22 @@ class FakeVllm:
             return web.json_response({"choices": scores})
         if is_examined:
             return web.json_response({"choices": [_race_of_two_tokens(body)]})
-        if http.match_info["chat"] and "kv_transfer_params" not in body:
-            return self._answer_greeting(body)
+        is_trial = body.get("cache_salt", "probe").startswith(("probe", b"probe".hex()))
         if http.match_info["chat"]:
-            given = body["kv_transfer_params"].pop("prompt_token_ids")
-            body["prompt"] = given if self.takes_chat_tokens else [1, 2]
+            if self.chats_fail_with and (self.fails_trial_chats or not is_trial):
+                return web.json_response(
+                    _error("No chats.", code=self.chats_fail_with), status=self.chats_fail_with
+                )
+            given = body.get("kv_transfer_params", {}).pop("prompt_token_ids", None)
+            body["prompt"] = given if given and self.takes_chat_tokens else self.prompt_for(body)
+            if is_trial and not body.get("stream"):
+                return self._answer_greeting(body)
+        elif (
+            is_trial and len(body["prompt"]) > 1 and not any(body["prompt"])
+        ):  # To see whether it shows a hit.
+            usage = self._usage_with(self.block_tokens * (body["cache_salt"] in self._trial_salts))
+            self._trial_salts.add(body["cache_salt"])
+            return web.json_response({"choices": [{}], "usage": usage})
         body["max_tokens"] = min(body["max_tokens"], self.max_tokens_cap)
         if body.get("min_tokens", 0) > body["max_tokens"]:
             complaint = f"min_tokens must be less than or equal to max_tokens={body['max_tokens']}"
@@ -475,7 +487,7 @@ class FakeVllm:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
         self._cached |= {(rank, *prompt[:end]) for end in (ends[-1:] if self.is_hybrid else ends)}
         cached_tokens *= "delivered" not in body
-        usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
+        usage = self._usage_with(cached_tokens)
         if body.get("stream"):
             try:
                 return await self._stream(http, body, usage)

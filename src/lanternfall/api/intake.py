@@ -24,6 +24,7 @@ from lanternfall.api.options.engines import (
     passthrough_for,
     sampling_for,
     seed_from,
+    with_messages,
 )
 from lanternfall.api.options.fields import ON_ENGINE_LOSS, RequestOptions, read_options
 from lanternfall.api.prompt.building import (
@@ -40,6 +41,7 @@ from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, 
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.window import limit_too_large, overflow, prompt_too_long
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
     RenderedPrompt,
@@ -51,7 +53,7 @@ from lanternfall.protocol.request import (
 )
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.serving import Render
-from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
+from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
 from lanternfall.runtime.connection import MAX_FRAME_BYTES
@@ -334,7 +336,9 @@ class Preprocessor:
             fingerprint=terms.fingerprint,
             stops=[] if terms.passthrough else options.stops,  # The engine matches a passthrough's.
             dialect=dialect,
-            reply_options=_reply_options(options, model, request, signed_id, resume_token, echo),
+            reply_options=_reply_options(
+                options, model, request, signed_id, resume_token, echo, self._models.served(model)
+            ),
             traceparent=http.headers.get(b"traceparent", b""),
             client_request_id=client_request_id(http).decode() or options.request_id,
             is_resumable=is_resumable,
@@ -392,6 +396,9 @@ class Preprocessor:
             sampling,
         )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        # After the fingerprint, since a resume's scheduler may have heard less of the engines.
+        if passthrough and chat and (served := self._models.served(model)) and served.needs_messages:
+            passthrough = with_messages(passthrough, options)
         return _ReplyTerms(max_tokens, ignore_eos, samples, passthrough, fingerprint, is_hidden)
 
     def _resume_from(
@@ -515,6 +522,7 @@ def _reply_options(
     signed_id: RequestRef,
     resume_token: ResumeToken | None,
     echo: bytes,
+    served: ServedModel | None,
 ) -> ReplyOptions:
     with_usage = bool(options.stream_options.include_usage)
     return ReplyOptions(
@@ -531,6 +539,7 @@ def _reply_options(
         is_resumable=request.may_resume,
         echo=echo,
         service_tier="" if options.service_tier == "auto" else options.served_tier,
+        block_tokens=served.block_tokens if served else BLOCK_TOKENS,
         only_prefills=options.max_tokens == 0,
     )
 

@@ -191,6 +191,10 @@ class ModelDirectory:
             if tag in map(model_tag_of, (spec.name, *spec.adapters)) and not self._recalling.locked():
                 threading.Thread(target=load, args=(spec,), daemon=True).start()
 
+    def served(self, model: ApiModel) -> ServedModel | None:
+        """Returns what its real engines have shown, if any has been heard from."""
+        return self._served(model.spec.name) if model.spec.abilities.renders_chats else None
+
     def window_tokens(self, model: ApiModel) -> int:
         return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
 

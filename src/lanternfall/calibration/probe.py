@@ -26,7 +26,15 @@ from lanternfall.calibration.fit import (
     fit_roughly_if_need_be,
 )
 from lanternfall.calibration.timing import measure
-from lanternfall.config.engines import check_settings, rank_in, weights_are_fixed, with_setting, without_v1
+from lanternfall.config.engines import (
+    HIDDEN_HITS,
+    check_settings,
+    model_dir_in,
+    rank_in,
+    weights_are_fixed,
+    with_setting,
+    without_v1,
+)
 from lanternfall.config.errors import InputError
 from lanternfall.config.objectives import Objectives
 from lanternfall.engine.backends import backend_for, client_for
@@ -72,6 +80,7 @@ class _Engine(NamedTuple):
     tokenizer: Path
     hands_off: bool
     ranks: int
+    other_names: tuple[str, ...]
 
 
 async def fleet_file_for(
@@ -105,11 +114,30 @@ async def fleet_file_for(
         objectives.append(_objectives_for(fits))
     slowest = max(objectives, key=itemgetter("tpot_ms"))
     facts = _in_toml(stores=stores, pods=len(pod_urls), engines=pod_urls, hands_off=hands_off, **slowest)
-    return _FLEET.format(only_model=only_model, **facts) + "\n".join(tables)
+    return _FLEET.format(only_model=only_model, **facts) + "\n".join(tables) + _aliases_of(engines)
+
+
+def _aliases_of(engines: list[_Engine]) -> str:
+    """A client may ask for any `--served-model-name`. A name that several models have is shared among them."""
+    taken = {name for engine in engines for name in (engine.model, *engine.adapters)}
+    aliases: dict[str, dict[str, int]] = {}
+    for engine in engines:
+        for name in [name for name in engine.other_names if name not in taken]:
+            weights = aliases.setdefault(name, {})
+            weights[engine.model] = weights.get(engine.model, 0) + engine.ranks
+    return "".join(
+        f"\n[aliases.{_toml_of(name)}]\n"
+        + "".join(f"{_toml_of(model)} = {weight}\n" for model, weight in weights.items())
+        for name, weights in aliases.items()
+    )
+
+
+def _toml_of(value: object) -> str:
+    return msgspec.json.encode(value).decode()
 
 
 def _in_toml(**values: object) -> dict[str, str]:
-    return {name: msgspec.json.encode(value).decode() for name, value in values.items()}
+    return {name: _toml_of(value) for name, value in values.items()}
 
 
 async def _time(
@@ -150,6 +178,7 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
     async with aclosing(client_for(url)) as client:
         try:
             await client.check()
+            hands_off = await client.probe(ask_for_handoff=True)
             if not weights_are_fixed(url) and (
                 why := await client.why_mutable(with_adapters=bool(client.adapters))
             ):
@@ -159,16 +188,20 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
             report(f"Checking the tokenizer of {client.url}.")
             # The path is not resolved: in Hugging Face's cache it is a symlink, away from the files that belong
             # with it.
-            tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()
+            tokenizer = (tokenizer or _find_tokenizer(model_dir_in(url) or client.model_source)).absolute()
             await _check_tokenizer(client, tokenizer)
-            hands_off = await client.probe(ask_for_handoff=True)
+            await client.learn_hits(stats)
+            if client.hides_hits:
+                report(f"Warning: {HIDDEN_HITS}: {client.url}")
             await client.wave("cut off")
         except EngineError as error:
             hint = (
                 f". Set ${client.key_variable} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
             )
             raise InputError(f"--engine {url}: {error}{hint}") from None
-    return _Engine(client.url, client.model, list(client.adapters), tokenizer, hands_off, stats.ranks)
+    return _Engine(
+        client.url, client.model, list(client.adapters), tokenizer, hands_off, stats.ranks, client.other_names
+    )
 
 
 async def _server_at(url: str) -> float | str:

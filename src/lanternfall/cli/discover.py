@@ -36,13 +36,13 @@ def discover(
 
     from lanternfall.cluster.discovery import Launcher, Selection, follow
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
-    from lanternfall.config.engines import endpoints_in
+    from lanternfall.config.engines import check_settings
     from lanternfall.providers.kubernetes import Api, ApiFailure, read_places
     from lanternfall.runtime.process import log_to
 
     if not re.match(r"https?://\{host\}", engine):
         raise InputError(f"--engine must start with http://{{host}} or https://{{host}}, not {engine}")
-    endpoints_in(engine)
+    check_settings(engine)
     read_secret(secret_file)
     if not (place := read_places(kubernetes).get(region)):
         raise InputError(f"--kubernetes {kubernetes} has no table for {region}")

@@ -57,7 +57,9 @@ class VllmPod(Pod):
         records = IdentityRecords(spec, io.store, copy, launched_ms)
         loaded = _DiskCopy(disk / "loaded.json") if disk else None
         super().__init__(
-            io, config, partial(RemoteEngine, backend_for(url), url, records, loaded, self._check_served_name)
+            io,
+            config,
+            partial(RemoteEngine, backend_for(url), url, records, loaded, self._check_served_names),
         )
         self._share: MemoryShare | None = None
         if shared_name := shared_name_in(url):
@@ -72,11 +74,11 @@ class VllmPod(Pod):
             self._share.start()
         super().start()
 
-    def _check_served_name(self, served_name: str) -> None:
-        self.engines_model = model_of_engine(self.config, served_name)
+    def _check_served_names(self, names: tuple[str, ...]) -> None:
+        self.engines_model = model_of_engine(self.config, *names)
         if self.engines_model != self.model.name:
             raise Refused(
-                f"it serves {served_name}, and not {self.model.name}. Its --served-model-name must be one of "
+                f"it serves {names[0]}, and not {self.model.name}. Its --served-model-name must be one of "
                 "the fleet's `models`"
             )
 
@@ -85,15 +87,15 @@ class VllmPod(Pod):
         self.engine.add_adapters(fleet.model_named.get(self.model.name, self.model).adapters)
 
 
-def model_of_engine(config: ClusterConfig, served_name: str) -> str:
-    """Returns the fleet's name for the model that an engine serves under that name. Empty if it has none.
+def model_of_engine(config: ClusterConfig, *served_names: str) -> str:
+    """Returns the fleet's name for the model that an engine serves under those names. Empty if it has none.
 
     An engine may have a name of its own only where no other model could be meant.
     """
     fleet = config.fleet
-    if served_name in fleet.model_named or served_name in fleet.model_digests:
-        return served_name
-    return config.pod_model or founder_of(fleet)
+    # An engine may keep a model's name beside a newer one's, and then its first says which it has.
+    known = [name for name in served_names if name in fleet.model_named or name in fleet.model_digests]
+    return known[0] if known else config.pod_model or founder_of(fleet)
 
 
 async def starting_config(setup: Setup, name: str, engine_url: str) -> ClusterConfig:
@@ -107,7 +109,7 @@ async def starting_config(setup: Setup, name: str, engine_url: str) -> ClusterCo
         with suppress(EngineError, TimeoutError):
             async with asyncio.timeout(_ASK_ENGINE_S), aclosing(client_for(engine_url)) as client:
                 await client.check()
-                config = replace(config, pod_model=model_of_engine(config, client.model))
+                config = replace(config, pod_model=model_of_engine(config, *client.names))
     return config
 
 

@@ -6,6 +6,9 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
+HIDDEN_HITS = (
+    "Cache hits are unknown, and not credited, since the engine lacks --enable-prompt-tokens-details"
+)
 _OTHER_SETTINGS = (
     "backend",
     "rank",

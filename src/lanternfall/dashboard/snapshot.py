@@ -83,6 +83,8 @@ class PodSnapshot(Struct, frozen=True):
     model: str | None = None
     is_unproven: bool = False
     abilities: tuple[str, ...] | None = None  # Those of its real engine, beyond a stock one's.
+    hides_hits: bool = False
+    rejects_chats: bool = False
 
 
 class RegionSnapshot(Struct, frozen=True):
@@ -325,6 +327,8 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
         model=heard.model,
         is_unproven=heard.is_unproven,
         abilities=heard.abilities,
+        hides_hits=heard.hides_hits,
+        rejects_chats=heard.rejects_chats,
     )
 
 

@@ -5,6 +5,7 @@ from enum import IntFlag
 from msgspec import Struct
 
 from lanternfall.protocol.sampling import SamplingDefaults
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 
 class Identity(Struct, frozen=True, array_like=True, gc=False):
@@ -35,6 +36,12 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     parses_every_chat: bool = False  # Its tool parser is known to read even a chat with no tools.
     abilities: int = 0  # Each `EngineAbility` that its pod has seen work.
     ignores_other_fields: bool = False  # It is known to read no field of a request that we do not list.
+    needs_messages: bool = False  # It does not take a passthrough chat's prompt as token ids.
+    block_tokens: int = BLOCK_TOKENS  # It caches a prompt's whole blocks of this size. 0 with no cache.
+    # The rest are for its operator.
+    hides_hits: bool = False  # It does not say what a request found in its cache.
+    rejects_chats: bool = False
+    fault: str = ""  # What it keeps failing, though its pod still takes work.
 
     @property
     def ability_names(self) -> tuple[str, ...]:

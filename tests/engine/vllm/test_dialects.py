@@ -26,6 +26,7 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote import joining
 from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, Usage, WholeReply
 from lanternfall.protocol.tokens import GOES_ON
+from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
 from lanternfall_lab.fuzz.api.world import fleet_of_engines
@@ -320,15 +321,52 @@ async def test_a_later_system_message_is_placed_as_the_engines_own_template_need
         assert again.texts == whole.texts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The engine does not say who closed the call")
-def test_a_whole_call_that_omits_an_optional_parameter_is_run_after_a_stop_sequence():
-    choice = {
-        "message": call(0, name="weather", arguments="{}"),
-        "finish_reason": "tool_calls",
-        "stop_reason": "Done",
-    }
-    reply = WholeReply(array("I"), [choice], Finish("tool_calls", "Done"))
-    assert b'"stop_reason":"tool_use"' in messages_encoder().whole(reply, Usage(1, 0, 2))
+XML_CALL = "<tool_call>\n<function=weather>\n"
+CLOSED_OR_CUT = {
+    "it omits an optional parameter": (XML_CALL + "</function>\n</tool_call>\nDone", "Done", "{}", True),
+    "its closing marker is the stop": ("<tool_call>{}\n</tool_call>", "\n</tool_call>", "{}", True),
+    "it is cut before a parameter": (XML_CALL + "<parameter=city>", "<parameter=city>", "{}", False),
+    "it is cut in its last value": (XML_CALL + "<parameter=city>Os Done", "Done", '{"city":"Os"}', False),
+    "only an earlier one is closed": (
+        f"{XML_CALL}</function></tool_call>{XML_CALL}Done",
+        "Done",
+        "{}",
+        False,
+    ),
+    "a value quotes a whole call": (
+        f"{XML_CALL}<parameter=city>{XML_CALL}</function>Done",
+        "Done",
+        "{}",
+        False,
+    ),
+    "its markers are unknown": ("[CALL]weather{} Done", "Done", "{}", False),
+}
+
+
+@both
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(("text", "stop", "arguments", "is_run"), CLOSED_OR_CUT.values(), ids=CLOSED_OR_CUT)
+async def test_after_a_stop_sequence_a_call_is_run_if_the_model_closed_it(
+    rig, monkeypatch, path, stream, text, stop, arguments, is_run
+):
+    def parsed_by_engine(body, tokens, start, end, *_):
+        message = call(0, name="weather", arguments=arguments)
+        ending = {"finish_reason": "tool_calls", "stop_reason": stop}
+        return {"index": 0, "token_ids": tokens, "delta": message} | ending
+
+    del rig.engines[1]
+    site = await rig.start()
+    monkeypatch.setattr(fake_vllm, "choice_for", parsed_by_engine)
+    tokens = [*array("I", TOKENIZER.encoder.encode(text)), fake_vllm.SPARE_TOKENS]
+    rig.set_all(reply_to=lambda *_: tokens, event_tokens=len(tokens))
+    schema = {"type": "object", "properties": {"city": {}}}
+    tool = {"input_schema": schema} if path == MESSAGES else {"type": "function", "parameters": schema}
+    body = greeting(path, 99, stream=stream) | {"tools": [{"name": "weather"} | tool]}
+    body |= {"stop_sequences" if path == MESSAGES else "stop": [stop]}
+    said = await (await site.open(body, path=path)).response.aread()
+    verdicts = (b'"stop_reason":"stop_sequence"', b'"stop_reason":"tool_use"')
+    assert verdicts[is_run] in said if path == MESSAGES else (b'"incomplete"' not in said) == is_run
+    assert b'"weather"' in said and b"engine_error" not in said
 
 
 @pytest.mark.parametrize("is_resumable", [False, True])

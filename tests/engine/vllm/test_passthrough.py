@@ -367,7 +367,7 @@ async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
         assert (await site.open(AGENT | fields)).response.json()["error"]["param"] == param
     monkeypatch.setattr(client, "MAX_REPLY_BYTES", 1000)
     assert (await site.run(AGENT)).ending == "reply_too_large"
-    rig.set_all(takes_chat_tokens=False)
+    rig.set_all(takes_chat_tokens=False)  # Since it was examined.
     monkeypatch.setattr("lanternfall.scheduler.dispatcher._ENGINE_BACKOFF_S", 0.001)
     heard = await asyncio.wait_for(site.run(AGENT), 20)
     assert (heard.ending, heard.tokens) == ("engine_error", [])

@@ -14,11 +14,14 @@ import msgspec
 from lanternfall.api.errors import ErrorFormat
 from lanternfall.api.options.body import Fields
 from lanternfall.protocol.reply import Finish, ReplyEvent, Usage, WholeReply
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 to_json = msgspec.json.encode
 
 # Returns all of a reply's `content`, `reasoning` or tool `arguments` so far, whichever connections carried it.
 # It is for a dialect that `repeats_reply`, or for a parsed reply in one that `has_blocks`.
+# With `RAW`, it returns the text of all a parsed reply's tokens, markup included, if its request has stop strings.
+RAW = "raw"
 Said = Callable[[str], str]
 
 
@@ -52,6 +55,7 @@ class ReplyOptions(NamedTuple):
     # For one of a call's several prompts: the id of the call, and the index of this prompt's first choice.
     batch_id: str = ""
     first_choice: int = 0
+    block_tokens: int = BLOCK_TOKENS  # As in `ServedModel`.
     only_prefills: bool = False  # The one token that a pod must make is neither sent nor billed.
 
 

@@ -14,7 +14,8 @@ from typing import Any, ClassVar
 import msgspec
 from msgspec import Struct
 
-from lanternfall.api.dialects.base import Frame, ReplyOptions, Said, to_json
+from lanternfall.api.dialects.base import RAW, Frame, ReplyOptions, Said, to_json
+from lanternfall.api.dialects.call_markers import is_last_call_closed
 from lanternfall.api.errors import ApiError
 from lanternfall.api.options.body import Fields, Refused, without_nulls
 from lanternfall.native.events import HOLE
@@ -106,7 +107,9 @@ class BlockEncoder(ABC):
             if event.finish and self._may_have_cut_a_call(event.finish):
                 last = self._blocks[-1]
                 said = self._said(last.kind)
-                self._has_calls = self._is_whole(last, said[len(said) - (last.end or 0) + last.start :])
+                self._has_calls = self._is_whole(
+                    last, said[len(said) - (last.end or 0) + last.start :], event.finish
+                )
         elif event.tokens:
             before, text = [] if self._blocks else self._begin(Block(0, Kind.TEXT)), event.text
         self.tokenless_events += len(before) + (not event.tokens)
@@ -135,7 +138,7 @@ class BlockEncoder(ABC):
             finish = Finish(choice["finish_reason"], choice.get("stop_reason"))
             blocks = self._blocks_of(choice["message"])
             if self._may_have_cut_a_call(finish):
-                self._has_calls = self._is_whole(*blocks[-1])
+                self._has_calls = self._is_whole(*blocks[-1], finish)
         body = self._whole_body(blocks, finish, usage)
         if self._options.with_token_ids:
             return b'%b,"token_ids":%b}' % (body[:-1], to_json(reply.tokens.tolist()))
@@ -144,13 +147,15 @@ class BlockEncoder(ABC):
     def _may_have_cut_a_call(self, finish: Finish) -> bool:
         return self._has_calls and isinstance(finish.stop_reason, str)
 
-    def _is_whole(self, last: Block, text: str) -> bool:
-        """Some parsers close the JSON of a call that was cut, so only one with every parameter is surely whole."""
+    def _is_whole(self, last: Block, text: str, finish: Finish) -> bool:
+        """Some parsers close the JSON of a cut call. So unless its markers tell, it must have every parameter."""
         try:
             if last.kind is not Kind.CALL:
                 return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(self._said(Kind.CALL)))
-            wanted = msgspec.convert(self._schema_of(last.name), _Schema).properties
-            return msgspec.json.decode(text, type=dict[str, msgspec.Raw]).keys() >= wanted.keys()
+            given = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+            if (is_closed := is_last_call_closed(self._said(RAW), str(finish.stop_reason))) is not None:
+                return is_closed
+            return given.keys() >= msgspec.convert(self._schema_of(last.name), _Schema).properties.keys()
         except (msgspec.DecodeError, RecursionError):
             return False
 

@@ -369,14 +369,14 @@ def _input_of(arguments: str, *, is_whole: bool) -> Fields:
 
 
 def _usage(usage: Usage) -> Fields:
-    """Here `input_tokens` leaves out the tokens that were cached."""
+    """Here `input_tokens` is all but the cache hit, so tokens that were written get no count of their own."""
     counts = {
         "input_tokens": usage.prompt_tokens - (usage.cached_tokens or 0),
         "output_tokens": usage.completion_tokens,
     }
     if usage.cached_tokens is None:
         return counts
-    return counts | {"cache_creation_input_tokens": 0, "cache_read_input_tokens": usage.cached_tokens}
+    return counts | {"cache_read_input_tokens": usage.cached_tokens}
 
 
 class _Errors(ErrorFormat):

@@ -478,7 +478,12 @@ class ResponsesEncoder(BlockEncoder):
         if (
             usage.cached_tokens is not None
         ):  # Typed clients take a missing group of counts, but no null count.
-            used["input_tokens_details"] = {"cached_tokens": usage.cached_tokens, "cache_write_tokens": 0}
+            block_tokens = self._options.block_tokens  # The cache keeps each whole block of a prompt.
+            written_tokens = block_tokens and max(read - read % block_tokens - usage.cached_tokens, 0)
+            used["input_tokens_details"] = {
+                "cached_tokens": usage.cached_tokens,
+                "cache_write_tokens": written_tokens,
+            }
         if reasoning_tokens is not None:
             used["output_tokens_details"] = {"reasoning_tokens": reasoning_tokens}
         why = b'{"reason":"max_output_tokens"}' if finish.reason == "length" else b"null"

@@ -46,6 +46,8 @@ class PodStats(Struct, frozen=True, array_like=True, gc=False):
     model: str = ""
     is_unproven: bool = False  # Its real engine is known only by its answers.
     abilities: tuple[str, ...] | None = None  # Those of its real engine, beyond a stock one's.
+    hides_hits: bool = False  # As in `ServedModel`, like the next.
+    rejects_chats: bool = False
 
 
 class RegionStats(Struct, frozen=True):
@@ -191,7 +193,7 @@ def _pod(pod: PodState, default_model: str) -> PodStats:
         busy_fraction,
         load.memory_fill,
         load.streams,
-        load.fault,
+        load.fault or (load.model.fault if load.model else ""),
         load.host_fill if pod.profile.host_memory_bytes else None,
         load.waiting,
         bool(load.busy_lanes or load.waiting),
@@ -199,6 +201,8 @@ def _pod(pod: PodState, default_model: str) -> PodStats:
         load.model_name or default_model,
         bool(load.model and not load.model.is_proven),
         load.model.ability_names if load.model else None,
+        bool(load.model and load.model.hides_hits),
+        bool(load.model and load.model.rejects_chats),
     )
 
 

@@ -16,13 +16,14 @@ from typing import Any
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from lanternfall.api.errors import invalid
 from lanternfall.api.options.fields import LABELS, NO_SEED, ON_ENGINE_LOSS, RequestOptions
 from lanternfall.protocol.sampling import Passthrough, Sampling
 
 _MAX_PASSTHROUGH_BYTES = 2**20  # The fields are kept while the reply runs, and go with every offer.
+_OF_THE_PROMPT = ("messages", "add_special_tokens", "truncate_prompt_tokens", "truncation_side")
 _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
 
 
@@ -81,10 +82,23 @@ def passthrough_for(
             [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []
         )
         fields = fields | {"messages": [*history, {"role": "assistant", "content": ""}]}
+    return Passthrough(chat, _packed(fields), options.n, max_tokens, is_whole=not options.stream)
+
+
+def with_messages(passthrough: Passthrough, options: RequestOptions) -> Passthrough:
+    """Puts a chat's own messages in place of the stubs, for engines that do not take its prompt as tokens."""
+    chat = msgspec.json.decode(body_to_render(options), type=dict[str, msgspec.Raw])
+    fields = msgspec.json.decode(passthrough.fields, type=dict[str, msgspec.Raw])
+    return replace(
+        passthrough, fields=_packed(fields | {name: chat[name] for name in _OF_THE_PROMPT if name in chat})
+    )
+
+
+def _packed(fields: dict[str, Any]) -> bytes:
     if len(packed := msgspec.json.encode(fields)) > _MAX_PASSTHROUGH_BYTES:
         largest = max(fields, key=lambda name: len(msgspec.json.encode(fields[name])))
         raise invalid(largest[:100], "is too large: the fields for the engine may have 1 MiB together")
-    return Passthrough(chat, packed, options.n, max_tokens, is_whole=not options.stream)
+    return packed
 
 
 def sampling_for(

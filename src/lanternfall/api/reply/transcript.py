@@ -15,6 +15,7 @@ from zlib import crc32
 
 import msgspec
 
+from lanternfall.api.dialects.base import RAW
 from lanternfall.api.reply.deltas import BlockOrder, Choice
 from lanternfall.api.resume.kept import MAX_SHORT_BYTES
 from lanternfall.api.tenants.quotas import Quota
@@ -171,7 +172,10 @@ class DeltaSource:
         is_resumable: bool,
         in_blocks: bool,
         end: int,
+        spell: Callable[["array[int]"], str] | None = None,
     ) -> None:
+        """With `spell`, it keeps the reply's tokens, and can say their text."""
+        self._spell, self._tokens = spell, array("I")
         self.end = end
         self._quota = quota
         self._choices = choices
@@ -208,7 +212,10 @@ class DeltaSource:
         if from_start:
             self._end_attempt(position)
             self._received_tokens = 0
+            del self._tokens[:]
             self._forget_packed(starts_again=self._is_resumable)
+        if self._spell:
+            self._tokens.frombytes(b"".join([delta.tokens for delta in deltas]))
         if self._has_packed_all:
             self._pack(deltas)
         for delta in deltas:
@@ -249,7 +256,7 @@ class DeltaSource:
         return
 
     def said(self, field: str) -> str:
-        return self._transcript.said(field)
+        return self._spell(self._tokens) if self._spell and field == RAW else self._transcript.said(field)
 
     def may_wait(self, reserve_unread: Callable[[int], bool]) -> bool:
         return not self._waiting or self._quota.buffered_bytes.has_room()

@@ -29,6 +29,7 @@ from lanternfall.cluster.manifest import (
     fetch,
 )
 from lanternfall.cluster.roles import run_core
+from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
@@ -86,6 +87,7 @@ def node(
     listed = engine_urls(layout.fleet)
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
+    check_settings(engine or "")
     if role == "controller" and layout.fleet.rents_engines and not starts_engines:
         raise InputError("a fleet with `rents_engines` needs --commands or --kubernetes")
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))

@@ -58,6 +58,14 @@ class Stats(NamedTuple):
         return self.made_tokens is not None and not self.server_requests
 
 
+class ChatRoute(NamedTuple):
+    """What an examination's chats showed."""
+
+    needs_messages: bool = False  # It does not take a chat's prompt as token ids.
+    rejects_chats: bool = False  # As when its model has no chat template.
+    failure: str = ""  # How else it failed them, if it did.
+
+
 class Generation(NamedTuple):
     """One request to the engine."""
 
@@ -130,8 +138,9 @@ class EngineClient(ABC):
         self.url = url.partition("?")[0].rstrip("/")
         self.leases = leases or Leases()
         self.on_answer = on_answer
-        # `check` learns these four.
+        # `check` learns these five.
         self.model = ""  # The name under which it serves its base model.
+        self.other_names: tuple[str, ...] = ()  # It takes these for that name too.
         self.model_source = ""  # The folder or name that it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
         self.window_tokens = 0
@@ -139,6 +148,9 @@ class EngineClient(ABC):
         self.caches_prefixes = True
         self.block_tokens = 1
         self.trial = Trial()  # As of its last examination.
+        # An examination learns these two.
+        self.chat_route = ChatRoute()
+        self.hides_hits = False  # It has a prefix cache, but does not say what a request found there.
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.open_calls: set[object] = set()  # For completions.
@@ -151,6 +163,10 @@ class EngineClient(ABC):
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
             read_bufsize=MAX_REPLY_BYTES // 2,  # A line may have twice this, and may hold most of a reply.
         )
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return self.model, *self.other_names
 
     # What each kind of engine translates.
 
@@ -181,6 +197,10 @@ class EngineClient(ABC):
 
     async def stats(self) -> Stats:
         return Stats()
+
+    async def learn_hits(self, stats: Stats) -> None:
+        """Sets `hides_hits`."""
+        return
 
     async def why_mutable(self, *, with_adapters: bool) -> str:
         """Says how its weights could be replaced while it runs, and how to stop that. Empty if they cannot."""

@@ -26,6 +26,7 @@ from lanternfall.engine.remote.errors import (
     OTHER_IDENTITY,
     EngineError,
 )
+from lanternfall.engine.remote.failures import FailureWatch
 from lanternfall.engine.remote.freezes import FreezeWatch
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.identity import IdentityCheck
@@ -97,13 +98,13 @@ class RemoteEngine(Engine[RemoteSequence]):
         url: str,
         records: IdentityRecords,
         loaded: Copy | None,
-        check_served_name: Callable[[str], None],
+        check_served_names: Callable[[tuple[str, ...]], None],
         io: NodeIO,
         config: ClusterConfig,
         profile: Profile,
         kv_publisher: KvEventPublisher,
     ) -> None:
-        """`check_served_name` raises `Refused` if an engine of that name is not one of this pod's model."""
+        """`check_served_names` raises `Refused` if an engine of those names is not one of this pod's model."""
         self.profile = profile
         self.capabilities = _capabilities(has_connector=False)
         self._io = io
@@ -128,7 +129,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             )
         )
         self._client = self._backend.client
-        self._identity = IdentityCheck(url, self._backend, records, check_served_name, loaded)
+        self._identity = IdentityCheck(url, self._backend, records, check_served_names, loaded)
         expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
         self._health = EngineHealth(
             self._backend,
@@ -139,10 +140,12 @@ class RemoteEngine(Engine[RemoteSequence]):
         )
         self._freezes = FreezeWatch(io)
         self._freezes.listeners.append(self._health.on_waking)
+        self._failures = FailureWatch()
         self._requests = EngineRequests(
             io,
             self._client,
             self._health,
+            self._failures,
             self.memory,
             self._steps,
             self._remember,
@@ -150,7 +153,9 @@ class RemoteEngine(Engine[RemoteSequence]):
             self._identity.proofs,
         )
         self._silence = SilenceWatch(io, self._client, self._health, self._steps)
-        self.on_render = RenderRequests(self._backend, io, records.spec.name, check_served_name).on_render
+        self.on_render = RenderRequests(
+            self._backend, io, self._failures, records.spec.name, check_served_names
+        ).on_render
         self.fault = self._health.fault
         if expects_handoff:
             leases.start_era()
@@ -190,7 +195,18 @@ class RemoteEngine(Engine[RemoteSequence]):
         return self._health.is_starting
 
     def model(self) -> ServedModel | None:
-        return self._identity.served
+        if not (served := self._identity.served):
+            return None
+        client = self._client
+        block_tokens = client.block_tokens if client.block_tokens > 1 else BLOCK_TOKENS  # Or it shows none.
+        return msgspec.structs.replace(
+            served,
+            needs_messages=client.chat_route.needs_messages,
+            block_tokens=block_tokens if client.caches_prefixes else 0,
+            hides_hits=client.hides_hits,
+            rejects_chats=client.chat_route.rejects_chats,
+            fault=self._failures.fault(client.chat_route.failure),
+        )
 
     def add_adapters(self, names: tuple[str, ...]) -> None:
         """Has those examined at the next check. None is ever dropped, since a stream may still be using it."""
@@ -220,6 +236,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._backend.forget()
 
     def on_return(self, away_s: float) -> None:
+        self._failures.forget()
         self._silence.on_return(list(self._sequences), away_s)
 
     def flowing_streams(self) -> int:

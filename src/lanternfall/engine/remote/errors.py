@@ -24,6 +24,12 @@ OTHER_ADAPTER = EngineFailure(
     "The engines have another adapter under that name than the fleet began with.",
     "model",
 )
+NEEDS_RENDER = EngineFailure(
+    400,
+    "unsupported_parameter",
+    "These engines can show their prompt for such a chat only if they are started with --enable-scale-out.",
+    "messages",
+)
 OTHER_IDENTITY = replace(DIVERGED, message="The model has been replaced since this reply began.")
 
 
@@ -33,6 +39,11 @@ class EngineError(Exception):
     def __init__(self, detail: str, failure: EngineFailure = _FAILED, status: int | None = None) -> None:
         super().__init__(detail)
         self.failure, self.status = failure, status
+
+    @property
+    def is_engines_fault(self) -> bool:
+        """Whether an engine that is well, and has the right flags, would not have failed so."""
+        return self.failure is NEEDS_RENDER or not (self.failure.is_permanent or self.failure is DIVERGED)
 
 
 class EngineAway(EngineError):

@@ -52,14 +52,14 @@ class IdentityCheck:
         url: str,
         backend: Backend,
         records: IdentityRecords,
-        check_served_name: Callable[[str], None],
+        check_served_names: Callable[[tuple[str, ...]], None],
         loaded: Copy | None,
     ) -> None:
         self.adapter_names = records.spec.adapters
         self.served: ServedModel | None = None  # As of the last time that the engine passed.
         self.is_on_long_prompts = False
         self._url = url
-        self._check_served_name = check_served_name
+        self._check_served_names = check_served_names
         self._backend = backend
         self._client = backend.client
         self._records = records
@@ -94,7 +94,7 @@ class IdentityCheck:
 
     async def read_files(self) -> None:
         """Digests the model's files and the adapters'. That can take minutes, and asks little of the engine."""
-        self._check_served_name(self._client.model)
+        self._check_served_names(self._client.names)
         folder = self._files.folder_of(BASE)
         self._added_tokens = (
             await asyncio.to_thread(added_tokens_checksum, folder / "tokenizer.json") if folder else 0
@@ -234,7 +234,7 @@ class IdentityCheck:
 
     async def judge(self, *, may_draft: bool) -> None:
         """Compares what was shown with the records, and updates `served`. Raises unless the base model passes."""
-        self._check_served_name(self._client.model)
+        self._check_served_names(self._client.names)
         shown = self._shown[BASE]
         if not (record := await self._record_for(BASE, shown)):
             raise Unrecorded("the store has not said which model it should serve")

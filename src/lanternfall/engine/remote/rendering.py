@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from lanternfall.engine.remote.backend import Backend
 from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.failures import FailureWatch
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.serving import Render, Rendered
 
@@ -20,12 +21,18 @@ _LEAST_S, _S_PER_BYTE = 0.01, 2.5e-6
 
 class RenderRequests:
     def __init__(
-        self, backend: Backend, io: NodeIO, model: str, check_served_name: Callable[[str], None]
+        self,
+        backend: Backend,
+        io: NodeIO,
+        failures: FailureWatch,
+        model: str,
+        check_served_names: Callable[[tuple[str, ...]], None],
     ) -> None:
         self._model = model
-        self._check_served_name = check_served_name
+        self._check_served_names = check_served_names
         self._backend = backend
         self._io = io
+        self._failures = failures
         self._tasks: set[asyncio.Task[None]] = set()
 
     def on_render(self, sender: str, ask: Render) -> None:
@@ -35,16 +42,21 @@ class RenderRequests:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
+    async def _render(self, ask: Render) -> Rendered:
+        habits = ask.habits and await self._backend.template_habits()
+        if habits in (None, ask.habits):
+            return Rendered(ask.id, await self._backend.render(ask), None)
+        return Rendered(ask.id, None, None, habits)
+
     async def _answer(self, sender: str, ask: Render) -> None:
         due_s = time.monotonic() + _LEAST_S + len(ask.body) * _S_PER_BYTE
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                habits = ask.habits and await self._backend.template_habits()
-                if habits in (None, ask.habits):
-                    answer = Rendered(ask.id, await self._backend.render(ask), None)
-                else:
-                    answer = Rendered(ask.id, None, None, habits)
-            self._check_served_name(self._backend.client.model)
+                with self._failures.noting(
+                    "renderings of chats" if ask.is_for_chat_route else "calls to tokenise"
+                ):
+                    answer = await self._render(ask)
+            self._check_served_names(self._backend.client.names)
         except TimeoutError:
             return
         except EngineError as error:

@@ -18,6 +18,7 @@ from lanternfall.engine.remote.errors import (
     EngineFull,
     EngineUnreached,
 )
+from lanternfall.engine.remote.failures import FailureWatch
 from lanternfall.engine.remote.grammars import GrammarQueue
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.memory import MemoryAccount
@@ -75,6 +76,7 @@ class EngineRequests:
         io: NodeIO,
         client: EngineClient,
         health: EngineHealth,
+        failures: FailureWatch,
         memory: MemoryAccount,
         steps: StepCounter,
         remember: Callable[[RemoteSequence, bytes], None],
@@ -85,6 +87,7 @@ class EngineRequests:
         self._io = io
         self._client = client
         self._health = health
+        self._failures = failures
         self._memory = memory
         self._steps = steps
         self._remember = remember
@@ -157,6 +160,11 @@ class EngineRequests:
         self._remember(sequence, tokens[: end_tokens * TOKEN_BYTES])
 
     async def generate(self, sequence: RemoteSequence) -> None:
+        passthrough = sequence.offer.reply and sampling_of(sequence.offer.reply).passthrough
+        with self._failures.noting("passed-through chats" if passthrough and passthrough.chat else "replies"):
+            await self._generate(sequence)
+
+    async def _generate(self, sequence: RemoteSequence) -> None:
         try:
             await self._ask_until_taken(sequence)
         except EngineFailed as error:

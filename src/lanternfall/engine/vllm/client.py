@@ -2,8 +2,8 @@
 
 Every prompt goes as token ids, so that the engine runs exactly the prompt that was routed, chunked and handed off.
 That holds for a passthrough chat too, whose grammar and parsers are the engine's: vLLM's chat route takes a
-tokenised prompt in `kv_transfer_params`. An engine too old for that would answer the placeholder messages
-instead, so the prompt that it reports is checked.
+tokenised prompt in `kv_transfer_params`. An engine that does not, as with the Rust frontend, is sent the chat's
+own messages. Either way, the prompt that it reports is checked.
 """
 
 import asyncio
@@ -52,6 +52,7 @@ from lanternfall.engine.vllm.wire import (
     checked_answer,
     deltas_of,
     may_have_grammar,
+    new_probe_salt,
     options_for,
     passthrough_body,
     whole_choice_of,
@@ -72,6 +73,9 @@ TOO_LARGE = EngineFailure(
 RANK_HEADER = "X-data-parallel-rank"
 _OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
 _MARK_S = 1.0
+_MAKES_NO_TEXT = (
+    f"it has no {COMPLETIONS}, as with an embedding model. Only models that generate text can be served"
+)
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
 _A_WHOLE_TURN = {
     "messages": [{"role": "user", "content": "Hello."}, {"role": "assistant", "content": "Examined."}],
@@ -127,7 +131,8 @@ class VllmClient(EngineClient):
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self._last_tokens: set[tuple[int, bool]] = set()  # Those for which `_ends_a_reply` has held.
         self._has_looked_for_an_eos = False
-        self._tells_hits = False  # As it does with `--enable-prompt-tokens-details`.
+        self._shows_misses = False  # As it does with `--enable-prompt-tokens-details`.
+        self._omits_misses = False  # The Rust frontend leaves out a hit of 0.
         self._named_device = device_in(url)
         self._is_shared = bool(shared_name_in(url))
         self._step_tokens = step_tokens_in(url)
@@ -146,6 +151,7 @@ class VllmClient(EngineClient):
             raise EngineError("it lists no base model with a `max_model_len`")
         self.model, self.window_tokens = base.id, base.max_model_len
         self.model_source = base.root or base.id
+        self.other_names = tuple([each.id for each in models if each.parent is None and each is not base])
         self.adapters = {model.id: model.root or "" for model in models if model.parent is not None}
 
     async def metrics(self) -> Metrics:
@@ -207,7 +213,7 @@ class VllmClient(EngineClient):
                     "%s looks like a CPU engine. If it is not, add `?device=gpu` to its URL", self.url
                 )
         self._guard = (self._guard or PrefillGuard(self._step_tokens)) if is_cpu else None
-        if self._guard and metrics.cache_config:
+        if self._guard:
             self._guard.learn_blocks(metrics)
 
     @property
@@ -230,7 +236,25 @@ class VllmClient(EngineClient):
 
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
-        return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
+        try:
+            return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
+        except EngineError as error:
+            if error.status == 404 and not await self.has_route(COMPLETIONS):
+                raise EngineError(_MAKES_NO_TEXT, status=404) from None
+            raise
+
+    async def learn_hits(self, stats: Stats) -> None:
+        """Call after `probe`. Unless that showed its miss, a prompt is sent twice to see whether a hit is shown."""
+        prompt = [0] * min(2 * max(stats.block_tokens, BLOCK_TOKENS) + 1, self.window_tokens - 1)
+        body = {"prompt": prompt, "cache_salt": new_probe_salt()} | _ONE_GREEDY_TOKEN
+        self.hides_hits = self._omits_misses = False
+        if stats.caches_prefixes and not self._shows_misses:
+            _, hit = [(await self.post(COMPLETIONS, body, Answer)).cached_tokens for _ in range(2)]
+            self.hides_hits, self._omits_misses = hit is None, bool(hit)
+
+    def _hit_of(self, answer: Answer) -> int | None:
+        is_miss = self._omits_misses and answer.usage and answer.cached_tokens is None
+        return 0 if is_miss else answer.cached_tokens
 
     async def post(
         self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0, waits: bool = True
@@ -297,7 +321,8 @@ class VllmClient(EngineClient):
         return not ends_in_a_stand_in(reply.sampling.passthrough if reply.sampling else None, reply.so_far)
 
     def may_have_grammar(self, passthrough: Passthrough) -> bool:
-        return may_have_grammar(passthrough)
+        """A chat that goes as messages cannot be compiled apart from its prompt."""
+        return may_have_grammar(passthrough) and not (passthrough.chat and self.chat_route.needs_messages)
 
     async def compile_grammar(self, passthrough: Passthrough) -> None:
         """Sends a greedy one-token request, which needs no turn."""
@@ -349,7 +374,7 @@ class VllmClient(EngineClient):
         for piece in pieces:
             yield Output([], delta=piece)
         end = ENDS[answers[-1].choices[0].finish_reason]
-        yield Output(tokens, end, (warmed or answers[0]).cached_tokens, last)
+        yield Output(tokens, end, warmed.cached_tokens if warmed else self._hit_of(answers[0]), last)
 
     async def _true_ending(self, generation: Generation, answer: Answer) -> str | None:
         """Unstreamed, vLLM says `tool_calls` whenever it has parsed a call, even at the limit or after an abort."""
@@ -454,7 +479,7 @@ class VllmClient(EngineClient):
         async with self._turn(cold_tokens) as end_turn:
             warmed, may_hit = None, self.caches_prefixes and cold_tokens > self.block_tokens
             if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
-                generation.wants_hit_first and may_hit and self._tells_hits
+                generation.wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
                 warmed = await self._one_token(context[: sent_tokens * TOKEN_BYTES], salt, model)
@@ -514,7 +539,7 @@ class VllmClient(EngineClient):
         check_counted(last, made_tokens)
         # A hit on what the one-token request had just computed saved nothing, so report that request's hit.
         # For a restored reply, the engine says 0 whatever it had.
-        cached_tokens = warmed.cached_tokens if warmed else None if replayed_tokens else last.cached_tokens
+        cached_tokens = warmed.cached_tokens if warmed else None if replayed_tokens else self._hit_of(last)
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
@@ -584,8 +609,9 @@ class VllmClient(EngineClient):
         if not answer.choices:
             raise EngineError(f"{COMPLETIONS} answered with no choice")
         self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
-        self._tells_hits = answer.cached_tokens is not None
-        return PrefillResult(None if params in (b"null", b"{}") else params, answer.cached_tokens)
+        if salt == PROBE_SALT:
+            self._shows_misses = answer.cached_tokens is not None
+        return PrefillResult(None if params in (b"null", b"{}") else params, self._hit_of(answer))
 
     @asynccontextmanager
     async def _complete(
@@ -607,7 +633,9 @@ class VllmClient(EngineClient):
                 params = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
                 limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
                 body["kv_transfer_params"] = Raw(msgspec.json.encode(params | limit))
-            return msgspec.json.encode(passthrough_body(passthrough, body) if passthrough else body)
+            if passthrough:
+                body = passthrough_body(passthrough, body, needs_messages=self.chat_route.needs_messages)
+            return msgspec.json.encode(body)
 
         await self._takes_requests.wait()
         path = CHAT_COMPLETIONS if passthrough and passthrough.chat else COMPLETIONS

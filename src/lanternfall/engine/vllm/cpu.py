@@ -6,6 +6,7 @@ from collections.abc import Callable
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.metrics import Metrics
 from lanternfall.protocol.reply import EngineFailure
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 _STREAMS_TOKENS = 256  # Each running stream takes one token of a step's budget.
 NO_LONG_SEEDED_PROMPTS = EngineFailure(
@@ -49,8 +50,11 @@ class PrefillGuard:
         self._freed = asyncio.Event()
 
     def learn_blocks(self, metrics: Metrics) -> None:
+        """An engine that does not show its cache's settings, as with the Rust frontend, may have Mamba layers."""
         self.unsplit_tokens = self.room_tokens
-        if metrics.cache_config.get("mamba_cache_mode") == "align":
+        if not metrics.cache_config:
+            self.unsplit_tokens = min(self.room_tokens, BLOCK_TOKENS)
+        elif metrics.cache_config.get("mamba_cache_mode") == "align":
             self.unsplit_tokens = min(self.room_tokens, metrics.stats().block_tokens)
 
     async def enter(self, prompt_tokens: int) -> Callable[[], None]:

@@ -9,7 +9,6 @@ To ask for a logprob, the engine is made to choose that token. The two direct wa
 batch: `logprob_token_ids` replaces their top logprobs, and `prompt_logprobs` kills a CPU engine with LoRA enabled.
 """
 
-import os
 import re
 from itertools import pairwise, product
 from random import Random
@@ -19,11 +18,10 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.engine.remote.client import PROBE_SALT
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, EngineFull, Refused
 from lanternfall.engine.remote.evidence import MOST_NOISE, Evidence
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.wire import COMPLETIONS
+from lanternfall.engine.vllm.wire import COMPLETIONS, new_probe_salt
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sampling import SamplingDefaults
 
@@ -99,7 +97,7 @@ async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: Evidenc
     endings = [rng.choices(tokens, k=_ENDING_TOKENS) for _ in range(_ENDINGS)]
 
     async def score_all() -> tuple[float, ...]:
-        salt, scored = _new_salt(), list[_Choice]()
+        salt, scored = new_probe_salt(), list[_Choice]()
         for prefix, ending in product(prefixes, endings):  # One by one, so that each prefix is computed once.
             scored += await _score(client, [prefix + ending], tokens, cache_salt=salt)
         return _last_logprobs(scored) if len(scored) == _PREFIXES * _ENDINGS else ()
@@ -238,18 +236,13 @@ async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choic
 async def _draw_each(
     client: VllmClient, prompt: list[int] | list[list[int]], *, waits: bool = True, **options: Any
 ) -> list[_Choice]:
-    body = {"prompt": prompt, "cache_salt": _new_salt(), "repetition_penalty": 1}
+    body = {"prompt": prompt, "cache_salt": new_probe_salt(), "repetition_penalty": 1}
     body |= {"return_token_ids": True, "return_tokens_as_token_ids": True} | options
     scored = await _if_offered(client, COMPLETIONS, body, _Scored, waits=waits)
     choices = scored.choices if scored else []
     if any(choice.finish_reason == "abort" for choice in choices):  # Or it would seem to give no logprobs.
         raise EngineAborted("it aborted a request")
     return choices
-
-
-def _new_salt() -> str:
-    """What is cached may have come from other weights."""
-    return (PROBE_SALT + os.urandom(8)).hex()
 
 
 async def _if_offered(

@@ -23,7 +23,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
-from lanternfall.engine.remote.errors import EngineAway, EngineError
+from lanternfall.engine.remote.errors import NEEDS_RENDER, EngineAway, EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Tokenized
 from lanternfall.protocol.reply import EngineFailure
@@ -42,12 +42,6 @@ _GREETING = [{"role": "user", "content": "Hello."}]
 _NONSENSE_TEXTS, _NONSENSE_WORDS, _NONSENSE_LETTERS = 24, 2000, 5
 _OVER_THE_WINDOW = "maximum context length"
 _TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
-_NEEDS_RENDER = EngineFailure(
-    400,
-    "unsupported_parameter",
-    "These engines can show their prompt for such a chat only if they are started with --enable-scale-out.",
-    "messages",
-)
 
 
 class _Limit(Struct):
@@ -206,7 +200,7 @@ class Renderer:
                 CHAT_COMPLETIONS, probe | {"max_tokens": 1}, _ChatAnswer, prefill_tokens=len(tokens)
             )
             if answer.prompt_token_ids != tokens:
-                raise EngineError("its /tokenize and its chat route give different prompts", _NEEDS_RENDER)
+                raise EngineError("its /tokenize and its chat route give different prompts", NEEDS_RENDER)
             if not known.agreeing_kinds:
                 known.parses_reasoning = answer.usage.get("completion_tokens_details") is not None
                 bare = {"messages": _GREETING}  # Long tools would leave less room than the limit.

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from lanternfall.engine.remote.client import PROBE_SALT
+from lanternfall.engine.remote.client import PROBE_SALT, ChatRoute
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
@@ -50,18 +50,27 @@ _OF_THE_CLOCK = re.compile(
     r" *\d+|\b(?:Jan|Feb|Mar|Apr|May|Ju[nl]|Aug|Sep|Oct|Nov|Dec|Mon|Tue|Wed|Thu|Fri|Sat|Sun)[a-z]*|[AP]M\b"
 )
 _PRESENT = "present"
+_PROMPT = [0]
+_AS_TOKEN_IDS = {  # As a passthrough is sent.
+    "messages": [{"role": "assistant", "content": ""}],
+    "kv_transfer_params": {"prompt_token_ids": _PROMPT},
+}
+_NO_CHAT_ROUTE = f"its frontend lacks {CHAT_COMPLETIONS}, forbids it or fails on it"
+_NO_PROMPT = "its frontend ignores `return_token_ids`"
 
 
 async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
     shown = {"tokenizer": await _outcome_of(_tokenized(client))}
     for number, chat in enumerate(_CHATS, 1):
         shown[f"chat template's prompt {number}"] = await _outcome_of(_rendered(client, chat))
-    plain, with_tools = await asyncio.gather(
+    plain, with_tools, as_ids = await asyncio.gather(
         *[
             _outcome_of(client.post(CHAT_COMPLETIONS, _CHATS[0] | _ONE_TOKEN | more, Answer))
-            for more in ({}, _TOOLS | {"tool_choice": "auto"})
+            for more in ({}, _TOOLS | {"tool_choice": "auto"}, _AS_TOKEN_IDS)
         ]
     )
+    client.chat_route = _chat_route(plain, as_ids)
+    await client.learn_hits(await client.stats())
     most = default = await client.max_reply_tokens()
     room = client.window_tokens - 1
     if isinstance(plain, Answer):
@@ -74,6 +83,15 @@ async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
         traits={name: value for name, value in shown.items() if value} | evidence.traits,
         reply_limits=ReplyLimits(room, min(most, room), min(default, room)),
     )
+
+
+def _chat_route(plain: Answer | str, as_ids: Answer | str) -> ChatRoute:
+    if not isinstance(plain, Answer):
+        is_rejected = plain == NONE
+        return ChatRoute(rejects_chats=is_rejected, failure="" if is_rejected else _NO_CHAT_ROUTE)
+    if isinstance(as_ids, Answer) and as_ids.prompt_token_ids == _PROMPT:
+        return ChatRoute()
+    return ChatRoute(needs_messages=True, failure="" if plain.prompt_token_ids else _NO_PROMPT)
 
 
 async def _outcome_of(probe: Awaitable[T]) -> T | str:

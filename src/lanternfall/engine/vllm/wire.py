@@ -1,5 +1,6 @@
 """The bodies of vLLM's requests and answers."""
 
+import os
 import time
 from array import array
 from collections.abc import AsyncIterator, Callable
@@ -10,7 +11,7 @@ import aiohttp
 import msgspec
 from msgspec import Raw, Struct
 
-from lanternfall.engine.remote.client import Generation
+from lanternfall.engine.remote.client import PROBE_SALT, Generation
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, error_from
 from lanternfall.protocol.reply import Delta, StopReason
 from lanternfall.protocol.sampling import Passthrough
@@ -72,6 +73,11 @@ class Tokenized(Struct):
 _decode_answer = msgspec.json.Decoder(Answer).decode
 
 
+def new_probe_salt() -> str:
+    """What is cached may have come from other weights."""
+    return (PROBE_SALT + os.urandom(8)).hex()
+
+
 def options_for(generation: Generation) -> dict[str, Any]:
     """The fields of `Sampling` have vLLM's names. Those that the client left out are left out here too."""
     options = {
@@ -126,10 +132,14 @@ def may_have_grammar(passthrough: Passthrough) -> bool:
     return not _GRAMMAR_FIELDS.isdisjoint(msgspec.json.decode(passthrough.fields, type=dict[str, Raw]))
 
 
-def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
+def passthrough_body(
+    passthrough: Passthrough, ours: dict[str, Any], *, needs_messages: bool
+) -> dict[str, Any]:
     """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
     body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
-    if passthrough.chat:
+    if passthrough.chat and needs_messages:
+        del body["prompt"]
+    elif passthrough.chat:
         params = body.get("kv_transfer_params")
         handoff = msgspec.json.decode(params) if params else {}
         body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
@@ -138,7 +148,7 @@ def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str
 
 def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
     if reported != memoryview(prompt).cast("I").tolist():
-        raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
+        raise EngineError("its chat route did not report the prompt that was routed")
 
 
 def whole_choice_of(answer: bytes, index: int, finish_reason: str | None) -> bytes:

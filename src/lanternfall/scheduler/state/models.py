@@ -43,6 +43,8 @@ class ServedModels:
             parses_every_chat=model.parses_every_chat or known.parses_every_chat,
             abilities=model.abilities | known.abilities,  # Some of its engines have them.
             ignores_other_fields=model.ignores_other_fields and known.ignores_other_fields,
+            needs_messages=model.needs_messages or known.needs_messages,
+            block_tokens=model.block_tokens,
         )
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
