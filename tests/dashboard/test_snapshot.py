@@ -219,6 +219,15 @@ def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profi
     assert f"us-east-pod-0 cannot serve yet: {heard[0].fault}" in said
 
 
+def test_status_warns_of_engines_that_hide_their_hits_or_reject_chats(capsys):
+    answers = answers_of(LAPTOP)
+    heard = answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods
+    heard[:2] = replace(heard[0], hides_hits=True), replace(heard[1], rejects_chats=True)
+    print_status(SnapshotBuilder(LAPTOP).build(answers))
+    said = " ".join(capsys.readouterr().out.split())
+    assert "--enable-prompt-tokens-details: us-east-pod-0" in said and "template: us-east-pod-1" in said
+
+
 def test_8640_servers_fit_a_screen_and_a_small_picture_which_keeps_the_failing_pod(capsys):
     fleet = load_fleet("servers")
     answers = answers_of(fleet)

@@ -50,7 +50,7 @@ def test_chats_get_the_engines_own_replies_and_cache_hits(tools, model, tmp_path
         assert hits == [0, 2944]
         for body in [each | {"stream": stream} for each in CHATS for stream in (False, True)]:
             own, ours = (
-                added_up(chat(engine, "", body))[0],
+                added_up(chat(engine, "none", body))[0],
                 added_up(chat(url, key, body | {"model": None}))[0],
             )
             assert (ours["token_ids"], ours.get("content")) == (own["token_ids"], own.get("content"))

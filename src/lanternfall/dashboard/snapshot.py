@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from lanternfall.api.observe.stats import PodStats, RegionStats, RequestStats, StatsSnapshot
 from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.config.engines import HIDDEN_HITS
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.config.settings import SettingsStatus
 from lanternfall.controller.policy import Snapshot
@@ -38,6 +39,7 @@ _STALLED_S = 60.0  # A settler saves a checkpoint at least twice as often.
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
 
 # A pod is unknown while no scheduler that could say answers.
+_NO_CHATS = "The engine rejects a plain chat, as with no chat template"
 PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent", "unknown"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
 Activity = Literal["decode", "prefill", "idle"]
@@ -83,8 +85,7 @@ class PodSnapshot(Struct, frozen=True):
     model: str | None = None
     is_unproven: bool = False
     abilities: tuple[str, ...] | None = None  # Those of its real engine, beyond a stock one's.
-    hides_hits: bool = False
-    rejects_chats: bool = False
+    warnings: tuple[str, ...] = ()  # About its real engine, which serves all the same.
 
 
 class RegionSnapshot(Struct, frozen=True):
@@ -327,8 +328,7 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: Po
         model=heard.model,
         is_unproven=heard.is_unproven,
         abilities=heard.abilities,
-        hides_hits=heard.hides_hits,
-        rejects_chats=heard.rejects_chats,
+        warnings=(HIDDEN_HITS,) * heard.hides_hits + (_NO_CHATS,) * heard.rejects_chats,
     )
 
 

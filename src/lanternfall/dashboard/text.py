@@ -8,7 +8,6 @@ from rich import box
 from rich.console import Console
 from rich.table import Column, Table
 
-from lanternfall.config.engines import HIDDEN_HITS
 from lanternfall.dashboard.picture import totals_of
 from lanternfall.dashboard.rates import ModelFigures, TenantFigures
 from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot
@@ -41,17 +40,14 @@ def print_status(snapshot: ClusterSnapshot) -> None:
             console.print(
                 f"{in_runs([pod.name for pod in faulty if pod.fault == fault])} {words}: {fault}", style=style
             )
-    for warning, names in {
-        "Unproven, since the engine's files or flags cannot be read": [
-            pod.name for pod in pods if pod.is_unproven
-        ],
-        HIDDEN_HITS: [pod.name for pod in pods if pod.hides_hits],
-        "The engine rejects a plain chat, as with no chat template": [
-            pod.name for pod in pods if pod.rejects_chats
-        ],
-    }.items():
-        if names:
-            console.print(f"{warning}: {in_runs(names)}", style="yellow")
+    if unproven := [pod.name for pod in pods if pod.is_unproven]:
+        console.print(
+            f"Unproven, since the engine's files or flags cannot be read: {in_runs(unproven)}", style="yellow"
+        )
+    for warning in sorted({warning for pod in pods for warning in pod.warnings}):
+        console.print(
+            f"{warning}: {in_runs([pod.name for pod in pods if warning in pod.warnings])}", style="yellow"
+        )
     for abilities in sorted({pod.abilities for pod in pods if pod.abilities is not None}):
         kind = f"Engines with the plugin ({', '.join(abilities)})" if abilities else "Stock engines"
         console.print(f"{kind}: {in_runs([pod.name for pod in pods if pod.abilities == abilities])}")

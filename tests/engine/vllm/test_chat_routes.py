@@ -3,6 +3,7 @@
 import pytest
 
 from lanternfall.api.observe import stats
+from lanternfall.config.engines import HIDDEN_HITS
 from lanternfall.dashboard import snapshot
 from lanternfall.engine.remote import failures
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
@@ -113,7 +114,7 @@ async def test_requests_that_an_engine_rejects_are_no_fault_of_its_own(lone):
 async def test_an_engine_with_no_chat_template_gets_only_a_warning(lone):
     lone.set_all(chats_fail_with=400)
     await lone.start()
-    assert (shown(lone).state, shown(lone).rejects_chats) == ("serving", True)
+    assert shown(lone).state == "serving" and "chat template" in shown(lone).warnings[0]
 
 
 @pytest.mark.parametrize(
@@ -128,7 +129,7 @@ async def test_an_engine_with_no_chat_template_gets_only_a_warning(lone):
 async def test_an_engine_that_hides_its_cache_hits_is_named(lone, habits, is_hidden):
     lone.set_all(**habits)
     await lone.start()
-    assert shown(lone).hides_hits == is_hidden
+    assert shown(lone).warnings == (HIDDEN_HITS,) * is_hidden
 
 
 async def test_a_hit_that_an_engine_leaves_out_only_if_it_is_zero_is_known(lone):

@@ -23,6 +23,7 @@ from lanternfall_lab.fuzz.api.run import (
     FIRST_MIXED_SEED,
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_MOVES,
+    SEEDS_OF_ODD_ENGINES,
     SEEDS_OF_OVERLOAD,
     SEEDS_OF_PLUGINS,
     run_api_seed,
@@ -57,6 +58,11 @@ def test_every_promise_is_kept_while_streams_move_off_draining_pods():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_MOVES[:6]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
     assert sum(report.seen["moves"] for report in reports)
+
+
+def test_every_promise_is_kept_on_engines_with_mamba_layers_or_another_frontend():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_ODD_ENGINES[:6]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
 
 
 def test_every_promise_is_kept_while_replies_are_continued_by_the_plugin():

@@ -50,6 +50,8 @@ _ENDINGS_SHARE = 0.4
 _OPERATOR_SHARE = 0.25  # Of the same seeds. An operator removes or retires a trio that goes on running.
 # All of their engines have the plugin, or only some. A third call the dialects, and a third hand KV cache off.
 SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
+# Their clients call the dialects, on engines that may have Mamba layers, ignore token ids, or leave misses out.
+SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
 _CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
@@ -160,6 +162,13 @@ def install_plugin(world: World, rng: Random) -> None:
         engine.replay_token_s = rng.choice((0.0, 0.0, 0.05))
 
 
+def make_engines_odd(world: World, rng: Random) -> None:
+    is_hybrid, takes_chat_tokens, reports_misses = (rng.random() < 0.5 for _ in range(3))
+    for engine in world.engines:
+        engine.is_hybrid, engine.block_tokens = is_hybrid, 16  # So that short prompts have several blocks.
+        engine.takes_chat_tokens, engine.reports_misses = takes_chat_tokens, reports_misses
+
+
 def let_continue(client: Client) -> None:
     """More of them have an engine with state, and some add a field that no engine reads."""
     rng = client.rng
@@ -181,7 +190,8 @@ def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Ca
 
 
 def run_api_seed(seed: int) -> SeedReport:
-    engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES or seed in SEEDS_OF_PLUGINS)]
+    needs_engines = any(seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES))
+    engines = ENGINES[max(seed % len(ENGINES), needs_engines)]
     fleet = draw_fleet(
         Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
     )
@@ -196,6 +206,8 @@ def run_api_seed(seed: int) -> SeedReport:
     world = World(seed, fleet, repeats=engines in ENGINES[:2])
     if seed in SEEDS_OF_PLUGINS:
         install_plugin(world, Random(f"plugin {seed}"))
+    if seed in SEEDS_OF_ODD_ENGINES:
+        make_engines_odd(world, Random(f"engines {seed}"))
     try:
         with cpu_limit(HUNG_CPU_S):
             world.run(partial(_story, report))
@@ -214,7 +226,11 @@ async def _story(report: SeedReport, world: World) -> None:
     for client in clients if has_plugin else ():
         let_continue(client)
     for client in (
-        clients if report.seed in SEEDS_OF_DIALECTS or (has_plugin and report.seed % 3 == 2) else ()
+        clients
+        if report.seed in SEEDS_OF_DIALECTS
+        or report.seed in SEEDS_OF_ODD_ENGINES
+        or (has_plugin and report.seed % 3 == 2)
+        else ()
     ):
         give_dialect(client)
     is_mixed = report.seed >= FIRST_MIXED_SEED

@@ -87,7 +87,11 @@ class WatchedVllm(FakeVllm):
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body: dict[str, Any] = await http.json()
-        prompt = body.get("kv_transfer_params", {}).get("prompt_token_ids") or body.get("prompt") or [None]
+        prompt = body.get("kv_transfer_params", {}).get("prompt_token_ids") or body.get("prompt")
+        is_sent_as_messages = not prompt and not body.get("cache_salt", "probe").startswith(
+            ("probe", b"probe".hex())
+        )
+        prompt = self.prompt_for(body) if is_sent_as_messages else prompt or [None]
         run = Run(self.pod, self._witness.now_s(), self.is_draining)
         if isinstance(prompt[0], int):
             self._witness.runs[prompt[0]].append(run)
