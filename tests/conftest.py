@@ -84,7 +84,7 @@ def cluster(_shared, request, tmp_path_factory: pytest.TempPathFactory) -> Itera
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+def start_cluster(request, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
     """Takes a fleet or its name, and `Cluster.start`'s options. Stops the cluster when the test ends."""
     started: list[Cluster] = []
     with ExitStack() as stack:
@@ -96,8 +96,17 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
             return running
 
         yield start
+        for running in started:  # Shown only for a test that fails. In CI, nothing else is kept.
+            request.node.add_report_section("teardown", "store's logs", _store_logs(running.state))
     for running in started:
         _audit(running.state)
+
+
+def _store_logs(state: Path) -> str:
+    """The last lines of each, which say what a node that never opened was waiting for."""
+    logs = sorted((state / "logs").glob("store-*.log"))
+    tails = ([log.name, *log.read_text(errors="replace").splitlines()[-12:]] for log in logs)
+    return "\n".join(line[:300] for tail in tails for line in tail)
 
 
 def _audit(state: Path) -> None:
