@@ -45,7 +45,8 @@ async def test_no_node_takes_a_purge_down_to_half_for_a_loss_though_one_has_miss
         "allow_direct": True,
     }
     async with store.at(0) as connection:
-        await patiently(open_stream, connection, config)
+        # A new stream needs every node's vote in one election, and each that fails takes 4 to 9 s.
+        await patiently(open_stream, connection, config, within_s=180)
         await fill_and_purge()
         laggard = 1 if await store.leader_of_log() == 2 else 2
         await store.freeze(laggard)
