@@ -79,6 +79,7 @@ class Admission:
             roster=read_roster(site.disk, site.client_addresses),
             name=site.name,
             era=disk.current_era(),
+            can_lend=True,
             is_merging=has_merged,
         )
         self.may_be_behind = False  # When it is let in.
