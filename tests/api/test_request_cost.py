@@ -1,111 +1,193 @@
-"""Bounds what a request asks of its scheduler's machine, so that CPU cannot creep back unseen.
+"""Bounds what a request, and a second with none, ask of a cell's machines, so that CPU cannot creep back unseen.
 
-It runs in virtual time, so no count depends on this machine. Each write, look at a socket and sync is one system
-call in a live scheduler, and each message is at most one. A wake-up is an instant at which the scheduler runs.
+It runs in virtual time, so no count depends on this machine. `python -m tests.api.test_request_cost` prints a new
+table for `BOUNDS`. Lower a bound when you gain, and raise one only for a feature that is worth it.
 """
 
 import asyncio
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from math import sqrt
+from statistics import fmean, stdev
+from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.config.loader import with_models
+from lanternfall.config.tenants import Tenant
 from lanternfall.native import FALLBACK_OF, describe_missing
 from lanternfall.native.events import write_rows
 from lanternfall_lab.emulation.memory_disk import MemoryDisk
 from lanternfall_lab.fuzz.api import pipes
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
-from lanternfall_lab.fuzz.api.world import World, fleet_of_engines
+from lanternfall_lab.fuzz.api.world import TENANTS, World, fleet_of_engines
+from lanternfall_lab.studies.node_census import fleet_of, kind_of
 
-REQUESTS, PER_S, REPLY_TOKENS, TOKEN_S = 150, 75, 40, 0.045
+REQUESTS, PER_S, REPLY_TOKENS, TOKEN_S = 120, 75, 40, 0.03
+IDLE_S = 10
+# A seed's counts move by up to 3% whenever a node draws another random number. So the test takes a mean, and a
+# bound allows for twice that mean's standard error, besides the slack.
+SEEDS, SEEDS_FOR_BOUNDS, SLACK = 3, 9, 1.03
 CHAT = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": REPLY_TOKENS}
 TOOLS = [{"type": "function", "function": {"name": "look"}}]
-CASES = {
-    "chat": ("/v1/chat/completions", CHAT, False),
-    "messages": ("/v1/messages", CHAT, False),
-    "responses": ("/v1/responses", {"input": "Hello", "max_output_tokens": REPLY_TOKENS}, False),
-    "an engine's text": ("/v1/chat/completions", CHAT, True),
-    "an engine's deltas": ("/v1/chat/completions", CHAT | {"tools": TOOLS}, True),
-}
-# Each bound is about a quarter above the count. Calls are those of the product's Python functions.
-KINDS = ("writes", "looks", "syncs", "messages", "wake-ups", "calls")
+
+KINDS = (
+    "scheduler calls",  # Of the product's Python functions, in all the schedulers and their recorders.
+    "pod calls",
+    "system calls",  # Schedulers' writes to clients, looks at sockets, syncs, and packets sent or read.
+    "messages",  # Between nodes.
+    "packets",  # All that one node sends another at one instant goes in one.
+    "scheduler wake-ups",  # The instants at which one runs.
+    "pod wake-ups",
+)
+# fmt: off
 BOUNDS = {
-    "chat": (18, 7.5, 0.95, 12.5, 10.5, 1200),
-    "messages": (18, 7.5, 0.95, 12.5, 10.5, 1250),
-    "responses": (18, 7.5, 0.95, 12.5, 10.5, 1350),
-    "an engine's text": (19, 7.5, 0.85, 22, 15, 2300),
-    "an engine's deltas": (20, 7.5, 1.0, 26, 15, 2800),
+    "chat":               (    848,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
+    "messages":           (    867,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
+    "responses":          (    886,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
+    "an engine's text":   (    977,   1880,   41.5,   15.3,   12.9,   15.4,   47.0),
+    "an engine's deltas": (   1033,   2256,   44.5,   26.8,   13.0,   17.3,   47.3),
+    "a chat on servers":  (    964,    448,   55.4,   31.2,   30.2,   14.9,    8.4),
+    "an idle second":     (  10941,   8174,    914,    898,    890,    250,    215),
 }
+# fmt: on
 
 
-def count_for_each_request(monkeypatch, path, body, has_engines):
-    fleet = fleet_of_engines(Profile(decode_d_ms=1000 * TOKEN_S, decode_e_ms=0, decode_f_ms=0))
-    if not has_engines:
-        fleet = structs.replace(fleet, regions=(structs.replace(fleet.regions[0], engines=()),))
-    world, counts, instants = World(0, fleet, repeats=True), Counter(), set()
-    watched = None
+class CostMeter:
+    """Counts what the schedulers and pods of a world do."""
 
-    def count_calls(owner, name, kind):
-        usual = getattr(owner, name)
+    def __init__(self, world):
+        self._world = world
+        self._counts = Counter()
+        self._instants = defaultdict(set)
 
-        def counted(*args):
-            counts[kind] += watched is not None and current_host() is watched
-            return usual(*args)
+    async def count(self, work):
+        """Returns the counts of each kind while that is awaited."""
+        with ExitStack() as stack:
+            for owner, name, wrapper in (
+                (pipes.Pipe, "write", self._system_call),
+                (pipes.Pipe, "_tcp_state", self._system_call),
+                (MemoryDisk, "append", self._system_call),
+                (LoopHost, "enter", self._enter),
+                (self._world, "_carry", self._carry),
+            ):
+                wrapped = partial(wrapper, getattr(owner, name))
+                stack.enter_context(patch.object(owner, name, lambda *args, call=wrapped: call(*args)))
+            await work
+        counts = self._counts + Counter({kind: len(each) for kind, each in self._instants.items()})
+        return Counter({kind: counts[kind] for kind in KINDS})
 
-        monkeypatch.setattr(owner, name, counted)
+    def _system_call(self, usual, *args):
+        self._counts["system calls"] += current_host().me.role == "scheduler"
+        return usual(*args)
 
-    def count_python_call(frame, event, _):
-        if current_host() is watched and frame.f_globals.get("__name__", "").startswith("lanternfall."):
-            counts["calls"] += 1
+    def _carry(self, usual, sender, to, message):
+        packet = sender.me.name, to, round(sender.clock.now_s, 4)
+        self._counts["messages"] += 1
+        if packet not in self._instants["packets"]:
+            self._instants["packets"].add(packet)
+            self._counts["system calls"] += [sender.me.role, self._world.host(to).me.role].count("scheduler")
+        usual(sender, to, message)
 
-    def enter(host, *args, usual=LoopHost.enter):
-        if host is not watched:
-            return usual(host, *args)
-        instants.add(round(host.clock.now_s, 4))
+    def _enter(self, usual, host, *args):
+        kind = kind_of(host.me.role)
+        self._instants[f"{kind} wake-ups"].add((host.me.name, round(host.clock.now_s, 4)))
         tracer = sys.gettrace()
-        sys.settrace(count_python_call)
+        sys.settrace(partial(self._python_call, f"{kind} calls"))
         try:
             return usual(host, *args)
         finally:
             sys.settrace(tracer)
 
-    def carry(sender, to, message, usual=world._carry):
-        counts["messages"] += watched is not None and watched.me.name in (sender.me.name, to)
-        usual(sender, to, message)
+    def _python_call(self, kind, frame, *_):
+        self._counts[kind] += frame.f_globals.get("__name__", "").startswith("lanternfall.")
+
+
+def engines():
+    return fleet_of_engines(Profile(decode_d_ms=1000 * TOKEN_S, decode_e_ms=0, decode_f_ms=0))
+
+
+def racks():
+    fleet = engines()
+    return structs.replace(fleet, regions=(structs.replace(fleet.regions[0], engines=()),))
+
+
+def servers():
+    """A quarter of a cell, with a thousand tenants of which one is busy."""
+    fleet = with_models(fleet_of(6 * 36, 1, "servers-tiered"), 2)
+    quiet = [Tenant(name=f"tenant-{n}", key_sha256=(f"{n:064x}",)) for n in range(1000)]
+    region = structs.replace(fleet.regions[0], schedulers=4)
+    return structs.replace(fleet, regions=(region,), controllers=0, tenants=(*TENANTS, *quiet))
+
+
+async def serve(path, body, world):
+    """Returns the counts for each request. All of them go to one scheduler."""
 
     async def ask(after_s):
         await asyncio.sleep(after_s)
-        asked = body | {"model": fleet.model, "stream": True, "ignore_eos": True}
-        exchange = world.call(watched.me.name, f"POST {path}", {"X-Resumable": 1}, asked)
+        asked = body | {"model": world.fleet.model, "stream": True, "ignore_eos": True}
+        exchange = world.call(world.schedulers[0], f"POST {path}", {"X-Resumable": 1}, asked)
         lines = []
         while (line := await exchange.lines.get()) is not None:
             lines.append(line)
         assert exchange.status == 200 and not any(b'"error":{' in line for line in lines), lines
 
-    async def story(world):
-        nonlocal watched
-        for engine in world.engines:
-            engine.token_s = TOKEN_S
-        watched = world.host(world.schedulers[0])
-        await asyncio.gather(*[ask(world.rng.uniform(0, REQUESTS / PER_S)) for _ in range(REQUESTS)])
-        assert watched.node.sequencer.output_tokens == REQUESTS * REPLY_TOKENS
-        watched = None
+    for engine in world.engines:
+        engine.token_s = TOKEN_S
+    requests = asyncio.gather(*[ask((n + world.rng.random()) / PER_S) for n in range(REQUESTS)])
+    counts = await CostMeter(world).count(requests)
+    assert world.host(world.schedulers[0]).node.sequencer.output_tokens == REQUESTS * REPLY_TOKENS
+    return {kind: count / REQUESTS for kind, count in counts.items()}
 
-    count_calls(pipes.Pipe, "write", "writes")
-    count_calls(pipes.Pipe, "_tcp_state", "looks")
-    count_calls(MemoryDisk, "append", "syncs")
-    monkeypatch.setattr(LoopHost, "enter", enter)
-    world._carry = carry
-    world.run(story)
-    return {kind: count / REQUESTS for kind, count in {**counts, "wake-ups": len(instants)}.items()}
+
+async def idle(world):
+    """Returns the counts for each second."""
+    counts = await CostMeter(world).count(asyncio.sleep(IDLE_S))
+    return {kind: count / IDLE_S for kind, count in counts.items()}
+
+
+CASES = {
+    "chat": (racks, partial(serve, "/v1/chat/completions", CHAT)),
+    "messages": (racks, partial(serve, "/v1/messages", CHAT)),
+    "responses": (
+        racks,
+        partial(serve, "/v1/responses", {"input": "Hello", "max_output_tokens": REPLY_TOKENS}),
+    ),
+    "an engine's text": (engines, partial(serve, "/v1/chat/completions", CHAT)),
+    "an engine's deltas": (engines, partial(serve, "/v1/chat/completions", CHAT | {"tools": TOOLS})),
+    "a chat on servers": (servers, partial(serve, "/v1/chat/completions", CHAT)),
+    "an idle second": (servers, idle),
+}
+
+
+def counts_of(case, seeds):
+    """Returns each kind's count in each seed."""
+    fleet, story = CASES[case]
+    runs = [World(seed, fleet(), repeats=True).run(story) for seed in range(seeds)]
+    return {kind: [run[kind] for run in runs] for kind in KINDS}
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_a_request_stays_within_its_counts(case, monkeypatch):
-    counts = count_for_each_request(monkeypatch, *CASES[case])
+def test_a_cell_stays_within_its_counts(case):
+    counts = {kind: fmean(each) for kind, each in counts_of(case, SEEDS).items()}
     bounds = dict(zip(KINDS, BOUNDS[case], strict=True))
     if describe_missing() or write_rows not in FALLBACK_OF:
-        del bounds["calls"]
-    assert {kind: counts[kind] for kind, most in bounds.items() if not 0 < counts[kind] <= most} == {}
+        del bounds["scheduler calls"], bounds["pod calls"]
+    assert {kind: (counts[kind], most) for kind, most in bounds.items() if not 0 < counts[kind] <= most} == {}
+
+
+def row_of_bounds(case):
+    counts = counts_of(case, SEEDS_FOR_BOUNDS).values()
+    bounds = [SLACK * fmean(each) + 2 * stdev(each) / sqrt(SEEDS) for each in counts]
+    cells = [f"{bound:7.{0 if bound > 100 else 1}f}" for bound in bounds]
+    return f'    "{case}":'.ljust(26) + f"({','.join(cells)}),"
+
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor(len(CASES)) as pool:
+        print(*pool.map(row_of_bounds, CASES), sep="\n")
