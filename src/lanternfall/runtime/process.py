@@ -116,10 +116,18 @@ def log_to(path: Path, node: str, *, and_stdout: bool = False) -> None:
     logging.captureWarnings(True)
     # aiohttp quotes the requests that it cannot parse, and those may hold keys.
     logging.getLogger("aiohttp.server").addFilter(_is_not_about_a_bad_request)
+    logging.getLogger("asyncio").addFilter(_is_not_about_an_abandoned_handshake)
 
 
 def _is_not_about_a_bad_request(record: logging.LogRecord) -> bool:
     return not (record.exc_info and type(record.exc_info[1]).__module__ == "aiohttp.http_exceptions")
+
+
+def _is_not_about_an_abandoned_handshake(record: logging.LogRecord) -> bool:
+    """If a call is cancelled just as its TLS handshake ends, uvloop closes the socket and then writes to it."""
+    message, error = record.getMessage(), record.exc_info and record.exc_info[1]
+    is_closed = message.startswith("Fatal error on SSL protocol") and "closed=True" in message
+    return not (is_closed and str(error).endswith("the handler is closed"))
 
 
 class DiskThread:
