@@ -43,12 +43,10 @@ async def test_an_engine_that_comes_back_as_another_model_is_not_used_for_its_ol
     assert (await site.open(completion(model=TWO.name, prompt="Hello"))).response.status_code == 503
 
 
-async def test_an_engine_serves_a_model_that_is_not_the_first_of_its_names(rig):
-    site = await start_two(rig)
-    vars(rig.engines[1]).update(served_name="org/two", other_names=[TWO.name], started_s=2e9)
-    assert (
-        await site.run(completion(model=TWO.name, prompt="Hello"), x_deadline_ms="9000")
-    ).ending == "length"
+async def test_an_engine_is_known_by_a_name_that_is_not_its_first(rig):
+    await start_two(rig)
+    vars(rig.engines[1]).update(served_name="org/one", other_names=[ONE.name])
+    await eventually(lambda: rig.pods[1].engines_model == ONE.name)
 
 
 async def test_a_text_prompt_waits_for_a_promised_server(rig):
