@@ -33,6 +33,21 @@ def test_a_long_context_outlives_its_pod_with_less_than_two_blocks_recomputed():
     assert stall_s(client) < 0.7
 
 
+def test_replicas_do_not_shield_the_rest_of_a_cache_from_an_eviction():
+    rig = tiered()
+    for number in range(6):
+        rig.ask(text(2000, number), 1)
+    rig.finish()
+    rig.ask(32_000, 800)
+    rig.run_for(15)
+    holder = max(
+        (pod.hardware for _, pod in rig.world.pods()), key=lambda each: each.memory.cache.host_blocks
+    )
+    before = holder.memory.cache.blocks
+    holder.evict(0.1)
+    assert holder.memory.cache.blocks < before
+
+
 def test_a_scheduler_that_resumed_the_stream_knows_of_its_replica():
     rig = tiered(schedulers=2)
     client = rig.ask(8000, 600)

@@ -458,12 +458,12 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self.lanes.set_slowdown(factor)
 
     def evict(self, fraction: float) -> None:
-        """Drops that share of what is not pinned, from host memory first."""
+        """Drops that share of what is not pinned, from host memory first. Replicas there stay."""
         cache, now_s = self.memory.cache, self.io.now_s()
         blocks = round(fraction * (cache.blocks - cache.pinned_blocks + cache.host_blocks))
-        gpu_blocks = blocks - cache.host_blocks
+        host_blocks = cache.host_blocks
         cache.evict_from_host(blocks, now_s)
-        cache.evict(gpu_blocks, now_s, offload=False)
+        cache.evict(blocks - (host_blocks - cache.host_blocks), now_s, offload=False)
 
     def count_uncached_blocks(self) -> float:
         """Counts the blocks that running contexts hold outside the prefix cache, without trusting the accounts."""
