@@ -3,6 +3,7 @@
 The bill is its own and not the controller's, so a sizer cannot flatter its cost.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from random import Random
 from typing import Literal, Protocol
@@ -122,12 +123,13 @@ class Cloud:
     def tick(self) -> None:
         """Call a few times a second. Hundreds of pods may stop or boot at once, so the books are saved once."""
         now_s, booted = self._now_s(), []
-        for name, rental in list(self._books.rentals.items()):
-            if rental.reclaimed_at_s is not None and rental.reclaimed_at_s <= now_s:
-                self._end(name, "preempted")
-            elif rental.boots_at_s is not None and rental.boots_at_s <= now_s:
+        rentals = self._books.rentals
+        due = [n for n, r in rentals.items() if r.reclaimed_at_s is not None and r.reclaimed_at_s <= now_s]
+        self._end(due, "preempted")
+        for name, rental in list(rentals.items()):
+            if rental.boots_at_s is not None and rental.boots_at_s <= now_s:
                 if not rental.has_changed_model and self._rng.random() < self._books.boot_failure_fraction:
-                    self._end(name, "boot-failure")
+                    self._end([name], "boot-failure")
                 else:
                     rental.boots_at_s = None
                     booted.append(rental.order)
@@ -143,11 +145,11 @@ class Cloud:
         books, now_s = self._books, self._now_s()
         hours = max(now_s - books.billed_until_s, 0.0) / 3600
         books.billed_until_s = max(now_s, books.billed_until_s)
-        for rental in books.rentals.values():
-            order = rental.order
-            quote = self._quote(order.region, order.role)
-            usd_per_hour = quote.spot_usd_per_hour if order.spot else quote.on_demand_usd_per_hour
-            books.usd[order.region] += usd_per_hour * hours
+        kinds = Counter([(r.order.region, r.order.role, r.order.spot) for r in books.rentals.values()])
+        for (region, role, spot), pods in kinds.items():
+            quote = self._quote(region, role)
+            usd_per_hour = quote.spot_usd_per_hour if spot else quote.on_demand_usd_per_hour
+            books.usd[region] += pods * usd_per_hour * hours
         return dict(books.usd)
 
     def listing(self, number: int = 0) -> Listing:
@@ -190,9 +192,9 @@ class Cloud:
         region = self._fleet.region_named.get(order.region)
         rented = sum(rental.order.region == order.region for rental in books.rentals.values())
         if region is None or rented >= region.quota_pods:
-            self._record(order.name, "quota")
+            self._record([order.name], "quota")
         elif order.spot and now_s < books.sold_out_until_s.get(order.region, now_s):
-            self._record(order.name, "stock-out")
+            self._record([order.name], "stock-out")
         else:
             self.bill_usd()
             books.rentals[order.name] = _Rental(order, now_s, now_s + self._fleet.boot_s)
@@ -216,20 +218,25 @@ class Cloud:
 
     def terminate(self, name: str) -> None:
         if name in self._books.rentals:
-            self._end(name, "ended")
+            self._end([name], "ended")
 
     def preempt(self, names: Iterable[str], notice_s: float) -> None:
-        at_s = self._now_s() + notice_s
-        for name in names:
+        """The books are saved once for those that go now, and once for those that are warned."""
+        at_s, ended, warned = self._now_s() + notice_s, [], []
+        for name in dict.fromkeys(names):
             rental = self._books.rentals.get(name)
             if rental is None:
                 continue
             if notice_s == 0 or rental.boots_at_s is not None:
-                self._end(name, "preempted")
+                ended.append(name)
             elif rental.reclaimed_at_s is None or at_s < rental.reclaimed_at_s:
                 rental.reclaimed_at_s = at_s
-                self._commit(name)
-                self._machines.warn(name, notice_s)
+                warned.append(name)
+        self._end(ended, "preempted")
+        if warned:
+            self._commit(*warned)
+        for name in warned:
+            self._machines.warn(name, notice_s)
 
     def apply(self, event: MarketEvent) -> None:
         books = self._books
@@ -257,18 +264,22 @@ class Cloud:
         factor = self._fleet.region_named[region].spot_price_factor * self._books.price_factors.get(region, 1)
         return Quote(profile.spot_usd_per_hour * factor, profile.on_demand_usd_per_hour)
 
-    def _end(self, name: str, why: Ending) -> None:
+    def _end(self, names: list[str], why: Ending) -> None:
+        if not names:
+            return
         self.bill_usd()
-        del self._books.rentals[name]
-        self._record(name, why)
-        self._machines.end(name)
+        for name in names:
+            del self._books.rentals[name]
+        self._record(names, why)
+        for name in names:
+            self._machines.end(name)
 
-    def _record(self, name: str, why: Ending) -> None:
+    def _record(self, names: list[str], why: Ending) -> None:
         endings = self._books.endings
-        endings[name] = why, self._now_s()
-        if len(endings) > _REMEMBERED_ENDINGS:
+        endings |= dict.fromkeys(names, (why, self._now_s()))
+        while len(endings) > _REMEMBERED_ENDINGS:
             del endings[next(iter(endings))]
-        self._commit(name)
+        self._commit(*names)
 
     def _begin_epoch(self) -> None:
         self._epoch = int(self._now_s() * 1e6)

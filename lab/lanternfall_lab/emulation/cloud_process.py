@@ -29,7 +29,8 @@ class CloudProcess:
     def __init__(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> None:
         self._setup = setup
         self._client = AdminClient(setup)
-        self._pods: dict[str, PodOrder] = {}
+        self._pods_on: list[dict[str, PodOrder]] = [{} for _ in setup.layout.hosts]
+        self._machine_of: dict[str, int] = {}
         self._changed = [asyncio.Event() for _ in setup.layout.hosts]
         books = setup.directory("world") / "cloud.json"
         saved = read_if_present(books)
@@ -49,6 +50,7 @@ class CloudProcess:
         self._faults = LiveFaults(setup, self._cloud, self._client)
         self.cloud_api = CloudApi(runtime.io, setup.config, self._cloud)
         admin.offer("event", self._faults.apply, Event)
+        admin.offer("event/outcome", self._faults.carry_out, Event)
         admin.offer("seed", self._faults.rng.seed, int)
         admin.offer("bill", self._cloud.bill_usd)
         admin.offer("listing", self._cloud.listing)
@@ -63,26 +65,26 @@ class CloudProcess:
                 await asyncio.sleep(_TICK_S)
 
     def start(self, name: str, role: PodRole, region: str, model: str) -> None:
-        self._pods[name] = PodOrder(name, role, region, model)
-        self._changed[self._setup.layout.machine_of_pod(name, region)].set()
+        machine = self._machine_of[name] = self._setup.layout.machine_of_pod(name, region)
+        self._pods_on[machine][name] = PodOrder(name, role, region, model)
+        self._changed[machine].set()
 
     def warn(self, name: str, within_s: float) -> None:
-        for node in self._faults.nodes():
-            if node.name == name:
-                self._faults.deliver(node.url, "notice", Drain(term=0, within_s=within_s))
+        if node := self._faults.nodes.by_name().get(name):
+            self._faults.deliver(node.url, "notice", Drain(term=0, within_s=within_s))
 
     def end(self, name: str) -> None:
-        if pod := self._pods.pop(name, None):
-            self._changed[self._setup.layout.machine_of_pod(name, pod.region)].set()
+        if (machine := self._machine_of.pop(name, None)) is not None:
+            del self._pods_on[machine][name]
+            self._changed[machine].set()
 
     async def _remind(self, machine: int) -> None:
-        layout, url = self._setup.layout, self._setup.supervisor_urls[machine]
+        url = self._setup.supervisor_urls[machine]
         changed = self._changed[machine]
         while True:
             changed.clear()
-            pods = [p for p in self._pods.values() if layout.machine_of_pod(p.name, p.region) == machine]
             with suppress(Unreachable):
-                await self._client.call(url, "pods", pods)
+                await self._client.call(url, "pods", list(self._pods_on[machine].values()))
             with suppress(TimeoutError):
                 async with asyncio.timeout(_REMIND_S):
                     await changed.wait()

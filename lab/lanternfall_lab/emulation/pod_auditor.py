@@ -4,6 +4,8 @@ import asyncio
 import logging
 from time import monotonic
 
+from msgspec import Struct
+
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
@@ -17,13 +19,21 @@ log = logging.getLogger(__name__)
 _AUDIT_S = 0.25
 
 
+class Holding(Struct):
+    """What a pod would lose if it vanished now."""
+
+    streams: int
+    partial_transfers: int  # Requests whose KV cache has partly arrived.
+
+
 class PodAuditor:
     def __init__(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> None:
         self._pod, self._line = pod, line
         self._counters_file = setup.directory("tallies") / pod.io.me.name
         self._slowdowns: list[float] = []
         admin.offer("slow", self._slow, Slow)
-        admin.offer("evict", lambda event: pod.hardware.evict(event.fraction), Evict)
+        admin.offer("evict", self._evict, Evict)
+        admin.offer("holding", self._holding)
         admin.offer("usage", pod.usage)
 
     async def run(self) -> None:
@@ -37,6 +47,18 @@ class PodAuditor:
             if pod.role != role:
                 role = pod.role
                 self._line.report("role", role)
+
+    def _holding(self) -> Holding:
+        receivers = [each.kv_receiver for each in self._pod.hardware.contexts if not each.rows]
+        partial = sum(receiver.arrived_blocks > 0 for receiver in receivers if receiver)
+        return Holding(len(self._pod.streams.by_attempt), partial)
+
+    def _evict(self, event: Evict) -> int:
+        """Returns the number of blocks that it dropped."""
+        cache = self._pod.hardware.memory.cache
+        before = cache.blocks + cache.host_blocks
+        self._pod.hardware.evict(event.fraction)
+        return before - cache.blocks - cache.host_blocks
 
     def _slow(self, event: Slow) -> None:
         """Of slowdowns that overlap, the worst applies."""

@@ -123,3 +123,16 @@ def test_a_repeated_change_of_model_does_not_restart_the_pod_again():
     rig.restart()
     assert rig.acts.count(("end", "us-east-pod-1")) == 1
     assert rig.cloud.model_of("us-east-pod-1") == "other"
+
+
+@pytest.mark.parametrize("notice_s", [0, 30])
+def test_a_preemption_of_many_pods_saves_the_books_once_for_each_step(notice_s):
+    rig, saves = Rig(), []
+    rig.save = saves.append
+    rig.restart()
+    names = [instance.order.name for instance in rig.cloud.listing().instances]
+    saves.clear()
+    rig.cloud.preempt(names, notice_s)
+    rig.wait(30)
+    assert [name for act, name in rig.acts if act == "end"] == names
+    assert len(saves) == (2 if notice_s else 1)
