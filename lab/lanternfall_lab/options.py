@@ -13,7 +13,7 @@ from lanternfall.config.loader import DERIVED, load_fleet, with_models, with_she
 from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 from lanternfall_lab.workloads import WORKLOADS
-from lanternfall_lab.workloads.drill import drill
+from lanternfall_lab.workloads.drill import Phase, drill, in_turn
 from lanternfall_lab.workloads.peak import REUSABLE_RANGE
 from lanternfall_lab.workloads.scenario import Scenario, Setting
 from lanternfall_lab.workloads.traces import read_events, replay
@@ -93,9 +93,14 @@ def setting_of(options: Options, fleet: Fleet) -> Setting:
     )
 
 
+def phases_of(options: Options) -> list[Phase]:
+    """All of a drill's, from its start."""
+    return in_turn([("warm-up", options.measure_from_s), ("scored", options.seconds or 0), *options.phases])
+
+
 def _built_in(options: Options, fleet: Fleet) -> Scenario:
     if options.phases:
-        return drill(setting_of(options, fleet), options.phases)
+        return drill(setting_of(options, fleet), options.phases, options.workload or "target")
     return WORKLOADS[options.workload or "peak"](setting_of(options, fleet))
 
 

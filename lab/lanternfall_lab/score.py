@@ -92,9 +92,11 @@ class ScoreCounters(Struct):
     tokens: Tally = field(default_factory=Tally)  # Of prompts, and of the replies that they should get.
     turn_log: TurnLog = field(default_factory=TurnLog)
     measure_until_s: float | None = None  # Later requests are left out as the warm-up is.
-    # These two cover a whole drill, and are empty in any other run. `loadgen.ledger` has their keys.
+    # These four cover a whole drill, and are empty in any other run. `loadgen.ledger` has their keys.
     timeline: dict[str, int] = {}
     receipts: dict[str, int] = {}
+    ttft_ms_by_phase: dict[int, Histogram] = {}
+    gap_ms_by_phase: dict[int, Histogram] = {}
 
     def measures(self, at_s: float) -> bool:
         return at_s >= self.measure_from_s and not self.is_over(at_s)
@@ -180,6 +182,9 @@ class ScoreCounters(Struct):
         tables = ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts")
         for name in (*tables, "flex_cells", "flex_ttft_ms", "flex_starts", "timeline", "receipts"):
             add_counts(getattr(self, name), getattr(other, name).items())
+        for name in ("ttft_ms_by_phase", "gap_ms_by_phase"):
+            for phase, histogram in getattr(other, name).items():
+                add_counts(getattr(self, name).setdefault(phase, {}), histogram.items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
         self.gone_hits += other.gone_hits

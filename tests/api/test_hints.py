@@ -133,3 +133,21 @@ async def test_a_stream_resumes_even_if_the_only_scheduler_left_has_no_pod_just_
     rig.kill(first)
     await asyncio.wait_for(reading, 30)
     assert last.core.last.resume
+
+
+async def test_generated_clients_leave_a_machine_whose_schedulers_are_all_slow(rig):
+    slow = [await rig.start(name, stepping=True) for name in "ab"]
+    others = [await rig.start(name) for name in "cd"]
+    speech, ended = Speech(FLEET, template_frames(FLEET), exact=False), asyncio.Queue()
+    call = next(filter(None, speech.composer.calls([Arrival(0, "us-east", "ada", (), ((2**30, 20),), 20)])))
+    schedulers, nearby = [(site.url, "us-east") for site in slow + others], [site.url for site in slow]
+    clients = Clients(FLEET, schedulers, nearby, {"ada": "ada"}, None, Random(0), ended.put_nowait, PATIENT)
+    for _ in range(8):
+        clients.send(call, speech.body(call), monotonic())
+    await eventually(lambda: sum(len(site.core.jobs) for site in slow) == 8)
+    for site in slow:
+        site.core.emit(3)
+        site.api_server.streams.set_degraded(True)
+    await hint_until(slow[0], "*", lambda: not slow[0].core.jobs)
+    await hint_until(slow[1], "*", lambda: not clients.open)
+    assert {ended.get_nowait().transcript.attempts[-1].url for _ in range(8)} <= {site.url for site in others}

@@ -43,7 +43,8 @@ class Bookkeeper:
             closing = await self._read_at(start_unix_s + until_s)
             await asyncio.wait(loads)
             events.cancel()
-        first, last = opening.result(), await self._read_at(0)
+        # After a warm-up, the streams that run into the window stand for those that run out of it.
+        first, until = opening.result(), closing if self._measure_from_s else await self._read_at(0)
         await asyncio.sleep(_LAST_TALLIES_S)
         violations = await asyncio.to_thread(self._cluster.violations) - violations_before
         self.books = Books(
@@ -55,8 +56,6 @@ class Bookkeeper:
             reactions=Reactions.between(first.counters, closing.counters),
         )
 
-        # After a warm-up, the streams that run into the window stand for those that run out of it.
-        until = closing if self._measure_from_s else last
         cpu_s: dict[str, float] = {}
         for name, spent_s in until.cpu_s.items():
             role = until.roles.get(name) or first.roles.get(name, "other")

@@ -101,15 +101,19 @@ class Clients:
         on_end: Callable[[Client], None],
         timeouts: ClientTimeouts | None = None,
     ) -> None:
-        """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
+        """`schedulers` are URLs with their regions, and `keys` are by tenant.
+
+        A new request goes to one of `nearby`, unless that one is ejected. They are no tier of their own, since
+        clients do not leave a tier that is mostly slow, and all on one slow machine are slow together.
+        """
         self.open = 0
         self._tls, self._rng, self._on_end, self._timeouts = tls, rng, on_end, timeouts or ClientTimeouts()
         self._loop = asyncio.get_running_loop()
         known = [Endpoint(url, region) for url, region in schedulers]
         self._can_move = self._timeouts.follows_hints and len(known) > 1
-        preferred = [endpoint for endpoint in known if endpoint.url in nearby]
+        self._nearby = [endpoint for endpoint in known if endpoint.url in nearby]
         self._endpoints_of = {
-            home: Endpoints([preferred, *tiers_from(home, known, fleet)], rng) for home in fleet.region_named
+            home: Endpoints(tiers_from(home, known, fleet), rng) for home in fleet.region_named
         }
         self._heads = {
             tenant: b"POST /v1/chat/completions HTTP/1.1\r\nHost: lanternfall\r\n"
@@ -129,7 +133,9 @@ class Clients:
     def send(self, call: Call, body: bytes, due_s: float) -> None:
         self.open += 1
         client = Client(call, body, due_s, monotonic() + call.arrival.deadline_s)
-        if endpoint := self._endpoints_of[call.arrival.region].choose():
+        if self._nearby and not (near := self._rng.choice(self._nearby)).ejected:
+            self._try(client, near)
+        elif endpoint := self._endpoints_of[call.arrival.region].choose():
             self._try(client, endpoint)
         else:
             self._start(self._search(client))

@@ -28,7 +28,7 @@ from lanternfall.runtime.process import allow_many_files
 from lanternfall_lab.loadgen.clients import Client, Clients
 from lanternfall_lab.loadgen.judge import Effort, Judge
 from lanternfall_lab.loadgen.speech import Speech
-from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.options import Options, phases_of, prepare
 from lanternfall_lab.schedulers import may_all_be_down
 from lanternfall_lab.score import ScoreCounters, record
 from lanternfall_lab.workloads.compose import Call
@@ -47,7 +47,7 @@ class Brief(Struct, kw_only=True):
     schedulers: list[tuple[str, str]]  # URL and region.
     keys: dict[str, str]  # By tenant.
     region: str | None = None  # If given, only that region's requests are sent.
-    nearby: list[str] = []  # That region's requests go to these schedulers while any of them answers.
+    nearby: list[str] = []  # That region's requests go to these schedulers, unless they are slow or silent.
     ca_file: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
     history: str | None = None
     ramp_s: float = 0.0  # Until then some requests are left out: half at first, and fewer and fewer.
@@ -66,8 +66,9 @@ class Generator:
         self._speech = Speech(scenario.fleet, brief.frames, exact=scenario.exact)
         history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
         all_down = partial(may_all_be_down, scenario.events, scenario.fleet)
+        phases = phases_of(brief.options) if brief.options.phases else []
         self._judge = Judge(
-            self._speech, brief.options.measure_from_s, history, all_down, scenario.scored_until_s
+            self._speech, brief.options.measure_from_s, history, all_down, scenario.scored_until_s, phases
         )
         arrivals = (each for each in scenario.arrivals(brief.shard) if brief.region in (None, each.region))
         self._calls = self._speech.composer.calls(arrivals)

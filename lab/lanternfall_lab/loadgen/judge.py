@@ -1,6 +1,6 @@
 """Scores what each live client saw, and keeps the generator's own figures."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import BinaryIO
 
@@ -16,6 +16,7 @@ from lanternfall_lab.loadgen.speech import Speech
 from lanternfall_lab.schedulers import REACH_S
 from lanternfall_lab.score import Histogram, ScoreCounters, Verdict, add_counts, judge_timing, record
 from lanternfall_lab.warm_turns import TurnLogger, prefixes_of
+from lanternfall_lab.workloads.drill import Phase
 
 
 class Effort(Struct):
@@ -41,12 +42,13 @@ class Judge:
         history: BinaryIO | None,
         may_all_be_down: Callable[[float], bool] = lambda _: False,
         scored_until_s: float | None = None,
+        phases: Sequence[Phase] = (),
     ) -> None:
         """`may_all_be_down` says whether the run's events could have stopped every scheduler at a given time."""
         self._may_all_be_down = may_all_be_down
         self.counters = ScoreCounters(measure_from_s, measure_until_s=scored_until_s)
         self.effort = Effort()
-        self._speech, self._history = speech, history
+        self._speech, self._history, self._phases = speech, history, phases
         self._turns = TurnLogger(self.counters.turn_log, measure_from_s)
 
     def judge(self, client: Client) -> Verdict:
@@ -83,6 +85,7 @@ class Judge:
             self._turns.note(profile, prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s)
         if self.counters.measure_until_s is not None:
             ledger.note(self.counters, client, verdict, model)
+            ledger.note_timing(self.counters, client, deliveries, self._phases, self._speech.fleet)
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):

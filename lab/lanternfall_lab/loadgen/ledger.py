@@ -1,16 +1,19 @@
 """What a drill's clients note of every request: when it was sent and how it fared, and what it should cost."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from lanternfall.config.fleet import Fleet
 from lanternfall.records.usage import Row
 from lanternfall_lab.loadgen.clients import Client
 from lanternfall_lab.loadgen.tenants import PREFIX
-from lanternfall_lab.score import COMPLETED, ScoreCounters, Verdict, add_counts
-from lanternfall_lab.workloads.drill import STEP_S
+from lanternfall_lab.score import COMPLETED, ScoreCounters, Verdict, add_counts, record
+from lanternfall_lab.workloads.drill import STEP_S, Phase
+from lanternfall_lab.workloads.scenario import Arrival
 from lanternfall_lab.workloads.target_traffic import FLOODER
 
 _COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
@@ -29,13 +32,39 @@ class Entry(NamedTuple):
     requests: int
 
 
+def note_fate(counters: ScoreCounters, arrival: Arrival, fate: str, model: str) -> None:
+    step_s = int(arrival.at_s // STEP_S * STEP_S)
+    add_counts(
+        counters.timeline, [(f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{fate}/{model}", 1)]
+    )
+
+
+def note_timing(
+    counters: ScoreCounters,
+    client: Client,
+    deliveries: Sequence[tuple[float, int]],
+    phases: Sequence[Phase],
+    fleet: Fleet,
+) -> None:
+    """Counts its first token and its gaps for the phase in which it was sent, by that phase's first second.
+
+    As in a phase's good share, the flooder and the dark region are left out.
+    """
+    arrival = client.call.arrival
+    phase = next((phase for phase in phases if phase.covers(arrival.at_s)), None)
+    if phase and deliveries and arrival.tenant != FLOODER and arrival.region != phase.dark_region(fleet):
+        record(counters.ttft_ms_by_phase.setdefault(int(phase.from_s), {}), deliveries[0][0] - client.due_s)
+        gap_ms = counters.gap_ms_by_phase.setdefault(int(phase.from_s), {})
+        for (earlier_s, _), (later_s, _) in pairwise(deliveries):
+            if later_s > earlier_s:
+                record(gap_ms, later_s - earlier_s)
+
+
 def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) -> None:
     call, arrival = client.call, client.call.arrival
-    step_s = int(arrival.at_s // STEP_S * STEP_S)
     attempts = client.transcript.attempts
     fate = f"refused ({attempts[-1].error or 'no answer'})" if verdict == "refused" and attempts else verdict
-    key = f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{fate}/{model}"
-    add_counts(counters.timeline, [(key, 1)])
+    note_fate(counters, arrival, fate, model)
     tokens, has_failed = (
         len(call.reply),
         len(attempts) == 1 and attempts[0].status == 200 and attempts[0].error,

@@ -18,6 +18,7 @@ import msgspec
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.errors import InputError
+from lanternfall_lab.loadgen import ledger
 from lanternfall_lab.loadgen.bookkeeper import Bookkeeper
 from lanternfall_lab.loadgen.generator import Brief, Report
 from lanternfall_lab.loadgen.history import Alphabet, Limits, line_of
@@ -28,7 +29,7 @@ from lanternfall_lab.loadgen.target import Target
 from lanternfall_lab.options import Options
 from lanternfall_lab.report import ShowProgress, write_file
 from lanternfall_lab.score import ScoreCounters
-from lanternfall_lab.workloads.scenario import Shard
+from lanternfall_lab.workloads.scenario import Shard, length_of
 
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
 _RAMP_SHARE = 0.8  # Of the warm-up.
@@ -98,6 +99,20 @@ class LiveRun:
             footprint=keeper.footprint,
         )
 
+    def count_as_failed(self) -> ScoreCounters:
+        """Counts as an error each request that this shard was to send, for a drill whose machine gave no result."""
+        scenario, share = self.target.scenario, self._share()
+        counters = ScoreCounters(self.options.measure_from_s, measure_until_s=scenario.scored_until_s)
+        for shard in share.divided(self.processes or 1):
+            for arrival in scenario.arrivals(shard):
+                if share.region in (None, arrival.region):
+                    model = arrival.model or scenario.fleet.default_model.name
+                    tokens = length_of(arrival.context) + length_of(arrival.message)  # Without earlier turns.
+                    counters.count("error", arrival.at_s, arrival.region, tokens, None, arrival.flex)
+                    counters.count_sender("error", arrival, model, tokens)
+                    ledger.note_fate(counters, arrival, "machine lost", model)
+        return counters
+
     def _briefs(self, scratch: Path) -> list[Brief]:
         target, share = self.target, self._share()
         processes = self.processes or self._enough_processes(share)
@@ -112,8 +127,7 @@ class LiveRun:
             Brief(
                 options=self.options,
                 fleet=target.fleet,
-                # Within this machine's shard, whatever number of processes the other machines have.
-                shard=Shard(share.shard.number + n * share.shard.of, processes * share.shard.of),
+                shard=shard,
                 region=share.region,
                 nearby=share.urls,
                 frames=frames,
@@ -123,7 +137,7 @@ class LiveRun:
                 ca_file=target.cluster.ca_file,
                 history=str(scratch / str(n)) if self.history else None,
             )
-            for n in range(processes)
+            for n, shard in enumerate(share.divided(processes))
         ]
 
     def _share(self) -> "_Share":
@@ -164,6 +178,12 @@ class _Share:
     shard: Shard
     region: str | None
     urls: list[str]
+
+    def divided(self, processes: int) -> list[Shard]:
+        """Within this machine's shard, whatever number of processes the other machines have."""
+        return [
+            Shard(self.shard.number + n * self.shard.of, processes * self.shard.of) for n in range(processes)
+        ]
 
 
 class _Generator:

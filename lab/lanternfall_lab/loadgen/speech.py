@@ -57,6 +57,7 @@ class Speech:
         self.composer = Composer(Dialect(alphabet, words, *frames), fleet, exact=exact)
         spelling = self._texts.astype(f"S{_WORD_BYTES}").view(np.uint32)
         self._corpus = spelling[self.composer.corpus].data
+        self.fleet = fleet
         self._default_model = fleet.default_model.name
         self._models = fleet.model_named
 

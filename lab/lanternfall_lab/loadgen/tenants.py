@@ -5,6 +5,7 @@ Their keys follow from the operator's, so the shards of one run, and later runs,
 
 import asyncio
 import hmac
+import math
 from collections.abc import Sequence
 from pathlib import Path
 from time import monotonic
@@ -12,12 +13,14 @@ from time import monotonic
 from lanternfall.cluster.manifest import read_users_manifest
 from lanternfall.cluster.tenants.client import NotDone, open_tenants
 from lanternfall.cluster.tenants.edits import Action, Edit
+from lanternfall.cluster.tenants.service import PAGE_TENANTS
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import key_digest
 from lanternfall_lab.options import CACHE_DOMAIN
 
 PREFIX = "bench-"  # So that a run never takes over one of the cluster's own tenants.
 _KEYS_FOR_EACH = 20  # A key that is revoked never works again, and the next run then needs another.
+_CLIENTS = 4  # Each waits for several commits and for every scheduler between one page and the next.
 _STUCK_S = 60.0  # With no tenant added. A workload has up to 10,000, which take minutes on a busy machine.
 
 
@@ -33,6 +36,14 @@ def first_keys(tenants: Sequence[str], path: Path) -> dict[str, str]:
 
 async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
     """Returns a working key for each of those tenants, and adds the ones that the cluster lacks."""
+    size = max(math.ceil(len(tenants) / _CLIENTS), PAGE_TENANTS)
+    shares = await asyncio.gather(
+        *(_keys_for(tenants[n : n + size], path) for n in range(0, len(tenants), size))
+    )
+    return {tenant: key for share in shares for tenant, key in share.items()}
+
+
+async def _keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
     secret = read_users_manifest(path).operator_key.encode()
     keys: dict[str, str] = {}
     obstacle, number, give_up_s = "", 0, monotonic() + _STUCK_S

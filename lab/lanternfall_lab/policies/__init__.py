@@ -16,6 +16,7 @@ from lanternfall_lab.policies.ablations.servers import SERVER_ABLATIONS
 from lanternfall_lab.policies.ablations.transfers import TRANSFER_POLICIES
 from lanternfall_lab.policies.baselines import RULES, cores_of
 from lanternfall_lab.policies.crowding import with_crowding
+from lanternfall_lab.policies.cues import with_cues
 from lanternfall_lab.policies.mutants.defences import MUTANTS
 from lanternfall_lab.policies.mutants.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall_lab.policies.noise import NOISE, with_noise
@@ -24,6 +25,7 @@ from lanternfall_lab.policies.rejected.late_binding import LATE_BINDING_POLICIES
 from lanternfall_lab.policies.rejected.prefix_indexes import PREFIX_INDEX_POLICIES
 from lanternfall_lab.policies.rejected.recovery import RECOVERY_POLICIES
 from lanternfall_lab.policies.staleness import with_lag
+from lanternfall_lab.workloads.drill import ON_CUE
 from lanternfall_lab.workloads.preemption import CROWD
 from lanternfall_lab.workloads.stale_directory import LAG
 
@@ -46,6 +48,8 @@ def cores_for(policy: str) -> Cores:
     """A name may end with a scenario's staging, as `Scenario.staged` gives it."""
     if policy.endswith(f"+{CROWD}"):
         return with_crowding(cores_for(policy.removesuffix(f"+{CROWD}")))
+    if policy.endswith(f"+{ON_CUE}"):
+        return with_cues(cores_for(policy.removesuffix(f"+{ON_CUE}")))
     if policy.endswith(f"+{LAG}"):
         return with_lag(cores_for(policy.removesuffix(f"+{LAG}")))
     # `+noise`. Gain: it shows what depends on an exact cost model. Simulated, `servers` once held load 0.75 with

@@ -15,10 +15,11 @@ from lanternfall.scheduler.state.pods import PodState
 from lanternfall_lab.workloads.preemption import CROWD, CROWD_STREAMS, crowd_share
 
 
-class _CrowdingPlanner(Planner):
+class CrowdingPlanner(Planner):
     def __init__(self, usual: Planner) -> None:
         super().__init__(usual.cluster_state, usual.rng)
         self._usual = usual
+        self.placed = 0
         self._region = next(iter(self.cluster_state.regions.values()))
         self._crowd_streams = CROWD_STREAMS * crowd_share(self.cluster_state.fleet)
         self._doomed: PodState | None = None  # Settled once the crowd has begun to gather.
@@ -27,9 +28,10 @@ class _CrowdingPlanner(Planner):
         doomed = self._doomed or max(self._region.decoders, key=lambda pod: pod.name, default=None)
         if doomed is None or not doomed.usable:
             return self._usual.plan(routing)
-        if routing.request.tenant == CROWD or doomed.load.streams > self._crowd_streams / 2:
+        is_crowd = routing.request.tenant.endswith(CROWD)  # A running cluster's tenants have a prefix.
+        if is_crowd or doomed.load.streams > self._crowd_streams / 2:
             self._doomed = doomed
-        if routing.request.tenant != CROWD:
+        if not is_crowd:
             return self._usual.plan(replace(routing, avoid=routing.avoid | {doomed.name}))
         others = [pod for pod in self._region.pods if pod is not doomed and pod.name not in routing.avoid]
         prefills = [pod.name for pod in others if not pod.load.decodes] or [pod.name for pod in others]
@@ -38,6 +40,7 @@ class _CrowdingPlanner(Planner):
             return None
         prefill = prefills[int.from_bytes(routing.hashes[:HASH_BYTES], "little") % len(prefills)]
         route = Hop(doomed.name, False), Hop(prefill, True, layered=True)
+        self.placed += 1
         return Plan(route, 0, prefill, 0.0, 0.0, "the scenario placed it")
 
     def plan_migration(self, routing: RoutingRequest, leaving: PodState, attempt: int) -> Plan | None:
@@ -50,7 +53,7 @@ class _CrowdingPlanner(Planner):
 def with_crowding(cores: Cores) -> Cores:
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)
-        scheduler.pool.planner = _CrowdingPlanner(scheduler.pool.planner)
+        scheduler.pool.planner = CrowdingPlanner(scheduler.pool.planner)
         return scheduler
 
     # With a split of its own, the controller does not give the pod another role while it stands empty.

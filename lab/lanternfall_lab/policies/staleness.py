@@ -1,6 +1,7 @@
 """For the `stale-directory` scenario: late KV events, pods that do not confirm a hit, and a reference policy."""
 
 import dataclasses
+from collections import deque
 from collections.abc import Callable
 from random import Random
 from weakref import WeakValueDictionary
@@ -22,13 +23,25 @@ from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
 
 
-class _Late(PrefixIndex):
+class LateIndex(PrefixIndex):
     def __init__(self, prefix_index: PrefixIndex, io: NodeIO) -> None:
         super().__init__(0)
         self._prefix_index, self._io = prefix_index, io
+        self.delayed = 0
+        self._waiting: deque[tuple[int, bytes, bytes]] = deque()
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
-        self._io.call_at(self._io.now_s() + LAG_S, self._prefix_index.note, pod, added, removed)
+        self.delayed += 1
+        self._waiting.append((pod, added, removed))
+        self._io.call_at(self._io.now_s() + LAG_S, self._pass_on_oldest)
+
+    def _pass_on_oldest(self) -> None:
+        if self._waiting:
+            self._prefix_index.note(*self._waiting.popleft())
+
+    def catch_up(self) -> None:
+        while self._waiting:
+            self._pass_on_oldest()
 
     def apply(self) -> None:
         self._prefix_index.apply()
@@ -49,7 +62,9 @@ def with_lag(cores: Cores) -> Cores:
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)
         if not isinstance(scheduler.pool.cluster_state.prefix_index, _Fresh):
-            scheduler.pool.cluster_state.prefix_index = _Late(scheduler.pool.cluster_state.prefix_index, io)
+            scheduler.pool.cluster_state.prefix_index = LateIndex(
+                scheduler.pool.cluster_state.prefix_index, io
+            )
         return scheduler
 
     return dataclasses.replace(cores, scheduler=build)

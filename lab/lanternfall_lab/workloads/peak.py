@@ -7,7 +7,7 @@ import numpy as np
 from lanternfall_lab.workloads.chat import Mix, conversations
 from lanternfall_lab.workloads.scenario import Scenario, Setting
 from lanternfall_lab.workloads.shapes import LogNormal, Zipf
-from lanternfall_lab.workloads.weather import skewed_rates, wandering_links
+from lanternfall_lab.workloads.weather import Level, skewed_rates, varying, wandering_links
 
 REQUESTS_PER_S = 25_000
 MEAN_PROMPT_TOKENS = 6000
@@ -40,6 +40,7 @@ def chat_mix(setting: Setting) -> Mix:
     )
 
 
-def peak(setting: Setting) -> Scenario:
-    arrivals = partial(conversations, chat_mix(setting), skewed_rates(setting, REQUESTS_PER_S), setting)
+def peak(setting: Setting, level: Level = lambda _at_s: 1.0) -> Scenario:
+    rates = varying(skewed_rates(setting, REQUESTS_PER_S), level)
+    arrivals = partial(conversations, chat_mix(setting), rates, setting)
     return Scenario(setting.fleet, setting.duration_s, arrivals, wandering_links(setting))

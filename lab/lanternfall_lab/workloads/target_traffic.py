@@ -20,14 +20,12 @@ from lanternfall_lab.workloads.coding import CONCLUSION_TOKENS, TENANT, agent_se
 from lanternfall_lab.workloads.scenario import Arrival, Scenario, Setting, Shard, with_equal_tenants
 from lanternfall_lab.workloads.senders import TENANTS, with_senders
 from lanternfall_lab.workloads.shapes import JUST_ONE, NO_DOCUMENTS, LogNormal, Zipf
-from lanternfall_lab.workloads.weather import skewed_rates, wandering_links
+from lanternfall_lab.workloads.weather import Level, skewed_rates, varying, wandering_links
 
 REQUESTS_PER_S = 22_000
 MEAN_PROMPT_TOKENS, MEAN_REPLY_TOKENS, IDEAL_HITS = 6200, 350, 0.7
 AGENT_CALLS_PER_S = 4100
 FLOODER = "flooder"
-
-Level = Callable[[float], float]  # Multiplies the rate of new conversations at a time.
 
 _REASONING_PER_S = 4000
 _LANES = 8640  # At size 1.
@@ -143,15 +141,11 @@ def kind_shares(setting: Setting) -> dict[str, float]:
     return dict(zip(KINDS, shares.round(9).tolist(), strict=True))
 
 
-def _varying(rates: Rates, level: Level) -> Rates:
-    return lambda region, at_s: rates(region, at_s) * level(at_s)
-
-
 def target(setting: Setting, level: Level = lambda _at_s: 1.0) -> Scenario:
     def arrivals(shard: Shard) -> Iterator[Arrival]:
         streams = [
             KINDS[name].arrivals(
-                _varying(skewed_rates(setting, share * REQUESTS_PER_S), level), setting, shard
+                varying(skewed_rates(setting, share * REQUESTS_PER_S), level), setting, shard
             )
             for name, share in kind_shares(setting).items()
         ]
@@ -207,7 +201,7 @@ def flood_arrivals(mix: Mix, setting: Setting, level: Level, shard: Shard) -> It
     lanes = (_DEMAND_UNDER_FLOOD - LOAD_UNDER_FLOOD * _FLEET_NEEDED) * _LANES
     rates = skewed_rates(setting, lanes / _lane_s(mix, setting.fleet.default_profile))
     model = next(iter(setting.fleet.model_named))
-    for arrival in conversations(mix, _varying(rates, level), setting, shard):
+    for arrival in conversations(mix, varying(rates, level), setting, shard):
         arrival.tenant = FLOODER
         arrival.model = model
         yield arrival

@@ -1,10 +1,13 @@
 """How demand is spread over regions, and how links move under it."""
 
 import math
+from collections.abc import Callable
 
 from lanternfall_lab.emulation.events import Event, SetLink
 from lanternfall_lab.workloads.chat import Rates
 from lanternfall_lab.workloads.scenario import Setting
+
+Level = Callable[[float], float]  # Multiplies the rate of new conversations at a time.
 
 _SLOWEST_GBPS, _FASTEST_GBPS = 1.0, 20.0
 _LEAST_SHARE = 0.7  # Assumed: how low a link outside that range falls, as a share of its declared rate.
@@ -22,6 +25,10 @@ def skewed_rates(setting: Setting, requests_per_s: float) -> Rates:
     unit = requests_per_s * setting.size * setting.load / sum(weights)
     rates = {name: unit * weight for name, weight in zip(names, weights, strict=True)}
     return lambda region, _at_s: rates[region]
+
+
+def varying(rates: Rates, level: Level) -> Rates:
+    return lambda region, at_s: rates(region, at_s) * level(at_s)
 
 
 def wandering_links(setting: Setting) -> list[Event]:

@@ -293,6 +293,8 @@ async def _run_scheduler(
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
+    if setup.cores.offer_operations:
+        setup.cores.offer_operations(scheduler, server.offer)
     tenants = follower_for(setup, scheduler, scheduler.tenants, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants, settings).offer_on(server.offer)
     members = Table(runtime.connection, MEMBERS_TABLE)

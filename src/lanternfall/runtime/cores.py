@@ -36,6 +36,8 @@ class Cores:
     controller: Build = _fixed_controller
     # For a policy that sets its own split of prefill and decode pods, which the controller then keeps.
     split: Callable[[Fleet], Fleet] | None = None
+    # For a policy that adds admin operations to a live scheduler. It is given the API server's `offer`.
+    offer_operations: Callable[[Scheduler, Callable[..., None]], None] | None = None
 
     def arranged(self, fleet: Fleet) -> Fleet:
         return self.split(fleet) if self.split else fleet

@@ -1,4 +1,5 @@
 import socket
+import tarfile
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from types import SimpleNamespace
@@ -9,19 +10,24 @@ from msgspec.structs import replace
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.usage import Row
-from lanternfall_lab.emulation.events import candidates
+from lanternfall_lab.emulation.events import SetLink, candidates
 from lanternfall_lab.emulation.live_cluster import ClusterError
 from lanternfall_lab.loadgen.connection import ReplyTranscript
 from lanternfall_lab.loadgen.history import Attempt
-from lanternfall_lab.loadgen.ledger import Entry, compare_usage, note
+from lanternfall_lab.loadgen.ledger import Entry, compare_usage, entries, note, note_timing
+from lanternfall_lab.loadgen.run import LiveRun
+from lanternfall_lab.loadgen.target import Target
 from lanternfall_lab.loadgen.tenants import PREFIX
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.score import ScoreCounters
-from lanternfall_lab.studies.drill.meeting import Meeting
+from lanternfall_lab.studies.drill.burn import Burn, CpuTime
+from lanternfall_lab.studies.drill.logs import pack_logs
+from lanternfall_lab.studies.drill.meeting import Greeting, Meeting, Unfit, meet
 from lanternfall_lab.studies.drill.report import score_phase
 from lanternfall_lab.studies.node_census import fleet_of
 from lanternfall_lab.workloads.drill import EVENTS_OF, Phase
 from lanternfall_lab.workloads.scenario import Shard
+from tests.cluster.bare import hold_ports
 
 
 def test_each_phase_brings_its_own_traffic():
@@ -33,7 +39,7 @@ def test_each_phase_brings_its_own_traffic():
     assert max(each.at_s + 0.05 * each.reply_tokens for each in arrivals) <= 280
 
 
-@pytest.mark.parametrize("phase", [("earthquake", 10), ("calm", 7), ("calm", 0)])
+@pytest.mark.parametrize("phase", [("earthquake", 10), ("calm", 7), ("calm", 0), ("stale-directory", 5)])
 def test_a_bad_phase_is_refused(phase):
     with pytest.raises(InputError, match=phase[0]):
         prepare(Options(phases=(phase,)))
@@ -122,3 +128,82 @@ def test_the_last_gathering_goes_on_without_machines_that_left_or_are_silent():
         Meeting(False, [well]).gather_from_survivors(b"well", 0.1)
         assert first.gather_from_survivors(b"own", 0.1) == [b"own", b"well"]
         assert first.announce(b"failed") == Meeting(False, [well]).announce()
+
+
+def test_an_unfit_machine_is_named_and_the_rest_wait_for_its_replacement(capsys):
+    hosts, port = ["127.0.0.1"] * 3, hold_ports(range(1))
+
+    def attend(machine, withheld):
+        with meet(hosts, Greeting(machine, Burn(withheld, 50), withheld < 0.15), port, b"secret") as meeting:
+            return [burn.withheld for burn in meeting.burns]
+
+    with ThreadPoolExecutor() as threads:
+        other = threads.submit(attend, 1, 0.01)
+        with pytest.raises(Unfit):
+            attend(0, 0.5)
+        first = threads.submit(attend, 0, 0.0)
+        with pytest.raises(Unfit):
+            attend(2, 0.4)
+        assert not (first.done() or other.done())
+        attend(2, 0.02)
+        assert (first.result(), other.result()) == ([0.0, 0.01, 0.02], [])
+    assert "Replace machine 2: 40% withheld" in capsys.readouterr().err
+
+
+def test_time_that_the_host_withheld_is_neither_busy_nor_idle():
+    load = CpuTime(total_s=140, idle_s=60, withheld_s=15).since(CpuTime(100, 50, 5))
+    assert (load.busy, load.withheld) == (0.5, 0.25)
+
+
+def test_each_request_of_a_machine_that_gave_no_result_counts_as_an_error():
+    options, fleet = Options(warmup_s=5, seconds=10, phases=(("calm", 5),)), fleet_of(36, 1)
+    scenario = prepare(options, fleet)
+    run = LiveRun(options, Target(None, fleet, scenario, {}), Shard(1, 2), processes=2)
+    sent = [each.at_s for number in (1, 3) for each in scenario.arrivals(Shard(number, 4))]
+    counters = run.count_as_failed()
+    assert sum(entry.requests for entry in entries(counters.timeline)) == len(sent) > 0
+    assert sum(counters.cells.values()) == sum(5 <= at_s < 15 for at_s in sent)
+    assert list(counters.verdicts) == ["error"]
+
+
+def test_timing_is_counted_for_the_phase_in_which_a_bystander_was_sent():
+    phases, counters = [Phase("calm", 0, 10), Phase("flood-tiny-calls", 10, 10)], ScoreCounters(0)
+    senders = [(9, "eu-west", "a"), (10, "us-east", "a"), (10, "eu-west", "a"), (10, "us-east", "flooder")]
+    for at_s, region, tenant in senders:
+        arrival = SimpleNamespace(at_s=at_s, region=region, tenant=tenant)
+        client = SimpleNamespace(call=SimpleNamespace(arrival=arrival), due_s=at_s)
+        note_timing(counters, client, [(11, 1), (11, 1), (11.25, 4)], phases, fleet_of(216, 2))
+    assert counters.ttft_ms_by_phase == {0: {2000: 1}, 10: {1000: 1}}
+    assert counters.gap_ms_by_phase == {0: {250: 1}, 10: {250: 1}}
+
+
+def test_a_link_that_falls_for_herding_does_not_wander_meanwhile():
+    options = Options(workload="peak", warmup_s=10, seconds=20, phases=(("herding", 60), ("calm", 30)))
+    events = [
+        each for each in prepare(options, fleet_of(12, 2, "lanternfall")).events if isinstance(each, SetLink)
+    ]
+    changes = [(each.at_s, each.gbps) for each in events if each.source == "us-east"]
+    assert [each for each in changes if 30 <= each[0] < 90] == [(30, 10), (40, 0.4), (70, 10)]
+    assert changes[-1][0] > 90
+
+
+@pytest.mark.parametrize(("phase", "why"), [("herding", "two regions"), ("preemption-mid-transfer", "racks")])
+def test_a_phase_that_the_fleet_cannot_stage_is_refused(phase, why):
+    with pytest.raises(InputError, match=why):
+        prepare(Options(phases=((phase, 30),)), fleet_of(36, 1))
+
+
+def test_packed_logs_fit_their_limit_and_keep_the_rare_lines_of_each_role(tmp_path):
+    (tmp_path / "logs").mkdir()
+    rng = Random(0)
+    lines = [f'{{"message":"peer {n} is slow","id":"{rng.getrandbits(128):x}"}}' for n in range(20_000)]
+    lines.insert(12_345, '{"message":"over the memory limit"}')
+    (tmp_path / "logs/us-east-pod-1.log").write_text("\n".join(lines))
+    (tmp_path / "logs/store-0.stderr").write_bytes(b"panic: \xff")
+    pack_logs(tmp_path, archive := tmp_path / "logs.tar.xz", most_kb=10)
+    assert 2000 < archive.stat().st_size <= 10_000
+    with tarfile.open(archive) as tar:
+        pods, store = (tar.extractfile(name).read() for name in ("pod.log", "store.log"))
+    for text in (b"over the memory limit", b"of 20000 kept: peer # is slow", b"peer 0 is", b"peer 19999 is"):
+        assert text in pods
+    assert b"store-0.stderr panic" in store

@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
-import psutil
 from msgspec import Struct
 
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.drill.burn import CpuTime, MachineLoad
 from lanternfall_lab.studies.node_census import kind_of
 
 T = TypeVar("T")
@@ -41,11 +41,9 @@ async def role_loads(cluster: Cluster, borders_unix_s: Sequence[float]) -> list[
     return [_loads_between(*pair) for pair in pairwise(await _read_at(borders_unix_s, read))]
 
 
-async def machine_loads(borders_unix_s: Sequence[float]) -> list[float]:
-    """Returns the share of this machine's CPU time that was not idle, between each time and the next."""
-    readings = await _read_at(borders_unix_s, lambda: (time.monotonic(), psutil.cpu_times().idle))
-    cores = psutil.cpu_count() or 1
-    return [1 - (last[1] - first[1]) / (last[0] - first[0]) / cores for first, last in pairwise(readings)]
+async def machine_loads(borders_unix_s: Sequence[float]) -> list[MachineLoad]:
+    """Returns how this machine's CPU time was spent, between each time and the next."""
+    return [last.since(first) for first, last in pairwise(await _read_at(borders_unix_s, CpuTime.read))]
 
 
 async def _read_at(times_unix_s: Sequence[float], read: Callable[[], T]) -> list[T]:

@@ -1,5 +1,6 @@
 """Scores each phase of a drill, and shows the phases and the usage."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -10,8 +11,19 @@ from lanternfall_lab.limits import HELD_IN_EACH_PART
 from lanternfall_lab.loadgen.ledger import Column, Entry
 from lanternfall_lab.report import shown
 from lanternfall_lab.score import Tally
+from lanternfall_lab.studies.drill.burn import MachineLoad
+from lanternfall_lab.studies.drill.effects import Effect
 from lanternfall_lab.studies.drill.meters import RoleLoad
 from lanternfall_lab.workloads.drill import STEP_S, Phase
+from lanternfall_lab.workloads.herding import SLOW_GBPS
+
+_NAMED_MACHINES = 3
+
+
+class MachineInPhase(Struct):
+    machine: int
+    load: MachineLoad
+    good_share: float | None  # Of the requests that its clients sent, wherever they were served.
 
 
 class PhaseScore(Struct, kw_only=True):
@@ -29,6 +41,18 @@ class PhaseScore(Struct, kw_only=True):
     not_good: dict[str, int]
     good_by_model: dict[str, float | None]
     good_by_step: list[float | None]
+    ttft_p99_ms: int | None = None
+    gap_p99_ms: int | None = None
+    # The rest are of the fleet during the phase, and not of its requests.
+    cores: float = 0.0  # That all machines kept busy: the nodes, the load generators and the system.
+    roles: dict[str, RoleLoad] = {}
+    machines: list[MachineInPhase] = []
+    usage_behind_s: float | None = None  # At the most. None if it was never known.
+    usage_unknown: int = 0  # Readings that gave no time.
+    effects: list[Effect] = []
+    has_failed: bool = (
+        False  # One of its events had no effect, so its figures do not show what it is named for.
+    )
 
 
 def score_phase(phase: Phase, fleet: Fleet, entries: Iterable[Entry]) -> PhaseScore:
@@ -61,26 +85,55 @@ def score_phase(phase: Phase, fleet: Fleet, entries: Iterable[Entry]) -> PhaseSc
     )
 
 
-def show_phases(
-    scores: Sequence[PhaseScore], roles: Sequence[Mapping[str, RoleLoad]], machines: Sequence[Sequence[float]]
-) -> None:
-    """Each argument has an item for each phase."""
-    for score, loads, busy in zip(scores, roles, machines, strict=True):
+def show_phase(score: PhaseScore) -> None:
+    print(
+        f"\n{score.name}, {score.seconds:g} s from {score.from_s:g}: {score.good_per_s:,.0f} good of "
+        f"{score.offered_per_s:,.0f} a second, and {score.worst_good_per_s:,.0f} in the worst {STEP_S} s"
+    )
+    misses = "".join(f", {count:,} {name.replace('_', ' ')}" for name, count in score.not_good.items())
+    print(f"  {shown(score.good_share, '.2%')} good{misses}; troubled for {score.troubled_s:g} s")
+    unknown = f", and not known at {score.usage_unknown} readings" if score.usage_unknown else ""
+    print(
+        f"  p99 first token {shown(score.ttft_p99_ms)} ms, p99 gap {shown(score.gap_p99_ms)} ms; "
+        f"usage at most {shown(score.usage_behind_s, '.0f')} s behind{unknown}"
+    )
+    loads = [each.load for each in score.machines]
+    print(
+        f"  {score.cores:,.1f} of {sum(load.cores for load in loads):,} cores used, and at most "
+        f"{max(load.busy for load in loads):.0%} of a machine; "
+        f"{sum(load.withheld for load in loads) / len(loads):.1%} withheld"
+    )
+    for each in sorted(score.machines, key=lambda each: -each.load.withheld)[:_NAMED_MACHINES]:
         print(
-            f"\n{score.name}, {score.seconds:g} s from {score.from_s:g}: {score.good_per_s:,.0f} good of "
-            f"{score.offered_per_s:,.0f} a second, and {score.worst_good_per_s:,.0f} in the worst {STEP_S} s"
+            f"    machine {each.machine}: {each.load.withheld:.1%} withheld, {shown(each.good_share, '.1%')} good"
         )
-        misses = "".join(f", {count:,} {name.replace('_', ' ')}" for name, count in score.not_good.items())
-        print(f"  {shown(score.good_share, '.2%')} good{misses}; troubled for {score.troubled_s:g} s")
-        print(f"  machines {sum(busy) / len(busy):.0%} busy, and at most {max(busy):.0%}")
-        for kind, load in loads.items():
-            print(
-                f"  {load.nodes:6,} {kind:10} {load.cores:7.2f} cores; at most {load.largest_rss_mb:5,.0f} MB "
-                f"and {load.busiest_cores:.2f} cores ({load.busiest})"
-            )
+    for kind, load in score.roles.items():
+        print(
+            f"  {load.nodes:6,} {kind:10} {load.cores:7.2f} cores; at most {load.largest_rss_mb:5,.0f} MB "
+            f"and {load.busiest_cores:.2f} cores ({load.busiest})"
+        )
+    _show_effects(score.effects)
+
+
+def _show_effects(effects: Sequence[Effect]) -> None:
+    alike: dict[str, list[Effect]] = {}
+    for effect in effects:
+        kind = " ".join(effect.event[key] for key in ("event", "role", "staging") if effect.event.get(key))
+        alike.setdefault("slow link" if effect.event.get("gbps", math.inf) <= SLOW_GBPS else kind, []).append(
+            effect
+        )
+    for kind, group in alike.items():
+        last = max(group, key=lambda effect: (not effect.is_proved, effect.seen_at_s))
+        nodes = sum(len(effect.nodes) for effect in group)
+        count = f"{len(group)} events{f' on {nodes} nodes' * bool(nodes)}, such as: " * (len(group) > 1)
+        failed = sum(not effect.is_proved for effect in group)
+        verdict = f"FAILED, {failed} without effect. " if failed else ""
+        print(f"  {verdict}{kind}: {count}{last.seen}, by {last.seen_at_s:.0f} s")
 
 
 def show_usage(usage: Mapping[str, Column]) -> None:
+    if not usage:
+        return
     print(f"\n{'Usage':18}{'Received':>18}{'Exported':>18}{'Unfinished':>14}  Accounts that differ")
     for name, column in usage.items():
         totals = f"{column.received:18,}{column.exported:18,}{column.unfinished:14,}"

@@ -4,45 +4,71 @@ import asyncio
 import sys
 import time
 import traceback
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from lanternfall.dashboard.poller import NoAnswer, open_poller
-from lanternfall.records.usage import Query
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall_lab.loadgen import ledger
+from lanternfall_lab.loadgen.judge import Effort
 from lanternfall_lab.loadgen.result import Part, summarise
 from lanternfall_lab.loadgen.run import LiveRun
 from lanternfall_lab.loadgen.target import Target
 from lanternfall_lab.loadgen.tenants import first_keys, keys_for
-from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.options import Options, phases_of, prepare, setting_of
 from lanternfall_lab.report import show_result, write_result
-from lanternfall_lab.score import add_counts
+from lanternfall_lab.score import ScoreCounters, percentile
+from lanternfall_lab.studies.drill.burn import MachineLoad
+from lanternfall_lab.studies.drill.effects import Act, Effect, EventProver
 from lanternfall_lab.studies.drill.meeting import Meeting
 from lanternfall_lab.studies.drill.meters import RoleLoad, machine_loads, role_loads
-from lanternfall_lab.studies.drill.report import score_phase, show_phases, show_usage
-from lanternfall_lab.workloads.drill import Phase, in_turn
+from lanternfall_lab.studies.drill.report import (
+    MachineInPhase,
+    PhaseScore,
+    score_phase,
+    show_phase,
+    show_usage,
+)
+from lanternfall_lab.studies.drill.usage import UsageWatch, is_exact
+from lanternfall_lab.workloads.drill import cues_of
 from lanternfall_lab.workloads.scenario import Shard
 
 _START_IN_S = 2.0  # For every machine to hear when the load starts.
 _AWAIT_RESULTS_S = 90.0  # Once the first machine has its own.
-_COUNTED_WITHIN_S, _ASK_EVERY_S = 120.0, 3.0
 _PROGRESS_S = 10.0
+
+
+class Stopwatch:
+    """Times the steps before the load."""
+
+    def __init__(self) -> None:
+        self.steps_s: dict[str, float] = {}
+
+    @contextmanager
+    def step(self, name: str) -> Iterator[None]:
+        started_s = time.monotonic()
+        yield
+        self.steps_s[name] = round(time.monotonic() - started_s, 1)
+        print(f"{name.capitalize()} took {self.steps_s[name]:.0f} s.", file=sys.stderr, flush=True)
 
 
 class _MachineResult(Struct):
     machine: int
-    busy: list[float]  # In each phase.
+    loads: list[MachineLoad]  # In each phase.
     part: Part | None  # A machine with no scheduler sends no load, and that of another may fail.
 
 
-def phases_of(options: Options) -> list[Phase]:
-    return in_turn([("warm-up", options.measure_from_s), ("scored", options.seconds or 0), *options.phases])
+@dataclass
+class _Watched:
+    """What only the first machine sees."""
+
+    usage: UsageWatch
+    roles: list[dict[str, RoleLoad]] = field(default_factory=list)  # In each phase.
+    effects: list[Effect] = field(default_factory=list)
 
 
 @dataclass
@@ -50,37 +76,45 @@ class Drill:
     options: Options
     cluster: Cluster
     meeting: Meeting
+    stopwatch: Stopwatch
     machine: int
-    machines: int
+    machines: int  # That send load.
     processes: int
+    ramp: bool
+    await_usage_s: float
     _shown_s: float = 0.0
 
     def run(self, json: Path | None) -> bool:
-        """Returns whether all machines reported, every promise was kept, and the usage was right."""
-        own, roles = asyncio.run(self._load_and_measure(self._get_ready()))
+        """Returns whether all machines reported, every event had its effect, and promises and usage were kept."""
+        target = self._get_ready()
+        own, watched = asyncio.run(self._load_and_measure(target))
         gathered = self.meeting.gather_from_survivors(msgspec.msgpack.encode(own), _AWAIT_RESULTS_S)
         results = [msgspec.msgpack.decode(each, type=_MachineResult) for each in gathered]
-        results.sort(key=lambda result: result.machine)
-        has_passed = self.meeting.is_first and self._conclude(results, roles, json)
+        has_passed = self.meeting.is_first and self._conclude(target, results, watched, json)
         return self.meeting.announce(b"%d" % has_passed) == b"1"
 
     def _get_ready(self) -> Target:
         cluster = self.cluster
-        while len({node.machine for node in cluster.nodes("scheduler")}) < self.machines:
-            time.sleep(0.2)  # Every machine serves by now, and the lists follow within seconds.
+        with self.stopwatch.step("starting the other machines' nodes"):
+            self.meeting.gather()
+            self.meeting.announce()
+            while len({node.machine for node in cluster.nodes("scheduler")}) < self.machines:
+                time.sleep(0.2)  # Every machine serves by now, and the lists follow within seconds.
         scenario = prepare(self.options, cluster.fleet)
         if self.meeting.is_first:
-            keys = asyncio.run(keys_for(scenario.tenants, cluster.path))
+            with self.stopwatch.step("adding tenants"):
+                keys = asyncio.run(keys_for(scenario.tenants, cluster.path))
         else:
             keys = first_keys(scenario.tenants, cluster.path)
         return Target(cluster, cluster.fleet, scenario, keys)
 
-    async def _load_and_measure(self, target: Target) -> tuple[_MachineResult, list[dict[str, RoleLoad]]]:
+    async def _load_and_measure(self, target: Target) -> tuple[_MachineResult, _Watched]:
         is_ready = asyncio.Event()
 
         async def meet_when_ready() -> float:
-            await is_ready.wait()
-            self.meeting.gather()  # This blocks the loop, which has nothing else to do yet.
+            with self.stopwatch.step("starting the load generators"):
+                await is_ready.wait()
+                self.meeting.gather()  # This blocks the loop, which has nothing else to do yet.
             return float(self.meeting.announce(b"%f" % (time.time() + _START_IN_S)))
 
         async def agree_on_start() -> float:
@@ -92,19 +126,42 @@ class Drill:
         load.add_done_callback(lambda _: is_ready.set())
         start_unix_s = await start
         borders = [start_unix_s, *(start_unix_s + phase.until_s for phase in phases_of(self.options))]
-        busy, roles, part = await asyncio.gather(
-            machine_loads(borders), role_loads(self.cluster, borders if self.meeting.is_first else []), load
+        watched = _Watched(UsageWatch(self.cluster.path, start_unix_s))
+        async with asyncio.TaskGroup() as tasks:
+            if self.meeting.is_first:
+                tasks.create_task(self._watch(target, borders, watched))
+            loads, part = await asyncio.gather(machine_loads(borders), load)
+        return _MachineResult(self.machine, loads, part), watched
+
+    async def _watch(self, target: Target, borders_unix_s: list[float], watched: _Watched) -> None:
+        setting, phases = setting_of(self.options, target.fleet), phases_of(self.options)
+        acts: list[Act] = [
+            *target.scenario.events,
+            *(cue for phase in phases for cue in cues_of(phase, setting)),
+        ]
+        async with EventProver.open(self.cluster.path, borders_unix_s[0], phases[-1].until_s) as prover:
+            watched.effects, watched.roles, _ = await asyncio.gather(
+                asyncio.gather(*map(prover.prove, acts)),
+                role_loads(self.cluster, borders_unix_s),
+                watched.usage.follow(borders_unix_s[-1]),
+            )
+
+    def _live_run(self, target: Target, machine: int) -> LiveRun:
+        return LiveRun(
+            self.options,
+            replace(target, scenario=replace(target.scenario, events=())),  # `_watch` applies them.
+            Shard(machine, self.machines),
+            processes=self.processes,
+            beside_schedulers=self.machines >= len(target.fleet.regions),
+            ramp=self.ramp,
         )
-        return _MachineResult(self.machine, busy, part), roles
 
     async def _load(self, target: Target, agree_on_start: Callable[[], Awaitable[float]]) -> Part | None:
         """A machine whose load fails keeps its nodes running, so that the others' results still mean something."""
         if self.machine >= self.machines:
             return None
-        shard, is_beside = Shard(self.machine, self.machines), self.machines >= len(target.fleet.regions)
-        run = LiveRun(self.options, target, shard, processes=self.processes, beside_schedulers=is_beside)
         try:
-            return await run.run(self._show_progress, agree_on_start)
+            return await self._live_run(target, self.machine).run(self._show_progress, agree_on_start)
         except Exception:
             if self.machines == 1:
                 raise
@@ -119,51 +176,87 @@ class Drill:
             print(f"{at_s:.0f} s, {name}: {counts}", file=sys.stderr, flush=True)
 
     def _conclude(
-        self, results: list[_MachineResult], roles: list[dict[str, RoleLoad]], json: Path | None
+        self, target: Target, results: list[_MachineResult], watched: _Watched, json: Path | None
     ) -> bool:
-        parts = [result.part for result in results if result.part]
-        missing = sorted(set(range(self.machines)) - {part.shard.number for part in parts})
+        ended_unix_s, parts = time.time(), [result.part for result in results if result.part]
         if not parts:
             raise ClusterError("no machine has a result; see their output")
-        timeline: dict[str, int] = {}
-        receipts: dict[str, int] = {}
-        for part in parts:
-            add_counts(timeline, part.counters.timeline.items())
-            add_counts(receipts, part.counters.receipts.items())
-        entries = list(ledger.entries(timeline))
-        scores = [score_phase(phase, self.cluster.fleet, entries) for phase in phases_of(self.options)]
-        busy = list(zip(*(result.busy for result in results), strict=True))
+        missing = sorted(set(range(self.machines)) - {part.shard.number for part in parts})
+        for machine in missing:
+            counters = self._live_run(target, machine).count_as_failed()
+            shard = Shard(machine, self.machines)
+            parts.append(msgspec.structs.replace(parts[0], shard=shard, counters=counters, effort=Effort()))
+        total = ScoreCounters(0)
+        for part in parts:  # The rest of each part is large, and is added up once by `summarise`.
+            names = "timeline", "receipts", "ttft_ms_by_phase", "gap_ms_by_phase"
+            total.add(ScoreCounters(0, **{name: getattr(part.counters, name) for name in names}))
         result, figures = summarise(parts)
+        result.events_without_effect = [effect.event for effect in watched.effects if not effect.is_proved]
+        scores = self._score_phases(total, results, watched)
+        usage: dict[str, ledger.Column] = {}
+
+        def save() -> None:
+            if json:
+                more = {
+                    "options": self.options,
+                    "phases": scores,
+                    "usage": usage,
+                    "missing_machines": missing,
+                }
+                more |= {"usage_lag": watched.usage.lags, "timeline": sorted(ledger.entries(total.timeline))}
+                more |= {"burns": self.meeting.burns, "steps_s": self.stopwatch.steps_s}
+                write_result(json, result, figures | more)
+
+        save()  # The machines may be taken back while the usage is awaited.
         show_result(result, figures)
-        show_phases(scores, roles, busy)
-        usage = {} if missing else asyncio.run(self._await_usage(receipts))
+        for score in scores:
+            show_phase(score)
+        sys.stdout.flush()
+        problems = [
+            f"an event of the phase {score.name} had no effect" for score in scores if score.has_failed
+        ]
+        problems += [] if result.kept_promises else ["a promise was broken"]
         if missing:
-            unchecked = "Neither usage nor limits were" if 0 in missing else "Usage was not"
-            print(
-                f"\nThis leaves out the requests of machines {missing}, which gave no result. {unchecked} checked."
+            unchecked = "neither usage nor limits were" if 0 in missing else "usage was not"
+            problems.append(
+                f"machines {missing} gave no result, so their requests count as errors, and {unchecked} checked"
             )
         else:
+            usage = asyncio.run(watched.usage.compare(total.receipts, ended_unix_s, self.await_usage_s))
+            save()
             show_usage(usage)
-        if json:
-            phases = [
-                msgspec.structs.asdict(score) | {"roles": loads, "machines_busy": shares}
-                for score, loads, shares in zip(scores, roles, busy, strict=True)
-            ]
-            more = {"options": self.options, "phases": phases, "usage": usage, "timeline": sorted(entries)}
-            write_result(json, result, figures | more | {"missing_machines": missing})
-        return result.kept_promises and _agrees(usage) and not missing
+            if not is_exact(usage):
+                problems.append(
+                    "the usage differs" if usage else f"usage was not counted within {self.await_usage_s:g} s"
+                )
+        print(
+            f"\nThe drill failed: {'; '.join(problems)}."
+            if problems
+            else "\nThe drill is valid, and the usage is exact.",
+            flush=True,
+        )
+        return not problems
 
-    async def _await_usage(self, receipts: Mapping[str, int]) -> dict[str, ledger.Column]:
-        """Compares until the export agrees, or has had the time that it is allowed."""
-        give_up_s = time.monotonic() + _COUNTED_WITHIN_S
-        usage = ledger.compare_usage(receipts, [])
-        async with open_poller(self.cluster.path) as poller:
-            while not _agrees(usage) and time.monotonic() < give_up_s:
-                await asyncio.sleep(_ASK_EVERY_S)
-                with suppress(NoAnswer):
-                    usage = ledger.compare_usage(receipts, (await poller.usage(Query())).data)
-        return usage
-
-
-def _agrees(usage: Mapping[str, ledger.Column]) -> bool:
-    return not any(column.accounts_that_differ for column in usage.values())
+    def _score_phases(
+        self, total: ScoreCounters, results: list[_MachineResult], watched: _Watched
+    ) -> list[PhaseScore]:
+        fleet, phases = self.cluster.fleet, phases_of(self.options)
+        entries = list(ledger.entries(total.timeline))
+        scores = [score_phase(phase, fleet, entries) for phase in phases]
+        for result in results:
+            own = list(ledger.entries(result.part.counters.timeline)) if result.part else []
+            for phase, score, load in zip(phases, scores, result.loads, strict=True):
+                score.machines.append(
+                    MachineInPhase(result.machine, load, score_phase(phase, fleet, own).good_share)
+                )
+                score.cores += load.busy * load.cores
+        for phase, score, roles in zip(phases, scores, watched.roles, strict=True):
+            score.roles = roles
+            score.ttft_p99_ms = percentile(total.ttft_ms_by_phase.get(int(phase.from_s), {}), 0.99) or None
+            score.gap_p99_ms = percentile(total.gap_ms_by_phase.get(int(phase.from_s), {}), 0.99) or None
+            lags = [lag.behind_s for lag in watched.usage.lags if phase.covers(lag.at_s)]
+            score.usage_behind_s = max((lag for lag in lags if lag is not None), default=None)
+            score.usage_unknown = lags.count(None)
+            score.effects = [effect for effect in watched.effects if phase.covers(effect.at_s)]
+            score.has_failed = not all(effect.is_proved for effect in score.effects)
+        return scores
