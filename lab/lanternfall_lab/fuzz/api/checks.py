@@ -175,7 +175,7 @@ def _final(client: Client) -> Iterator[str]:
     is_error_lost = is_in_doubt and (
         excuses.is_lost(client, client.connections[-1]) or excuses.is_in_a_gap(client)
     )
-    may_have_failed = is_error_lost or excuses.was_overtaken(client)
+    may_have_failed = is_error_lost or excuses.was_overtaken(client) or excuses.came_back_too_late(client)
     if client.ending == "resume_mismatch" and status == "completed" and not may_have_failed:
         yield "untrue: an error is on record as completed"
     if is_in_doubt and excuses.may_have_rival(client):

@@ -49,6 +49,11 @@ def was_overtaken(client: Client) -> bool:
     return client.has_gone_back and not client.habit.counts
 
 
+def came_back_too_late(client: Client) -> bool:
+    """Whether its completed reply's copies were gone, and it resumed when that completion may have been final."""
+    return client.id in client.world.witness.unkept and client.connections[-1].event_age_s >= _LATEST_FOR_S
+
+
 def _lost_an_attempt(client: Client) -> bool:
     between, schedulers = client.world.witness.between, {each.scheduler for each in client.connections}
     return any(
