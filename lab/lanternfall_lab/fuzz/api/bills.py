@@ -19,7 +19,7 @@ _TOTALS = (
     "waived_requests",
     "prompt_tokens_with_unknown_hit",
 )
-_LAST_EVENTS = ("message_stop", "response.completed", "response.incomplete")
+_LAST_EVENTS = ("message", "message_stop", "response.completed", "response.incomplete")
 
 
 class Delivery(NamedTuple):
