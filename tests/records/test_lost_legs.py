@@ -183,3 +183,27 @@ async def test_a_restore_from_before_a_node_was_removed_does_not_wait_for_that_n
         await rig.mark(at_ms, "abd", "abd")
     await rig.settle()
     assert [each.is_in_doubt for each in rig.verdicts().values()] == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restart seems older than the lost leg.")
+async def test_a_lost_leg_settles_at_its_deadline_though_the_clock_went_back_at_the_restart():
+    rig = Rig()
+    await rig.start("scheduler-0", NOON_MS - 60_000)
+    await rig.ship(opened(REF))
+    await rig.start("scheduler-0", NOON_MS - 3000)
+    await rig.mark(DEADLINE_MS + 60_000)
+    await rig.settle()
+    assert REF.id in rig.verdicts()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The marks pass its wait in one step.")
+async def test_a_receipt_that_nothing_could_save_counts_if_it_comes_just_after_the_outage():
+    rig = Rig()
+    await rig.mark(NOON_MS)
+    await rig.ship(ended(REF, is_unsent=True))
+    await rig.mark(NOON_MS + 40_000)
+    await rig.settle()
+    await rig.ship(ended(REF, step=2))
+    await rig.mark(NOON_MS + 42_000)
+    await rig.settle()
+    assert not rig.verdicts()[REF.id].is_in_doubt
