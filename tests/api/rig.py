@@ -1,4 +1,4 @@
-"""Real API servers on real sockets, in front of a core that does exactly what a test tells it."""
+"""Real API servers, on real sockets or in virtual time, in front of a core that does just what a test tells it."""
 
 import asyncio
 import json
@@ -306,8 +306,8 @@ def ignore_saturation(api_server: ApiServer) -> None:
 class Rig:
     """Schedulers, a recorder in each of two regions, and a store with its settlers in the first."""
 
-    def __init__(self) -> None:
-        self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
+    def __init__(self, transport: httpx2.AsyncBaseTransport | None = None) -> None:
+        self.http = httpx2.AsyncClient(timeout=30, trust_env=False, transport=transport)
         self.store, self.clock = MemoryStore(), Clock()
         self.is_store_away = False
         self.cut_off: set[str] = (

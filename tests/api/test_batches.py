@@ -12,7 +12,10 @@ from tests.api.rig import TOKENIZER, completion, eventually, expected, tenant
 from tests.api.test_one_call import ASK, call_async
 from tests.engine.vllm.agents import added_up
 
-pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+pytestmark = [
+    pytest.mark.virtual_time,
+    pytest.mark.filterwarnings("ignore:deprecated"),  # The SDK's `completions`.
+]
 
 PROMPTS = [[1, 2, 3], [4, 5], [1, 2, 3]]
 either_way = pytest.mark.parametrize("streams", [True, False])
@@ -97,6 +100,7 @@ async def test_each_prompt_counts_against_its_tenants_limits(site):
 
 
 @either_way
+@pytest.mark.real_time
 async def test_it_is_not_resumable_and_the_shipped_client_does_not_ask_for_that(site, streams):
     assert (await site.open(completion(prompt=PROMPTS))).response.json()["error"]["param"] == "X-Resumable"
     chunks = await call_async([site.url], ASK | {"prompt": PROMPTS, "stream": streams, "echo": True})

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from tests.api.rig import FAR, PLACEMENT, completion, eventually
 
+pytestmark = pytest.mark.virtual_time
+
 COLD = replace(PLACEMENT, cached_tokens=0)
 # What follows a grant that quoted a hit of 2: a placement, a measured hit, or `None` for some tokens.
 STORIES = {

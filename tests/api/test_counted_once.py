@@ -6,6 +6,8 @@ from lanternfall.protocol.reply import Ending
 from tests.api.rig import completion, eventually
 from tests.api.test_outcomes import begun, hang_up
 
+pytestmark = pytest.mark.virtual_time
+
 
 async def counted(*sites):
     for site in sites:

@@ -15,6 +15,8 @@ from lanternfall.config.objectives import Objectives
 from lanternfall_lab.fuzz.api.world import TENANTS, World
 from tests.api.rig import completion
 
+pytestmark = pytest.mark.virtual_time
+
 LONG = completion(16_000)
 
 

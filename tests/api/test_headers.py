@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from tests.api import rig as rigs
 from tests.api.rig import completion, expected
 
+pytestmark = pytest.mark.virtual_time
+
 KEY = {"Authorization": "Bearer ada"}
 PAGE = "https://app.example"
 

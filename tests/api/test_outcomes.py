@@ -12,6 +12,8 @@ from lanternfall.protocol.reply import Ending
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import FAR, FLEET, PLACEMENT, completion, eventually, tenant
 
+pytestmark = pytest.mark.virtual_time
+
 OPERATOR = key_for("operator", b"secret")
 UNKNOWN = ("unknown", False, None)
 
@@ -276,6 +278,7 @@ async def test_a_scheduler_that_wakes_after_the_deadline_does_not_complete_the_r
     assert await outcome(frozen, heard) == ("failed", False, 11)
 
 
+@pytest.mark.real_time
 async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has_left(rig):
     frozen = await rig.start("a", stepping=True)
     body = json.dumps(completion(7)).encode()

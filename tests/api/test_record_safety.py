@@ -17,6 +17,8 @@ from lanternfall.records import writer
 from tests.api.rig import FAR, HOME, completion, eventually
 from tests.api.test_true_outcomes import final
 
+pytestmark = pytest.mark.virtual_time
+
 
 @pytest.fixture
 def patient(monkeypatch):

@@ -9,6 +9,8 @@ from lanternfall.api.tenants.accounts import IDLE_S
 from lanternfall.protocol.reply import Refusal
 from tests.api.rig import FLEET, completion, eventually, tenant
 
+pytestmark = pytest.mark.virtual_time
+
 
 class Time:
     now_s = 0.0

@@ -19,6 +19,8 @@ from lanternfall.records.verdicts import verdict_of
 from tests.api.rig import FAR, PLACEMENT, Rig, completion, eventually
 from tests.api.test_outcomes import OPERATOR, UNKNOWN, begun, hang_up, outcome, saved
 
+pytestmark = pytest.mark.virtual_time
+
 PAST_THE_DEADLINE_S = 1000
 
 
@@ -176,7 +178,6 @@ async def test_an_open_connection_is_not_called_running_while_a_resume_may_have_
 
 
 @pytest.mark.parametrize("ends_at_once", [True, False])
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(rig, ends_at_once):
     near, far = await rig.start("a"), await rig.start("c", stepping=True, region=FAR)
     heard, sole = await begun(far, 5), await far.open(completion(), x_resumable="0")
@@ -229,6 +230,7 @@ async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resu
     assert early.json().get("last_known") in ([known, None] if may_be_shipped else [known])
 
 
+@pytest.mark.real_time
 async def test_a_store_that_has_lost_a_resume_does_not_call_its_request_cancelled(rig, hung_up):
     first, second, heard = hung_up
     await eventually(
@@ -340,6 +342,7 @@ _IP_MINTTL = 21
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells whether data is acknowledged")
 @pytest.mark.parametrize("comes_back", [False, True])
+@pytest.mark.real_time
 async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_has_died(rig, comes_back):
     site = await rig.start(stepping=True)
     body = json.dumps(completion(20)).encode()
@@ -365,7 +368,6 @@ async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_ha
         assert await final(rig, site, site.core.last) == expected
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_the_operator_is_not_told_that_a_cut_off_request_does_not_exist(rig):
     near, far = await rig.start("a"), await rig.start("c", region=FAR)
     await rig.final(near, (await far.run(completion())).id)

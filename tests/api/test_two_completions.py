@@ -12,6 +12,8 @@ from lanternfall.protocol.reply import Ending
 from lanternfall.protocol.sampling import Sampling
 from tests.api.rig import FAR, HOME, PLACEMENT, completion, eventually
 
+pytestmark = pytest.mark.virtual_time
+
 LATEST = {"x_is_latest": "1"}
 STREAMED = completion(100)
 BODIES = {"streamed": STREAMED, "seeded": completion(100, seed=7), "whole": completion(100, stream=False)}
@@ -152,7 +154,6 @@ async def test_a_completion_is_final_once_no_resume_of_it_can_be_latest(rig, eas
 
 
 @pytest.mark.parametrize("leap_s", [0, 60], ids=["its receipt comes apart", "after a minute"])
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, west, leap_s):
     first, event_id = await begin(east)
     resumed = await resume(west, event_id)
@@ -207,7 +208,6 @@ async def test_a_scheduler_that_restarted_holds_up_no_completion(rig, east, west
     assert await settled(rig, east, heard, 40) == ("completed", 40, False)
 
 
-@pytest.mark.usefixtures("steady_clock")
 async def test_a_region_that_is_back_after_a_day_still_decides_the_usage(rig, east, west):
     first, resumed = await diverged(rig, east, west)
     await finish(west, resumed, 60)

@@ -26,6 +26,7 @@ from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
 from lanternfall.records.log import Pages
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
+from lanternfall_lab.fuzz.api.pipes import Pipe
 
 
 @contextmanager
@@ -64,8 +65,8 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (connection, "read_at_s", monotonic_s),
         (connection, "unread_s", lambda sock: sock.unread_s()),
         (sockets, "unacked_bytes", lambda _: 0),
-        (connection, "unsent_bytes", lambda _: 0),
-        (sockets, "unsent_bytes", lambda _: 0),
+        (connection, "unsent_bytes", Pipe.get_write_buffer_size),
+        (sockets, "unsent_bytes", Pipe.get_write_buffer_size),
         (Preprocessor, "parse", parse),
         (Orphans, "adopt", lambda *_: None),
         (server, "listen", _listen_nowhere),

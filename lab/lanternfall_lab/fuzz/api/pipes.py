@@ -16,7 +16,7 @@ _ESTABLISHED, _CLOSE_WAIT = b"\1\0\0\0", b"\x08\0\0\0"
 
 
 class Pipe(asyncio.Transport):
-    """One end of a connection. It has no delay, and its buffer never fills."""
+    """One end of a connection. It has no delay, and its buffer fills only while it is stalled."""
 
     other: "Pipe"
 
@@ -27,6 +27,7 @@ class Pipe(asyncio.Transport):
         self._is_closing = False
         self._unread_s = 0.0
         self.written: list[bytes] = []
+        self._unsent: list[bytes] | None = None  # While it is stalled.
 
     @staticmethod
     def join(near_host: LoopHost, client: Any, far_host: LoopHost, accept: Callable[[], Any]) -> "Pipe":
@@ -46,7 +47,26 @@ class Pipe(asyncio.Transport):
     def write(self, data: Any) -> None:
         if not self._is_closing:
             self.written.append(data := bytes(data))
-            self.other._host.loop.call_soon(self.other._receive, data, self._host.clock.now_s)
+            if self._unsent is None:
+                self._send(data)
+                return
+            self._unsent.append(data)
+            if len(self._unsent) == 1:
+                self._protocol.pause_writing()
+
+    def _send(self, data: bytes) -> None:
+        self.other._host.loop.call_soon(self.other._receive, data, self._host.clock.now_s)
+
+    def stall(self) -> None:
+        """The peer has stopped reading, and one more write fills the buffer."""
+        self._unsent = []
+
+    def flow(self) -> None:
+        """Ends a stall. What a closed end had not sent is lost."""
+        unsent, self._unsent = self._unsent, None
+        if unsent and not self._is_closing:
+            self._send(b"".join(unsent))
+            self._host.loop.call_soon(self._protocol.resume_writing)
 
     def _receive(self, data: bytes, sent_s: float) -> None:
         if not self._is_closing:
@@ -84,7 +104,7 @@ class Pipe(asyncio.Transport):
         return _CLOSE_WAIT if self.other.is_closing() else _ESTABLISHED
 
     def get_write_buffer_size(self) -> int:
-        return 0
+        return sum(map(len, self._unsent or ()))
 
     def can_write_eof(self) -> bool:
         return False
@@ -165,6 +185,14 @@ class Exchange(asyncio.Protocol):
 
     def note_death_of_server(self) -> None:
         self.was_cut = bool(self._pipe and not self._pipe.other.is_closing())
+
+    def stop_reading(self) -> None:
+        if self._pipe:
+            self._pipe.other.stall()
+
+    def read_on(self) -> None:
+        if self._pipe:
+            self._pipe.other.flow()
 
     def hang_up(self) -> None:
         self.has_hung_up |= bool(self._pipe and not self._pipe.is_closing())
