@@ -53,4 +53,13 @@ The whole gain in time is from reading 64 files at once. That holds up to 128 Mi
 - Every node's copy of a settled message is read, though one would do.
 - The listing holds each file's name, and the tables are held whole.
 - A folder cannot be listed if it directly holds a key with a control character that sorts after `0`. It is left out, and the warning names the key.
-- If an old file of the usage table is unusable, its totals are counted again only from the records that were restored.
+
+## Lost totals whose records do not fit
+
+A test on real processes served 2,000 requests of three tenants, spoiled the backup's oldest usage files, and restored onto a disk of 600 KB. One tenant's 166 requests vanished from the totals, with no hole to show it, since settlers count again only what was restored. Their verdicts were still in the backup.
+
+So the restore now counts those verdicts itself, up to each partition's checkpoint, and keeps that checkpoint. The same test then had all 2,000. It costs a reading of the whole log, but only after such a loss, and its time on a large bucket has not been measured. It remembers the last four million ids, and leaves out a verdict that might repeat an older one.
+
+Two options lost, by reasoning. A warning alone leaves the operator to find a disk as large as the bucket. Counting to the log's end and dropping the checkpoint would make settlers doubt the requests that were still open.
+
+Totals that cannot be made up still show no hole, since settlers replace the recent holes with those that their marks show.

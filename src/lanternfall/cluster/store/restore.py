@@ -25,6 +25,7 @@ from lanternfall.cluster.store.archive.archiver import is_intact
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
+from lanternfall.cluster.store.recount import recount
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
 from lanternfall.cluster.store.sources import Config, Source
@@ -149,10 +150,8 @@ class Merge:
                 Shelf(self._folder / result.stream).add(Span(last + 1, first_seq - 1, Kind.LOST))
                 metadata[ORIGIN] = str(origin_of(config))
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
-        if USAGE_TABLE in self._torn_tables:  # Each total knows which verdicts it has, so none counts twice.
-            self._warn("usage will be counted again from the records that are restored")
-            for partition in range(PARTITIONS):
-                self._keys.pop(f"{USAGE_TABLE}.{checkpoint_key(partition)}", None)
+        if USAGE_TABLE in self._torn_tables:
+            self._mend_usage({result.stream for result in results if result.left})
         prefix = f"{USAGE_TABLE}."
         for key in missing_days(
             [each.removeprefix(prefix) for each in self._keys if each.startswith(prefix)]
@@ -162,6 +161,31 @@ class Merge:
             self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
+
+    def _mend_usage(self, partly_restored: set[str]) -> None:
+        """Each total knows which verdicts it has, so none counts twice."""
+        self._warn("usage will be counted again from the records")
+        prefix = f"{USAGE_TABLE}."
+        for partition in range(PARTITIONS):
+            stream = stream_name(partition)
+            if stream in partly_restored and (checkpoint := self._checkpoint(stream)):
+                self._warn("that includes those that are left in the sources, so all of them are now read")
+                usage = {
+                    name.removeprefix(prefix): key.body
+                    for name, key in self._keys.items()
+                    if name.startswith(prefix)
+                }
+                for key, value in recount(self._sources, partition, checkpoint, usage, self._warn).items():
+                    self._keys[prefix + key] = Message(0, 0, prefix + key, b"", value)
+                continue
+            if stream in partly_restored:
+                self._warn(
+                    f"lost totals will lack the requests of `{stream}` that are left in the sources, since its "
+                    "checkpoint is lost too; to count them, restore with room for all"
+                )
+            self._keys.pop(
+                prefix + checkpoint_key(partition), None
+            )  # Its settler then starts from the first.
 
     def has_key(self, table: str, key: str) -> bool:
         return f"{table}.{key}" in self._keys

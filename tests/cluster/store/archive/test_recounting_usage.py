@@ -1,0 +1,125 @@
+"""A bucket has lost some usage totals, and the new disk has no room for the verdicts that they were made of."""
+
+import asyncio
+import zlib
+from collections import Counter
+
+import msgspec
+import pytest
+
+from lanternfall.cluster.store import recount, seed
+from lanternfall.cluster.store.archive import holdings, parquet
+from lanternfall.cluster.store.archive.shelf import Span
+from lanternfall.protocol.node import StoreEntry
+from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.facts import pack
+from lanternfall.records.log import Kind
+from lanternfall.records.memory import MemoryStore, MemoryTable
+from lanternfall.records.usage import Query, add_usage, export_usage
+from lanternfall.records.verdicts import Verdict
+from lanternfall.runtime.archive import Message, release_subject
+from tests.cluster.store.archive import test_restoring_a_bucket
+from tests.cluster.store.archive.test_restoring_a_bucket import CONFIGS
+
+bucket, disk = test_restoring_a_bucket.bucket, test_restoring_a_bucket.disk
+
+LOG, LAST, COUNTED = "records-0", 40, 35
+REPEATS = {12: 3, 31: 4}  # Two entries repeat earlier verdicts.
+FIRSTS = [n for n in range(1, COUNTED + 1) if n not in REPEATS]
+
+
+def verdict(n):
+    n = REPEATS.get(n, n)
+    tenant = "ada" if n % 2 else "bob"
+    usage = {"prompt_tokens": n, "cached_tokens": 0, "completion_tokens": 1}
+    return Verdict(id=f"req-{n}", arrived_ms=n, tenant=tenant, model="m", status="completed", **usage)
+
+
+def totals_of(numbers):
+    store = MemoryStore()
+    asyncio.run(add_usage(MemoryTable(store), 0, [(n, verdict(n)) for n in numbers], numbers[-1]))
+    return {f"usage.{key}": entry.value for key, entry in store.table.items() if key.startswith("totals")}
+
+
+def fill(bucket, surviving, checkpoint=True):
+    """The usage table's first file is missing. The log's files overlap, as those of two nodes do."""
+    usage = totals_of(surviving) | {"usage.days.0": b"1"}
+    usage |= {"usage.checkpoint.0": zlib.compress(pack(Checkpoint(through=COUNTED)))} if checkpoint else {}
+    tables = {"control": (1, {release_subject(LOG): b"%d" % (COUNTED + 1)}), "usage": (2, usage)}
+    lasts = {LOG: LAST}
+    for table, (first, keys) in tables.items():
+        messages = [
+            Message(n, n, subject, b"", body) for n, (subject, body) in enumerate(keys.items(), first)
+        ]
+        lasts[table] = messages[-1].seq
+        bucket.objects[f"id/{table}/{Span(first, lasts[table]).name}"] = parquet.encode(
+            messages, CONFIGS[table], []
+        )
+    for first, last in ((1, 10), (1, 15), (11, 20), (21, 30), (31, 40)):
+        messages = [
+            Message(n, n, f"{LOG}.{Kind.VERDICTS}.0", b"", zlib.compress(pack([verdict(n)])))
+            for n in range(first, last + 1)
+        ]
+        bucket.objects[f"id/{LOG}/{Span(first, last).name}"] = parquet.encode(messages, CONFIGS[LOG])
+    expected = {name: holdings.Expected(CONFIGS[name], last) for name, last in lasts.items()}
+    bucket.objects["id/manifest"] = holdings.pack(expected)
+
+
+def export(disk):
+    store = MemoryStore()
+    for key in msgspec.msgpack.decode((disk.path / "seed").read_bytes(), type=seed.Seed).keys:
+        store.table[key.subject.removeprefix("usage.")] = StoreEntry(key.body, 1)
+    return asyncio.run(export_usage(MemoryTable(store), Query()))
+
+
+def billed(disk):
+    return {row.tenant: row.prompt_tokens for row in export(disk).data}
+
+
+def owed(numbers):
+    return dict(sum((Counter({verdict(n).tenant: n}) for n in numbers), Counter()))
+
+
+ADAS = [n for n in FIRSTS if n % 2]
+
+
+@pytest.mark.parametrize(
+    "surviving", [ADAS, FIRSTS[:7], FIRSTS], ids=["one is gone", "both are old", "whole"]
+)
+def test_each_request_that_was_left_in_the_bucket_is_in_the_totals_once(bucket, disk, surviving):
+    fill(bucket, surviving)
+    disk.resize(1000)
+    said = disk.restore()
+    assert "Left in the sources: numbers 1 to 35" in said and "lack" not in said
+    assert billed(disk) == owed(FIRSTS) and "usage.checkpoint.0" in disk.subjects()
+
+
+def test_a_repeat_that_is_too_late_to_recognise_is_not_counted(bucket, disk, monkeypatch):
+    monkeypatch.setattr(recount, "MAX_REMEMBERED", 12)
+    fill(bucket, ADAS)
+    disk.resize(1000)
+    assert "may lack 1 late verdicts" in disk.restore()
+    assert billed(disk) == owed(FIRSTS)
+
+
+def test_verdicts_that_cannot_be_read_are_reported(bucket, disk):
+    fill(bucket, ADAS)
+    bucket.statuses[f"id/{LOG}/{Span(21, 30).name}"] = 403
+    disk.resize(1000)
+    assert "may lack the requests of 1 files" in disk.restore()
+    assert billed(disk) == owed([n for n in FIRSTS if n % 2 or not 21 <= n <= 30])
+
+
+def test_without_a_checkpoint_the_operator_is_told_how_to_count_them(bucket, disk):
+    fill(bucket, ADAS, checkpoint=False)
+    disk.resize(1000)
+    assert "restore with room for all" in disk.restore()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only settlers write holes, from their marks.")
+def test_totals_that_cannot_be_made_up_show_a_hole(bucket, disk):
+    fill(bucket, ADAS)
+    del bucket.objects[f"id/{LOG}/{Span(21, 30).name}"]
+    disk.resize(1000)
+    disk.restore()
+    assert export(disk).holes
