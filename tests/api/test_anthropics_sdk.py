@@ -39,6 +39,7 @@ async def test_a_limit_of_no_tokens_fills_the_cache_and_bills_only_the_prompt(
         {"system": [], "tools": [], "stop_sequences": [], "output_config": {}, "metadata": {}},
         {"messages": ASK["messages"] * 5000},
         {"service_tier": "fast"},
+        {"max_tokens": "0"},
     ],
     ids=lambda fields: next(iter(fields)),
 )
@@ -66,3 +67,59 @@ async def test_a_model_fits_the_types_of_both_sdks(site):
     for model in (listed, await sdk(site).models.retrieve("lanternfall")):
         assert ModelInfo.model_validate(model.to_dict()).max_input_tokens == 128_000
         assert Model.model_validate(model.to_dict()).id == "lanternfall"
+
+
+def text(words):
+    return {"type": "text", "text": words}
+
+
+NOTE = {"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": "Ann is 3."}}
+PAGES = {"type": "document", "source": {"type": "content", "content": [text("One"), text("Two")]}}
+FOUND = {"type": "search_result", "source": "wiki/ann", "title": "Ann", "content": [text("She is 3.")]}
+
+
+def asking(block, is_result):
+    block = {"type": "tool_result", "tool_use_id": "a", "content": [block]} if is_result else block
+    return ASK | {"messages": [{"role": "user", "content": [block]}]}
+
+
+@pytest.mark.parametrize("is_result", [False, True])
+@pytest.mark.parametrize(
+    ("block", "shown"),
+    [
+        (NOTE | {"citations": {"enabled": False}}, "<document>\nAnn is 3.\n</document>"),
+        (
+            PAGES | {"title": "T", "context": "C"},
+            "<document>\n<title>T</title>\n<context>C</context>\nOne\nTwo\n</document>",
+        ),
+        (
+            FOUND,
+            "<search_result>\n<source>wiki/ann</source>\n<title>Ann</title>\nShe is 3.\n</search_result>",
+        ),
+    ],
+    ids=["plain text", "content", "search result"],
+)
+async def test_a_document_or_a_search_result_is_read_as_text(site, block, shown, is_result):
+    given, plain = (asking(each, is_result) for each in (block, text(shown)))
+    assert MESSAGES.translate(given).fields == MESSAGES.translate(plain).fields
+    assert (await sdk(site).messages.create(**given)).content[0].text
+
+
+@pytest.mark.parametrize("is_result", [False, True])
+@pytest.mark.parametrize(
+    ("block", "field"),
+    [
+        (NOTE | {"citations": {"enabled": True}}, "citations"),
+        (FOUND | {"citations": {"enabled": True}}, "citations"),
+        (
+            NOTE | {"source": {"type": "base64", "media_type": "application/pdf", "data": "AA=="}},
+            "source.type",
+        ),
+        (NOTE | {"source": {"type": "file", "file_id": "a"}}, "source.type"),
+        (NOTE | {"source": {"type": "text"}}, "source.data"),
+    ],
+)
+async def test_what_a_document_asks_beyond_its_text_is_refused(site, block, field, is_result):
+    with pytest.raises(anthropic.BadRequestError) as raised:
+        await sdk(site).messages.create(**asking(block, is_result))
+    assert raised.value.body["error"]["param"] == f"messages[0]{'.content[0]' * (1 + is_result)}.{field}"

@@ -16,7 +16,7 @@ from openai.types.responses import Response, ResponseStreamEvent
 from openai.types.responses.response_create_params import ResponseCreateParamsStreaming
 from pydantic import TypeAdapter
 
-from lanternfall.api.dialects import messages, responses
+from lanternfall.api.dialects import documents, messages, responses
 from lanternfall.api.dialects.blocks import BlockEncoder
 from lanternfall.api.options.fields import KNOWN_FIELDS
 from lanternfall.client import AsyncResumingTransport
@@ -308,7 +308,9 @@ NESTED_LABELS = {
     ("theirs", "ours"),
     [
         (beta.BetaMessageParam, messages._Message),
-        (beta.BetaTextBlockParam, messages._Text),
+        (beta.BetaTextBlockParam, documents.TextBlock),
+        (beta.BetaRequestDocumentBlockParam, documents.DocumentBlock),
+        (beta.BetaSearchResultBlockParam, documents.SearchResultBlock),
         (beta.BetaThinkingBlockParam, messages._Thinking),
         (beta.BetaToolUseBlockParam, messages._ToolUse),
         (beta.BetaToolResultBlockParam, messages._ToolResult),

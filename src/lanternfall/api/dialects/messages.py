@@ -8,6 +8,13 @@ from msgspec import Meta, Struct
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
 from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
+from lanternfall.api.dialects.documents import (
+    DocumentBlock,
+    SearchResultBlock,
+    TextBlock,
+    TextualBlock,
+    text_of,
+)
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import (
     Fields,
@@ -51,11 +58,8 @@ _REFUSED = CHAT_ONLY | {
 _LABELS = ("cache_control", "user_profile_id", "workspace_id", "betas")  # Every prefix is cached anyway.
 # Claude Code begins its instructions with such a line. It differs in each request, so no prefix would be found.
 _ATTRIBUTION = "x-anthropic-billing-header"
+_ZEROS = (0, "0", "0.0")  # A number may be written as a string.
 _LEAST_TOP_P = 1e-9  # vLLM refuses 0. This too leaves only the likeliest token.
-
-
-class _Text(Struct, tag="text"):
-    text: str
 
 
 class _Thinking(Struct, tag="thinking"):
@@ -79,7 +83,7 @@ class _ToolReference(Struct, tag="tool_reference"):
 
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
-    content: str | list[_Text | _ToolReference] | None = None
+    content: str | list[TextualBlock | _ToolReference] | None = None
     is_error: bool | None = None
     status: Literal["completed", "failed"] | None = None
     toolset_name: None = None
@@ -87,7 +91,7 @@ class _ToolResult(Struct, tag="tool_result"):
 
 class _Message(Struct):
     role: Literal["user", "assistant", "system"]
-    content: str | list[_Text | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
+    content: str | list[TextualBlock | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
     clear_at: Literal["never"] | None = None
     output_config: None = None
 
@@ -129,7 +133,7 @@ class _Body(Struct):
     """The fields that a chat lacks, or has in another shape."""
 
     messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGES)]
-    system: str | list[_Text] = ""
+    system: str | list[TextBlock] = ""
     stop_sequences: list[str] | None = None
     tools: list[_Tool] = []
     tool_choice: _ToolChoice | None = None
@@ -170,9 +174,9 @@ def _translate(fields: Fields) -> Translation:
     has_later_system = any(message.role == "system" for message in body.messages)
     schemas = {tool.name: tool.input_schema for tool in body.tools if body.stop_sequences or "stop" in fields}
     chat = with_other_fields(chat, fields, OWN_FIELDS)
-    if only_prefills := is_neutral(chat.get("max_tokens", 1), (0,)):
-        chat["max_completion_tokens"] = 1
-    if is_neutral(chat.get("top_p", 1), (0,)):
+    if only_prefills := is_neutral(chat.get("max_tokens", 1), _ZEROS):
+        chat["max_tokens"], chat["max_completion_tokens"] = 0, 1
+    if is_neutral(chat.get("top_p", 1), _ZEROS):
         chat["top_p"] = _LEAST_TOP_P
     return Translation(
         chat,
@@ -183,7 +187,7 @@ def _translate(fields: Fields) -> Translation:
     )
 
 
-def _instructions(content: str | list[_Text]) -> list[Fields]:
+def _instructions(content: str | list[TextBlock]) -> list[Fields]:
     texts = [content] if isinstance(content, str) else [block.text for block in content]
     text = "".join([each.partition("\n")[2] if each.startswith(_ATTRIBUTION) else each for each in texts])
     return [{"role": "system", "content": text}] if text else []
@@ -194,19 +198,22 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
     role, content = message.role, message.content
     if isinstance(content, str):
         return _instructions(content) if role == "system" else [{"role": role, "content": content}]
-    texts, thoughts, calls, results = list[_Text](), list[str](), list[Fields](), list[Fields]()
+    texts, thoughts, calls, results = list[TextBlock](), list[str](), list[Fields](), list[Fields]()
     for place, block in enumerate(content):
+        field = f"messages[{number}].content[{place}]"
         match block:
-            case _Text():
+            case TextBlock():
                 texts += [block] * bool(block.text)
+            case DocumentBlock() | SearchResultBlock() if role == "user":
+                texts.append(TextBlock(text_of(block, field)))
             case _Thinking() | _RedactedThinking() if role == "assistant":
                 thoughts += [block.thinking] if isinstance(block, _Thinking) else []
             case _ToolUse() if role == "assistant":
                 calls.append(call_fields(block.id, block.name, json.dumps(block.input or {})))
             case _ToolResult() if role == "user":
-                results += _tool_messages(block)
+                results += _tool_messages(block, field)
             case _:
-                raise invalid(f"messages[{number}].content[{place}].type", f"does not suit the role `{role}`")
+                raise invalid(f"{field}.type", f"does not suit the role `{role}`")
     if role == "system":
         return _instructions(texts)
     said = {
@@ -217,9 +224,13 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
     return [*results, {"role": role} | without_nulls(said)] if texts or role == "assistant" else results
 
 
-def _tool_messages(result: _ToolResult) -> list[Fields]:
-    blocks = [_Text(result.content)] if isinstance(result.content, str) else result.content or []
-    text = "\n".join([each.text for each in blocks if isinstance(each, _Text)])
+def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
+    blocks = [TextBlock(result.content)] if isinstance(result.content, str) else result.content or []
+    text = "\n".join(
+        text_of(each, f"{field}.content[{place}]")
+        for place, each in enumerate(blocks)
+        if not isinstance(each, _ToolReference)
+    )
     if result.is_error or result.status == "failed":  # A chat has no field for it.
         text = f"Error: {text}"
     names = [each.tool_name for each in blocks if isinstance(each, _ToolReference)]
