@@ -86,6 +86,16 @@ def test_a_time_without_writes_is_listed_and_does_not_end_while_nobody_can_tell(
     ]
 
 
+def test_a_trouble_that_spreads_or_shrinks_has_not_ended():
+    builder, changes = SnapshotBuilder(LAPTOP), Changes()
+    some, everywhere = "The store takes no writes from us-east", "The store takes no writes"
+    troubles = [[], ["No writes through store-2"], [some], [everywhere], ["No writes through store-0"], []]
+    for at_s, now in enumerate(troubles):
+        answers = answers_of(LAPTOP, at_s)
+        changes.note(replace(builder.build(answers), storage_troubles=now), answers.nodes)
+    assert [each.became for each in changes.newest_first] == ["ended", *["changed"] * 3, "began"]
+
+
 def test_a_store_nodes_trouble_lasts_while_it_is_down():
     builder, changes = SnapshotBuilder(LAPTOP), Changes()
     for at_s, (unwritable, silent) in enumerate([((), ()), (["store-0"], ()), ((), ["store-0"]), ((), ())]):

@@ -22,6 +22,11 @@ class Change(Struct, frozen=True):
     became: str
 
 
+def _kind_of(trouble: str) -> str:
+    """Its first words say what is wrong, and the rest says where."""
+    return "no writes" if "no writes" in trouble.lower() else " ".join(trouble.split()[:3])
+
+
 class Changes:
     def __init__(self) -> None:
         self.newest_first: deque[Change] = deque(maxlen=_KEPT_CHANGES)
@@ -63,8 +68,14 @@ class Changes:
         troubles = troubles - self._first_troubles
         down = set(snapshot.down)  # A node's trouble is not over because the node has stopped answering.
         troubles |= {each for each in self._troubles if down.intersection(each.replace(",", " ").split())}
-        for became, some in ("ended", self._troubles - troubles), ("began", troubles - self._troubles):
-            self.newest_first.extendleft(Change(snapshot.at_s, trouble, became) for trouble in sorted(some))
+        # One that spreads or shrinks names other nodes, but has neither ended nor begun.
+        lasting = set(map(_kind_of, troubles)).intersection(map(_kind_of, self._troubles))
+        for trouble in sorted(self._troubles - troubles):
+            if _kind_of(trouble) not in lasting:
+                self.newest_first.appendleft(Change(snapshot.at_s, trouble, "ended"))
+        for trouble in sorted(troubles - self._troubles):
+            became = "changed" if _kind_of(trouble) in lasting else "began"
+            self.newest_first.appendleft(Change(snapshot.at_s, trouble, became))
         self._troubles = troubles
 
     def _states_in(self, snapshot: ClusterSnapshot, nodes: list[NodeEntry]) -> dict[str, str]:
