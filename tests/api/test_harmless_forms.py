@@ -178,3 +178,8 @@ def test_one_tools_id_is_not_anothers():
     tools = [{"function": {"name": "f", "parameters": each}} for each in ({"$id": "urn:other"}, OUTSIDE)]
     with pytest.raises(ApiError):
         read_options(BODY | {"tools": tools}, 1000, samples=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No engine can be told to forget one prefix.")
+def test_a_limit_on_cache_retention_is_not_dropped():
+    assert read_options({"prompt_cache_retention": "24h"}, 100) != read_options({}, 100)
