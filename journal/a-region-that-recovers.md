@@ -68,7 +68,7 @@ while the median was 99.1%. A drill's clients run on the machine that they load,
   A settler that passes `MAX_HELD` drops pages and reads them again, which could feed itself. That is a guess: we kept no logs. Run 3's regions settled 1,700 requests a second, and this run had 7,300. [It was traced later.](settling-from-afar.md)
 - **At twice the load, 1.9 GB of records waited at recorders.** The store's quota is 15.7 MB/s on each link, and a request takes about 1 KB. So that quota would probably not carry 22,000 a second.
 - **The preemption did not happen.** The emulated cloud asks all 1,440 pods at once which of them decode, and takes silence for no. It picked none. Run 3's preemption did work.
-  Many of the rolling restart's events had no effect either: 229 events in all, while that process had a full core. It works out each machine's pods from the whole list, every second.
+  Many of the rolling restart's events had no effect either: 229 events in all, while that process had a full core. It works out each machine's pods from the whole list, every second. [Both have been traced and mended](a-drill-that-proves-itself.md).
 - **The first start failed.** A link emulator started a relay for every 1,250 pairs of a scheduler and a pod, so about 100, and they took over 30 s. It now counts one cell's pods.
 - **Adding 10,000 tenants took about 100 s.** Each page of 250 is sent to every scheduler before the next.
 - **`resumes_first` made nearly all refusals of the scored time,** in a few bursts, on a fleet that was 72% idle. One resume that was held back refused its tenant's new requests at every scheduler. [That rule has been narrowed](giving-way-to-resumes.md).

@@ -64,7 +64,7 @@ def test_a_planted_event_without_effect_fails_its_phase_and_the_drill(tmp_path):
 def prove(cluster, *acts, load_s=60):
     async def prove_all():
         async with EventProver.open(cluster.path, time.time(), load_s) as prover:
-            return await asyncio.gather(*map(prover.prove, acts))
+            return await prover.prove_all(acts)
 
     return asyncio.run(prove_all())
 
@@ -92,6 +92,9 @@ def test_an_event_is_proved_only_by_what_it_did(start_cluster):
     )  # It is picked and signalled, and does not end.
     [frozen] = prove(cluster, DrainNodes(role="link", region="us-east"), load_s=2)
     assert not frozen.is_proved and "only 0 of 1 nodes came back" in frozen.seen
+    gate = {"role": "link", "region": "us-east"}
+    drained, killed = prove(cluster, DrainNodes(**gate), Kill(at_s=2, for_s=2, **gate))
+    assert killed.is_proved and not drained.is_proved
 
 
 def test_a_server_that_is_silent_is_not_taken_to_be_idle(start_cluster):

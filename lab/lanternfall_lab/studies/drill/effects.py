@@ -72,12 +72,18 @@ class EventProver:
         async with aclosing(AdminClient(read_manifest(manifest))) as client:
             yield cls(manifest, client, start_unix_s, load_s)
 
-    async def prove(self, act: Act) -> Effect:
+    async def prove_all(self, acts: Sequence[Act]) -> list[Effect]:
+        kills_s = [act.at_s for act in acts if isinstance(act, Kill | Wipe)]
+        # A restart after the load would show nothing, and a node that is new after a kill was not drained.
+        ends_s = [min([self._load_s, *(at_s for at_s in kills_s if at_s > act.at_s)]) for act in acts]
+        return await asyncio.gather(*map(self._prove, acts, ends_s))
+
+    async def _prove(self, act: Act, drained_by_s: float) -> Effect:
         """Waits until the event is due, makes it happen, and watches."""
         effect = Effect(msgspec.json.decode(msgspec.json.encode(act)), act.at_s)
         await self._until(act.at_s)
         try:
-            effect.seen, effect.is_proved = await self._watch(act, effect), True
+            effect.seen, effect.is_proved = await self._watch(act, drained_by_s, effect), True
         except _NoEffect as instead:
             effect.seen = str(instead)
         except Unreachable:
@@ -87,7 +93,7 @@ class EventProver:
             print(f"No effect: {effect.event}: {effect.seen}.", file=sys.stderr, flush=True)
         return effect
 
-    async def _watch(self, act: Act, effect: Effect) -> str:
+    async def _watch(self, act: Act, drained_by_s: float, effect: Effect) -> str:
         if isinstance(act, Cue):
             return await self._cue(act)
         if isinstance(act, MidTransfer):
@@ -114,11 +120,11 @@ class EventProver:
             case Kill() | Wipe():
                 until_s = self._now_s() + act.for_s + _LISTED_S
                 return await self._see_restarted(outcome.picked, until_s, effect)
-            case DrainNodes():  # A restart after the load has ended would show nothing.
+            case DrainNodes():
                 _require(
                     len(outcome.picked) >= (act.count or 0), f"it found only {len(outcome.picked)} nodes"
                 )
-                return await self._see_restarted(outcome.picked, self._load_s, effect)
+                return await self._see_restarted(outcome.picked, drained_by_s, effect)
         raise TypeError(f"{act} is not provable")
 
     async def _see_gone(self, picked: list[NodeEntry], notice_s: float, effect: Effect) -> str:

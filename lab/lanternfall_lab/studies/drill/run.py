@@ -141,7 +141,7 @@ class Drill:
         ]
         async with EventProver.open(self.cluster.path, borders_unix_s[0], phases[-1].until_s) as prover:
             watched.effects, watched.roles, _ = await asyncio.gather(
-                asyncio.gather(*map(prover.prove, acts)),
+                prover.prove_all(acts),
                 role_loads(self.cluster, borders_unix_s),
                 watched.usage.follow(borders_unix_s[-1]),
             )
