@@ -36,6 +36,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Placing requests
 
+- [keeping-content-in-its-geography](keeping-content-in-its-geography.md): data residency, its three checks, and what it promises.
 - [lanes-not-pods](lanes-not-pods.md): why prefill and decode are parted lane by lane, inside a pod.
 - [one-agent-over-an-engine](one-agent-over-an-engine.md): one pod for racks, stock servers and vLLM, and host memory as a second tier.
 - [servers-as-one-machine](servers-as-one-machine.md): how much of a rack's goodput ordinary servers can have, and where the rest goes.

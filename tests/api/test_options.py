@@ -98,7 +98,7 @@ async def test_a_truncated_prompt_of_ids_is_echoed_whole(site):
 @pytest.mark.parametrize(
     ("name", "narrow", "wide"),
     [
-        ("inference_geo", "eu", "global"),
+        ("inference_geo", "asia", "global"),
         ("data_residency", "eu", "global"),
         ("allowed_model_region", "eu", "global"),
         ("storage_routing", {"routing_key": "eu"}, {}),

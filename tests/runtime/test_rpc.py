@@ -15,8 +15,11 @@ from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.links import LinkAsk, Probe
+from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.protocol.residency import Residency
+from lanternfall.protocol.serving import Keep, KvChunk, Render
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import frame
@@ -26,6 +29,15 @@ from lanternfall_lab.emulation.link_emulator import Emulator
 
 FLEET = load_fleet("laptop")
 PORTS = FreePorts("127.0.0.1")
+
+
+class KindOfTheFuture(Message, tag="KindOfTheFuture"):
+    one: int
+    other: int
+
+
+class DrainOfTheFuture(Drain, tag="Drain"):
+    more: str = "a field of the future"
 
 
 class Listener(Node):
@@ -164,8 +176,8 @@ async def test_a_malformed_frame_drops_that_connection_only():
 async def test_a_kind_of_message_from_a_later_release_is_skipped():
     bob = await start(member("bob"))
     ann = await start(member("ann"), bob.io.me)
-    ann.io.send("bob", ("KindOfTheFuture", 1, 2))
-    ann.io.send("bob", (*msgspec.to_builtins(Drain(1, 0)), "a field of the future"))
+    ann.io.send("bob", KindOfTheFuture(1, 2))
+    ann.io.send("bob", DrainOfTheFuture(1, 0))
     await until(lambda: bob.heard)
     assert (bob.heard, bob.io.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
 
@@ -360,3 +372,25 @@ async def test_a_pod_of_a_huge_region_sends_in_pieces_and_a_broken_connection_ga
     pod.io.send("bob", Drain(1, 1))
     await until(lambda: bob.heard[-1] == ("pod", Drain(1, 1)))
     assert not bob.io.troubles
+
+
+@on_uvloop
+async def test_content_is_withheld_from_a_node_where_it_may_not_go():
+    near, far = await start(member("near")), await start(member("far", "eu-west"))
+    ann = await start(member("ann"), near.io.me)
+    ann.io.look_up = lambda name: None
+    only_here, only_there = [
+        Render(1, b"text", True, residency=Residency((r,))) for r in ("us-east", "eu-west")
+    ]
+    cache, last = Keep(b"", KvChunk(0, 0, b"cache", 0)), Drain(1, 1)
+    for rounds in (1, 2):  # In the first, they wait for a look-up of the far node.
+        for message in (only_here, only_there, cache, last):
+            ann.io.broadcast(["near", "far"], message)
+        ann.io.member_list.met(far.io.me)
+        ann.io.notify_members()
+        await until(
+            lambda count=rounds: all(node.heard.count(("ann", last)) == count for node in (near, far))
+        )
+    assert [message for _, message in near.heard] == [only_here, cache, last] * 2
+    assert [message for _, message in far.heard] == [only_there, last] * 2
+    assert ann.io.troubles["withheld_content"] == 6

@@ -1,6 +1,6 @@
 """A small simulated cluster for stories about the cores. Its clients check every token."""
 
-from itertools import pairwise, permutations
+from itertools import pairwise, permutations, zip_longest
 from random import Random
 
 from msgspec.structs import replace
@@ -38,13 +38,16 @@ class Rig(Stage):
         cell_pods=144,
         models=(),  # A count, or the models themselves.
         gbps=10,
+        geos=(),  # One for each region.
         **profile,
     ):
         names = [f"r{n}" for n in range(regions)]
         pods = {"prefill_pods": prefill, "decode_pods": decode, "schedulers": schedulers}
         fleet = Fleet(
             name="rig",
-            regions=tuple(Region(name=name, cloud="any", **pods) for name in names),
+            regions=tuple(
+                Region(name=name, cloud="any", geo=geo, **pods) for name, geo in zip_longest(names, geos)
+            ),
             links=tuple(
                 Link(source=a, target=b, reserved_gbps=gbps, rtt_ms=rtt_ms) for a, b in permutations(names, 2)
             ),

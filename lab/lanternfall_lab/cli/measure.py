@@ -158,7 +158,7 @@ def campaign(
             "those from 5000000 draw regions of several cells, and from 9000000 long conversations. "
             "With --api, those from 6000000 add overload, and from 8000000 call Messages and Responses.",
         ),
-    ] = 240_000_000,
+    ] = 300_000_000,
     policy: o.Policy = "lanternfall",
     # Gain: it finds what a forged message can break: five bugs in its first simulated runs. Why off: forgeries
     # spoil replies, so the promises go unchecked. Turn on: as a second run, after changing a message or its

@@ -10,9 +10,12 @@ process can still save its meters and answer its operator.
 
 import asyncio
 import hmac
+import os
 import resource
+import secrets
 import socket
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from time import monotonic
 
 from msgspec import Struct
@@ -50,6 +53,9 @@ class CallExchange:
         self._weights, self._secret = (1, cache_shrink), secret
         self._max_sockets = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * _USABLE_FILES
         self._refused_calls = 0
+        # Gain: an audit can search all that crossed. Why off: it writes prompts to disk. Turn on: only as
+        # `tools.audit.residency` does, with a folder. See journal/keeping-content-in-its-geography.md.
+        self._tap = os.environ.get("LANTERNFALL_LINK_TAP")
         self._sockets = Sockets()
         self._servers: list[asyncio.Server] = []
         self._dials: set[asyncio.Task[None]] = set()
@@ -112,6 +118,12 @@ class CallExchange:
         far = End(self._sockets)
         near.join(far, self._from[source], weight)
         far.join(near, self._back_to[source], weight=1)
+        if self._tap:
+            (target,), call = self._from.keys() - {source}, secrets.token_hex(8)
+            near.tap, far.tap = (
+                Path(self._tap, f"{source}.{target}.{call}"),
+                Path(self._tap, f"{target}.{source}.{call}"),
+            )
         dial = asyncio.create_task(self._dial(far, host, port))
         self._dials.add(dial)
         dial.add_done_callback(self._dials.discard)

@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 from time import monotonic
 from typing import Any, Protocol, cast
 
@@ -70,6 +71,7 @@ class End(asyncio.Protocol):
         """With `on_line`, the socket's first line says where it leads, and `on_line` joins or closes it."""
         self.outward: Direction | None = None
         self.weight = 1
+        self.tap: Path | None = None  # A file to which all that it reads is added.
         self.blocked = True  # Nothing can be written to this socket yet, or for now.
         self._sockets, self._on_line = sockets, on_line
         self._early: list[bytes] = []
@@ -113,6 +115,9 @@ class End(asyncio.Protocol):
             self._unread_since_s = self._sockets.looked_at_s
         if len(data) >= _PIECE_BYTES:
             self._behind_until_s = now_s + _CATCH_UP_S
+        if self.tap:
+            with self.tap.open("ab") as file:
+                file.write(data)
         outward.meter(len(data) * self.weight, self._unread_since_s, now_s)
         step = _BULK_PIECE_BYTES if bulk else _PIECE_BYTES
         for start in range(0, len(data), step):

@@ -15,13 +15,15 @@ import numpy as np
 from lanternfall.client.endpoints import MIN_DEADLINE_S, ClientTimeouts, last_try_s
 from lanternfall.native.events import digest_of
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.interfaces import ApiServerInterface
+from lanternfall.protocol.interfaces import ANY_OTHER, ApiServerInterface
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import Ending, EngineFailure, Refusal
 from lanternfall.protocol.request import Request, Resume
+from lanternfall.protocol.residency import Residency, residency_of
 from lanternfall.protocol.tokens import GOES_ON, TOKENS, PrefixHasher, Rows
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.fuzz.borders import Binding, Borders
 from lanternfall_lab.fuzz.hits import TrueHits
 from lanternfall_lab.fuzz.traffic import GENEROUS_DEADLINE_S, Ask
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
@@ -52,6 +54,12 @@ class StrictClient:
     connection: "tuple[StrictApiServer, Request] | None" = None
     connected_s: float = 0.0
     move_to: str = ""  # The last hint of its connection. It follows that only once it has to move.
+    residency: Residency | None = None
+    none_inside_ran_s: float = float("-inf")  # When there was last no scheduler running that it may call.
+
+    def may_call(self, api_server: "StrictApiServer") -> bool:
+        """Any other would answer 421."""
+        return not self.residency or self.residency.allows(api_server.host.me.region, is_caller=True)
 
     @property
     def deadline_s(self) -> float:
@@ -67,6 +75,8 @@ class StrictClients:
         self.calm_from_s = float("inf")  # No fault begins or ends after this.
         self.tpot_s = cluster.config.fleet.objectives.tpot_s  # The slowest that has been in force.
         self._rng, self._hasher = rng, PrefixHasher(cluster.config.secret)
+        self._fleet = cluster.config.fleet
+        self.borders = Borders(self._fleet, cluster.hosts, lambda: self.clock.now_s)
         self._api_servers: list[StrictApiServer] = []
         self._none_ran_s = float("-inf")  # When there was last no scheduler running anywhere.
         self._watch()
@@ -91,6 +101,10 @@ class StrictClients:
     def send(self, ask: Ask) -> StrictClient:
         self.seen["requests"] += 1
         client = StrictClient(f"request-{self.seen['requests']}", ask, self.clock.now_s)
+        if ask.geos or ask.inference_geo:
+            self.seen["bound requests"] += 1
+            self.borders.by_request[client.id] = Binding(client.id, ask.geos, ask.inference_geo)
+            client.residency = residency_of(self._fleet, ask.geos, ask.inference_geo)
         self.open[client] = None
         self.clock.call_at(client.deadline_s, self._on_deadline, client)
         if ask.cancels_after_s is not None:
@@ -128,7 +142,7 @@ class StrictClients:
         api_servers = [
             api_server
             for api_server in self._api_servers
-            if api_server.answers or (is_new and api_server.has_just_frozen)
+            if client.may_call(api_server) and (api_server.answers or (is_new and api_server.has_just_frozen))
         ]
         if client.accepted:
             api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
@@ -142,7 +156,9 @@ class StrictClients:
         ):
             return
         api_server, ask = self._rng.choice(api_servers), client.ask
-        root, prompt, resume = self._hasher.root("campaign", model_salt=ask.salt), ask.prompt.tobytes(), None
+        root = self._hasher.root("campaign", model_salt=ask.salt, residency=client.residency)
+        prompt, resume = ask.prompt.tobytes(), None
+        self.borders.callers.add((client.id, api_server.host.me.name))
         if client.accepted:
             self.seen["resumes"] += 1
             have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
@@ -167,6 +183,7 @@ class StrictClients:
             model=ask.model.name if ask.model else "",
             resume=resume,
             client=client,
+            residency=client.residency,
         )
         client.connection, client.connected_s = (api_server, request), self.clock.now_s
         client.is_first_prefill = True
@@ -182,9 +199,8 @@ class StrictClients:
     def _on_deadline(self, client: StrictClient) -> None:
         if client.outcome:
             return
-        could_move = (
-            client.ask.deadline_s >= MIN_DEADLINE_S and self._none_ran_s < self.clock.now_s - 2 * _WATCH_S
-        )
+        none_ran_s = max(self._none_ran_s, client.none_inside_ran_s)
+        could_move = client.ask.deadline_s >= MIN_DEADLINE_S and none_ran_s < self.clock.now_s - 2 * _WATCH_S
         if (client.accepted and could_move) or (client.connection and _could_end(*client.connection)):
             self.breach("lost", client, "has heard no ending by its deadline")
         self.finish(client, "unheard")
@@ -197,6 +213,11 @@ class StrictClients:
                 api_server.heard_s = self.clock.now_s
         if not any(api_server.answers for api_server in self._api_servers):
             self._none_ran_s = self.clock.now_s
+        for client in self.open:
+            if client.ask.geos and not any(
+                each.answers and client.may_call(each) for each in self._api_servers
+            ):
+                client.none_inside_ran_s = self.clock.now_s
         for client in [client for client in self.open if self._must_move(client)]:
             self.reconnect(client)
 
@@ -278,6 +299,8 @@ class StrictApiServer(ApiServerInterface):
     def hint(self, request: Request, move_to: str) -> None:
         if (client := self._listener(request)) and request.resume:
             client.move_to = move_to
+        if client and client.residency and move_to != ANY_OTHER and not client.residency.allows(move_to):
+            self._clients.breach("escaped", client, f"was told to move to {move_to}")
 
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):

@@ -5,7 +5,7 @@ import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from random import Random
 
@@ -22,6 +22,7 @@ from lanternfall_lab.fuzz.fault_schedule import (
     WideFaultSchedule,
 )
 from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
+from lanternfall_lab.fuzz.geos import draw_geos_fleet, draw_geos_traffic, has_geos
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.models import (
@@ -87,6 +88,12 @@ def _scope_of(seed: int) -> _Scope:
 def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> SeedReport:
     """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
     scope = _scope_of(seed)
+    if has_geos(seed):
+        scope = replace(
+            scope,
+            fleet=partial(draw_geos_fleet, scope.fleet),
+            traffic=partial(draw_geos_traffic, scope.traffic),
+        )
     fleet = scope.fleet(Random(f"fleet {seed}"))
     stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
     report = SeedReport(seed)
@@ -104,9 +111,12 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
                 stage.run_for(MAX_LATE_S)
             else:
                 report.breaches += _settle(stage, fault_schedule)
+                report.breaches += stage.clients.borders.breaches
     except Exception:
         report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
-    report.seen = stage.clients.seen + stage.sent + Counter(faults=len(report.faults))
+    report.seen = (
+        stage.clients.seen + stage.clients.borders.seen + stage.sent + Counter(faults=len(report.faults))
+    )
     for scheduler in stage.schedulers():
         report.seen["failovers"] += scheduler.counters.failovers
     return report

@@ -56,6 +56,8 @@ class Stage:
 
     def send(self, sender: Host, to: str, message: Message) -> None:
         self.sent[type(message).__name__] += 1
+        if self.clients.borders.by_request:
+            self.clients.borders.judge(sender, to, message)
         self._carry(sender, to, off_the_wire(message))
 
     def run_for(self, seconds: float) -> None:

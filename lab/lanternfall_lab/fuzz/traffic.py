@@ -38,6 +38,8 @@ class Ask:
     )
     scheduler: str = ""  # If set, the only one that it is sent to until it is accepted.
     model: ModelSpec | None = None  # By default, the fleet's first.
+    geos: tuple[str, ...] | None = None  # Its tenant's.
+    inference_geo: str = ""
     reply: list[int] = field(init=False)
     finish_reason: str = field(init=False)
 

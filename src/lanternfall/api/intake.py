@@ -12,7 +12,7 @@ from hashlib import blake2s, sha256
 import msgspec
 
 from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
-from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.errors import ApiError, invalid, unsupported
 from lanternfall.api.http.headers import client_request_id, deadline_ms_of, may_defer, tries_before
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
@@ -39,6 +39,7 @@ from lanternfall.api.prompt.building import (
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.window import limit_too_large, overflow, prompt_too_long
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.protocol.identity import ServedModel
@@ -51,6 +52,7 @@ from lanternfall.protocol.request import (
     deadline_margin_s,
     default_deadline_ms,
 )
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, PrefixHasher
@@ -140,7 +142,9 @@ class Preprocessor:
         id_signer: IdSigner,
         wall_s: Callable[[], float] = time.time,
         scheduler: str = "",
+        geographies: Geographies | None = None,
     ) -> None:
+        self._geographies = geographies
         self._models = models
         self._id_signer = id_signer
         self._wall_s = wall_s
@@ -160,6 +164,7 @@ class Preprocessor:
         It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
         """
         options, model, _, habits = self._read(http, account, dialect, model)
+        residency = self._residency_of(account, options, model)
         if dialect:
             refuse_other_routes_fields(options, dialect.is_chat)
         if (dialect and dialect.is_chat) or options.messages is not None:
@@ -180,7 +185,9 @@ class Preprocessor:
             tokens = model.tokenizer.encoder.encode(body.decode())
             if len(tokens) > most_tokens * TOKEN_BYTES:
                 raise prompt_too_long(field, None, window_tokens)
-        return model, Render(0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits)
+        return model, Render(
+            0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits, residency=residency
+        )
 
     def _read(
         self,
@@ -213,6 +220,16 @@ class Preprocessor:
                 raise invalid("max_tokens", "must be at least 1 in a stream")
             options.max_tokens = 0
         return options, model, echo, habits if may_join or wants_least_effort else None
+
+    def _residency_of(
+        self, account: Account | None, options: RequestOptions, model: ApiModel
+    ) -> Residency | None:
+        tenant = account.tenant if account else None
+        if not (options.inference_geo or model.spec.regions or (tenant and tenant.geos)):
+            return None
+        if not self._geographies:
+            raise unsupported("inference_geo", "only a scheduler keeps a request to a geography")
+        return self._geographies.residency_for(tenant, options.inference_geo or "", model.spec)
 
     def _most_to_tokenize(self, model: ApiModel) -> int:
         """Well beyond the window, so that `/tokenize` can tell a caller how much to cut."""
@@ -251,7 +268,11 @@ class Preprocessor:
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
-        root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
+        is_bound = options.inference_geo or model.spec.regions or account.tenant.geos
+        residency = self._residency_of(account, options, model) if is_bound else None
+        root = self._hasher.root(
+            account.cache_domain, options.cache_salt, model.adapter, model.spec.salt, residency
+        )
         tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
         refuse_other_routes_fields(options, chat)
         if options.echo:
@@ -323,6 +344,7 @@ class Preprocessor:
             continues_on_loss=options.given.get(ON_ENGINE_LOSS, account.tenant.on_engine_loss) == "continue",
             has_default_deadline=has_default_deadline,
             may_defer=may_defer(http),
+            residency=residency,
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         options.return_token_ids &= not terms.hides_reasoning
@@ -394,6 +416,8 @@ class Preprocessor:
             sha256(tokens).digest(),
             (max_tokens, ignore_eos, options.sim_output_tokens, options.stops),
             sampling,
+            # So no resume can drop it, and a release that would ignore it refuses the event id.
+            *([options.inference_geo] if options.inference_geo else ()),
         )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         # After the fingerprint, since a resume's scheduler may have heard less of the engines.
@@ -457,6 +481,7 @@ class Preprocessor:
     ) -> bytes:
         """Returns the answer to `/tokenize`, or to that dialect's route for counting tokens."""
         options, model, *_ = self._read(http, account, dialect, model)
+        self._residency_of(account, options, model)
         chat = options.messages is not None
         packed = rendered.tokens if rendered else tokenize(model, options, chat, self._wall_s())
         tokens = memoryview(truncated(packed, options, self._models.window_tokens(model))).cast("I")

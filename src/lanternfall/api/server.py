@@ -54,6 +54,7 @@ from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.resume.unread import UnreadResumes, last_event
 from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
+from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.usage import read_query, usage_body
@@ -61,6 +62,7 @@ from lanternfall.config.catalog import catalog_of
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.interfaces import ANY_OTHER
+from lanternfall.protocol.residency import residency_of
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
 from lanternfall.runtime.tls import key_for, listen
@@ -123,8 +125,9 @@ class ApiServer:
         self._records = records
         self._cors_origins = frozenset(fleet.cors_origins)
         self._clock = records.clock
+        self._geographies = Geographies(scheduler)
         self._preprocessor = Preprocessor(
-            config, self._models, self._id_signer, self._clock.now_s, scheduler.io.me.name
+            config, self._models, self._id_signer, self._clock.now_s, scheduler.io.me.name, self._geographies
         )
         self._tracer = Tracer(scheduler.io.me, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
@@ -147,6 +150,7 @@ class ApiServer:
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
+        self._region_header += self._geographies.own_header
         self.listener.on_queued = self._heartbeats.watch
         self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
         self._serves_until_s = self._drain_until_s = inf
@@ -155,7 +159,7 @@ class ApiServer:
         self._task_pool = TaskPool()
         outcome_route = outcomes.OutcomeRoute(services, self._task_pool, self.streams.running)
         self._rendering = (
-            EngineRendering(scheduler, self._preprocessor, self._task_pool)
+            EngineRendering(scheduler, self._preprocessor, self._task_pool, self._geographies)
             if any(model.abilities.renders_chats for model in fleet.model_named.values())
             else None
         )
@@ -215,6 +219,10 @@ class ApiServer:
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
             if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
                 stream.refuse(replace(BAD_KEY))
+            elif error := self._geographies.change_since(
+                stream.parsed.account.tenant, stream.parsed.request.residency
+            ):
+                stream.refuse(error)
         self.streams.limits.review()
 
     async def wait_until_connected(self) -> None:
@@ -357,6 +365,8 @@ class ApiServer:
         http.style = route.style if route else PLAIN_STYLE
         if headers := headers_to_return(http, origins):
             http.style = ResponseStyle(http.style.errors, headers)
+        if geos := account and account.tenant.geos:
+            http.style = ResponseStyle(http.style.errors, headers + self._geographies.headers_for(geos))
         if route is None:
             return Routed(quota, _NOT_STORED if path.startswith(RESPONSES.path) else _NOT_FOUND)
         if origins and is_preflight(http):
@@ -374,6 +384,8 @@ class ApiServer:
             case Access.PROBE if quota is self.quotas.unauthenticated:
                 quota = self.quotas.probes
         has_body = route.method == b"POST"
+        if account and geos and has_body and (misdirection := self._geographies.misdirection(account.tenant)):
+            return Routed(quota, misdirection)
         if account and has_body and (event_id := http.headers.get(b"last-event-id")):
             try:
                 self._id_signer.check_owner(account.name, event_id)
@@ -417,6 +429,8 @@ class ApiServer:
         account.totals.refused += 1
         self._scheduler.count_refusal()
         region = error.is_local and self._scheduler.region_with_room()
+        if region and (residency := residency_of(self._scheduler.config.fleet, account.tenant.geos)):
+            region = region if residency.allows(region) else ""
         return replace(error, move_to=region) if region else error
 
     def _serve(
@@ -434,14 +448,21 @@ class ApiServer:
             return self._is_port_closed
         return http.target != b"/metrics" and http.arrived_s > self._serves_until_s
 
-    def _check_key_again(self, account: Account | None, http: HttpRequest) -> None:
-        """A client decides how long its request waits after its headers, and the key may be revoked meanwhile."""
-        is_stale = account and http.keyring_changes != self._keyring.changes
-        if is_stale and self._keyring.find(http.headers[b"authorization"]) is not account:
+    def _check_key_again(self, account: Account | None, http: HttpRequest, *parsed: ParsedRequest) -> None:
+        """A client decides how long its request waits after its headers. Its tenant may change meanwhile."""
+        if not account or http.keyring_changes == self._keyring.changes:
+            return
+        if self._keyring.find(http.headers[b"authorization"]) is not account:
             raise replace(BAD_KEY)
+        error = self._geographies.misdirection(account.tenant) if http.method == b"POST" else None
+        for each in parsed:
+            error = error or self._geographies.change_since(account.tenant, each.request.residency)
+        if error:
+            raise error
 
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
-        self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
+        # It may have waited for a thread, or for an engine.
+        self._check_key_again(parsed.account, http, parsed)
         if parsed.resume_token:  # Its model may have been removed before this process started.
             self._metrics.add_models([parsed.request.model])
         self.streams.begin(connection, parsed)
@@ -492,7 +513,7 @@ class ApiServer:
         if len(requests) == 1:
             self._begin(connection, http, requests[0])
         else:
-            self._check_key_again(requests[0].account, http)
+            self._check_key_again(requests[0].account, http, *requests)
             self.streams.limits.check_tokens(connection, *requests)
             Batch(connection, requests).start(self.streams.begin)
 

@@ -183,7 +183,7 @@ def _settings_of(row: "Listed") -> str:
         if isinstance(value, dict):
             pairs += [f"{key}.{inner}={each}" for inner, each in value.items() if each is not None]
         elif key not in ("name", "key_sha256", "has_cluster_key", "generation"):
-            pairs.append(f"{key}={value}")
+            pairs.append(f"{key}={','.join(value) if isinstance(value, tuple | list) else value}")
     return " ".join(pairs)
 
 

@@ -52,6 +52,7 @@ from lanternfall.client.events import (
     sdk_error,
     text_of,
 )
+from lanternfall.client.geos import KEY_HEADERS
 from lanternfall.client.probes import note_answer, root_of
 from lanternfall.client.requests import (
     MAX_BODY_BYTES,
@@ -105,7 +106,9 @@ class Journey:
         options = options_of(request)
         self.streamed = is_streamed(options)
         self._may_be_deferred = may_be_deferred(request, options)
-        self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
+        self._key = tuple(map(request.headers.get, KEY_HEADERS))
+        self._geos, self._was_misdirected = client.bindings.of(self._key, endpoints), False
+        self.endpoint = endpoints.choose(self._geos)  # If there is none, the transport must probe for one.
         self._is_batch = is_several_prompts(options.get("prompt"))
         if self._is_batch and not (self.streamed or "x-deadline-ms" in request.headers):
             self._allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
@@ -261,7 +264,7 @@ class Journey:
 
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
         until_s = min(self.last_try_s, self._patient_until_s)
-        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint)
+        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint, self._geos)
 
     def follow_hint(self, found: Endpoint | None) -> bool:
         """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
@@ -416,6 +419,8 @@ class Journey:
         status, move_to = response.status_code, response.headers.get("x-move-to")
         if self.endpoint:
             note_answer(self.endpoint, monotonic() - self._sent_s)
+            if self._must_go_inside(self.endpoint, response):
+                return False
         self._call.unanswered += status >= 500 and not is_from_scheduler(response)
         if move_to and self.endpoint and self._can_move:
             if status == 200:
@@ -448,6 +453,14 @@ class Journey:
         if status == 200 and (self.streamed or self.begun or has_events):
             self._begin(response.headers)
         return True
+
+    def _must_go_inside(self, endpoint: Endpoint, response: httpx2.Response) -> bool:
+        bindings, headers = self._client.bindings, response.headers
+        geos, own_geo = headers.get("x-geos", ""), headers.get("x-lanternfall-geo", "")
+        is_outside = bindings.note(self._key, endpoint, response.status_code, geos, own_geo)
+        self._geos = bindings.of(self._key, self._endpoints)
+        self._was_misdirected = is_outside and self._geos is not None
+        return self._was_misdirected
 
     def _begin(self, headers: httpx2.Headers) -> None:
         if not self.begun:
@@ -503,6 +516,12 @@ class Journey:
         """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
         if self.is_closed:
             return 0.0
+        if self._was_misdirected:  # That scheduler has not failed, and other keys may go on using it.
+            self._was_misdirected, self.endpoint = False, None
+            return 0.0
+        if self._geos and not (self.endpoint or self._client.bindings.of(self._key, self._endpoints)):
+            self._geos = None  # The search has shown that none is inside.
+            return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
         self._silences += self.fell_silent
         silent_s = self.silence_s if self.fell_silent else 0.0
@@ -515,7 +534,7 @@ class Journey:
             self._failing_since_s = self._client.quiet_s
         failing_s = self._client.quiet_s - self._failing_since_s
         is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
-        hope = None if self.endpoint else self._endpoints.last_hope()
+        hope = None if self.endpoint else self._endpoints.last_hope(self._geos)
         gets_another_round = hope or is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count

@@ -32,6 +32,7 @@ DEFAULT_DEADLINE_S = 600.0
 MIN_DEADLINE_S = 2.0  # From here up, a frozen scheduler cannot keep a client from hearing its ending.
 PROBE_TIMEOUT_S = 1.0
 ANY_OTHER = "*"
+Geos = frozenset[str] | None  # Those that a key is bound to, if it is known to be.
 ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"  # As the `Connection` header.
 MAX_REDIRECTS = 2  # Of a new request. Only its first try asks to be redirected rather than kept waiting.
 MAX_RESUMES_IN_FLIGHT = 64  # To each scheduler, from when one is sent until its status line.
@@ -147,6 +148,14 @@ class Endpoint:
     probed_s: float = float("-inf")  # When it last answered a probe, whatever it said.
     mute_s: float = float("-inf")  # When its last probe timed out, if that is how that ended.
     probe_timeout_s: float = PROBE_TIMEOUT_S
+    geo: str = ""  # Empty until it is known.
+
+    def may_be_in(self, geos: Geos) -> bool:
+        return not (geos and self.geo) or self.geo in geos
+
+    def takes(self, geos: Geos) -> bool:
+        """Whether it may be sent content with no probe first. Behind some proxies, no probe shows its geo."""
+        return not geos or (self.geo in geos if self.geo else self.probed_s > float("-inf"))
 
     @property
     def alive_s(self) -> float:
@@ -223,14 +232,16 @@ class Endpoints:
             )
         return cls(tiers, rng)
 
-    def choose(self) -> Endpoint | None:
+    def choose(self, geos: Geos = None) -> Endpoint | None:
         """For a new request. If all are ejected there is none, and the client must probe.
 
         What is left of a tier is given only so much more than its usual share, and the rest spills to the next.
         Otherwise each ejection would overload the survivors, and so cause another.
         """
         nearest = None
-        for tier in self.tiers:
+        for tier in (
+            [[each for each in tier if each.takes(geos)] for tier in self.tiers] if geos else self.tiers
+        ):
             healthy = [endpoint for endpoint in tier if not endpoint.ejected]
             if _is_mostly_out(tier, len(healthy)):
                 healthy = [endpoint for endpoint in tier if not endpoint.ejected or endpoint.is_only_slow]
@@ -242,9 +253,11 @@ class Endpoints:
                 nearest = nearest or chosen
         return nearest
 
-    def last_hope(self) -> Endpoint | None:
+    def last_hope(self, geos: Geos = None) -> Endpoint | None:
         """For when no probe was answered. One that timed out may only have been slow, so the request goes there."""
-        mute = [endpoint for endpoint in self.all if endpoint.mute_s > endpoint.probed_s]
+        mute = [
+            endpoint for endpoint in self.all if endpoint.mute_s > endpoint.probed_s and endpoint.takes(geos)
+        ]
         return self._rng.choice(mute) if mute else None
 
     def is_outdone(self, endpoint: Endpoint, since_s: float, probe: Callable[[Endpoint], object]) -> bool:
@@ -333,17 +346,20 @@ class Search(Generic[ProbeT]):
         probe: Callable[[Endpoint], ProbeT],
         deadline_s: float,
         hint: Hint | None = None,
+        geos: Geos = None,
     ) -> None:
-        """With a hint, only a scheduler that suits it will do."""
+        """With a hint, only a scheduler that suits it will do, and with `geos` only one inside them."""
         self.pending: dict[ProbeT, Endpoint] = {}
-        self._wanted = hint.wants if hint else lambda _: True
+        self._wanted: Callable[[Endpoint], bool] = lambda each: (
+            each.may_be_in(geos) and (not hint or hint.wants(each))
+        )
         self._waves = list(endpoints.waves(self._wanted))
         self.found = endpoints.all[0] if len(endpoints.all) == 1 and not hint else None
         if (
             hint and hint.is_refusal
         ):  # There is no stream to lose, and a probe would make the first token late.
             known = (each for each in chain(*self._waves) if hint.move_to in (ANY_OTHER, each.region))
-            self.found = next(known, None)
+            self.found = next((each for each in known if each.takes(geos)), None)
         self._timeouts, self._probe, self._deadline_s = timeouts, probe, deadline_s
         self._until_s = min(deadline_s, hint.given_s + _HINT_SEARCH_S) if hint else deadline_s
         self._next_wave_s = float("-inf")

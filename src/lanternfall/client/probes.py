@@ -29,6 +29,7 @@ def note_probe(endpoint: Endpoint, response: httpx2.Response, sent_s: float) -> 
     endpoint.probe_timeout_s = max(min(2 * (monotonic() - sent_s), endpoint.probe_timeout_s), PROBE_TIMEOUT_S)
     endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
     hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
+    endpoint.geo = response.headers.get("x-lanternfall-geo", endpoint.geo)
     answered = is_running(response.status_code, hint)
     return endpoint.note_probe(
         monotonic(), answered=answered, hint=hint, region=region, can_serve=response.status_code < 500

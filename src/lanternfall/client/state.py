@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 
 import httpx2
 
+from lanternfall.client.geos import Bindings
 from lanternfall.client.silence import FreshStarts, Pulse
 
 _FIRST_SDK_BACKOFF_S, MAX_SDK_BACKOFF_S = 0.5, 8.0
@@ -56,6 +57,7 @@ class ClientState:
 
     is_closed: bool = False
     pulses: WeakValueDictionary[str, Pulse] = field(default_factory=WeakValueDictionary)  # By scheduler.
+    bindings: Bindings = field(default_factory=Bindings)
     _due_s: deque[float] = field(default_factory=deque)
     _busy_s: float = 0.0
     _acked_s: float = -math.inf

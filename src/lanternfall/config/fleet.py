@@ -5,6 +5,7 @@ to ask another for them, so they still hold while the store or a link gate is aw
 """
 
 import math
+from collections import Counter
 from functools import cached_property
 from typing import Annotated
 
@@ -32,6 +33,7 @@ from lanternfall.config.objectives import (
 )
 from lanternfall.config.tenants import Tenant
 
+ANY_GEO = "global"  # As a request's `inference_geo`, it narrows nothing.
 BYTES_PER_S_PER_GBPS = 125_000_000
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
@@ -68,6 +70,7 @@ class Region(Struct, frozen=True, kw_only=True):
     # Why off: the engines need a KV connector. Turn on: if they have one, and the region has prefill pods.
     # See journal/the-race-on-vllm.md.
     engines_hand_off: bool = False
+    geo: Name | None = None  # Its geography. With none, it gets no content that is bound to one.
 
     @property
     def pods(self) -> int:
@@ -242,6 +245,12 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
         for prefills in (False, True):
             names = [name for is_prefill, name in pods if is_prefill == prefills]
             dealt.update(zip(names, first_deal(models, len(names), len(self.regions)), strict=True))
+        for region in self.regions:
+            names = [f"{region.name}-pod-{n}" for n in range(region.pods)]
+            for name in [name for name in names if not dealt[name].may_run_in(region.name)]:
+                counts = Counter([model.name for model in dealt.values()])
+                allowed = [model for model in models if model.may_run_in(region.name)]
+                dealt[name] = min(allowed, key=lambda model: counts[model.name] / model.share)
         return dealt
 
     def for_model(self, model: ModelSpec) -> "Fleet":
@@ -263,6 +272,10 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def region_named(self) -> dict[str, Region]:
         return {region.name: region for region in self.regions}
+
+    @cached_property
+    def geos(self) -> list[str]:
+        return sorted({region.geo for region in self.regions if region.geo})
 
     @cached_property
     def link_between(self) -> dict[tuple[str, str], Link]:

@@ -20,7 +20,7 @@ from lanternfall.config.catalog import regions_profiles
 from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
-from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
+from lanternfall.config.fleet import ANY_GEO, BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
 from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.config.quotas import LinkQuotas
@@ -144,6 +144,10 @@ def problems(fleet: Fleet) -> Iterator[str]:
         for key in ("prefill_profile", "decode_profile"):
             if getattr(region, key) not in fleet.profiles:
                 yield f"`regions[{index}].{key}` names no profile: {getattr(region, key)}"
+        if region.geo in (ANY_GEO, "none", "null"):
+            yield f"`regions[{index}].geo` cannot be {region.geo}, which means no geo; leave it out"
+        if region.quota_pods and not any(model.may_run_in(region.name) for model in fleet.served_models):
+            yield f"`regions[{index}]` has pods, but is in no model's `regions`"
         if region.quota_pods < max(region.pods, region.min_prefill_pods + region.min_decode_pods):
             yield f"`regions[{index}].max_pods` is below the region's starting or minimum size"
     pairs = list(permutations(fleet.region_named, 2))
@@ -175,6 +179,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
 def _model_problems(fleet: Fleet) -> Iterator[str]:
     models = fleet.served_models
     for index, model in enumerate(models):
+        for name in sorted(set(model.regions) - fleet.region_named.keys()):
+            yield f"`models[{index}].regions` names {name}, which is not in `regions`"
         if {"", model.name} & set(model.adapters):
             yield "each of `adapters` needs a name, which is not the `model`'s"
         if not (profile := fleet.profiles.get(model.profile_name)):
@@ -210,6 +216,11 @@ def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
 
 def tenant_problems(tenant: Tenant, fleet: Fleet, prefix: str) -> Iterator[str]:
     """What is wrong with one tenant in that fleet. `prefix` goes before the names of its keys."""
+    for geo in tenant.geos or ():
+        if not any(region.geo == geo for region in fleet.regions):
+            yield f"`{prefix}geos` names {geo}, which is no region's `geo`"
+    if tenant.geos and not any(each.geo in tenant.geos and each.schedulers for each in fleet.regions):
+        yield f"`{prefix}geos` needs a region with `schedulers`, since no other may read its requests"
     if tenant.objectives.ttft_base_ms:
         yield from _unmeetable_ttft(tenant.objectives.over(fleet.objectives), prefix)
     for model, tokens in (tenant.model_tokens_per_min or {}).items():

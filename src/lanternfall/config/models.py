@@ -13,7 +13,7 @@ from lanternfall.config.cost_model import (
     Positive,
     Profile,
 )
-from lanternfall.config.fields import Sha256, Size
+from lanternfall.config.fields import Name, Sha256, Size
 from lanternfall.config.objectives import Objectives
 
 DEFAULT_MODEL = "lanternfall"
@@ -50,6 +50,10 @@ class Model(Struct, frozen=True, kw_only=True):
     # traffic. Turn on: for a rare model that must answer at once, or before an alias moves to it. See
     # journal/switches-that-are-off.md.
     min_pods: Size = 0  # The fewest pods that the controller leaves it, even with no traffic.
+    regions: tuple[Name, ...] = ()  # The only ones in which it runs. By default, all.
+
+    def may_run_in(self, region: str) -> bool:
+        return not self.regions or region in self.regions
 
     @property
     def declaration(self) -> tuple[str, ...]:

@@ -21,6 +21,9 @@ from lanternfall.config.tenants import Tenant
 LIVE_KEYS = ("tenants", "objectives", "models", "aliases")
 OF_ANOTHER_MODEL = "they are for another model, tokenizer or chat template"  # A node's refusal of settings.
 _MEANING = "its revision, base model, window or KV cache, or the content of `tokenizer` or `chat_template`"
+# It begins the `startup_digest` of each release that honours geographies. A new field of a member would not do,
+# since an older scheduler drops it from the members that it passes on.
+KNOWS_GEOS = "g"
 _FIXED_KEYS = ("stores", "cache_shrink")
 
 
@@ -77,7 +80,7 @@ def digest(fleet: Fleet | dict[str, object]) -> str:
 
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
-    return digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
+    return KNOWS_GEOS + digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
@@ -131,5 +134,8 @@ def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
         yield f"the model {name} ({_MEANING})"
     for name in resized_models(old, new):
         yield f"`memory_bytes` and `host_memory_bytes` of the model {name}"
+    for region in new.regions:
+        if (before := old.region_named.get(region.name)) and before.geo not in (None, region.geo):
+            yield f"the `geo` of {region.name}"
     if old.has_real_engines != new.has_real_engines:
         yield "whether its engines are real"

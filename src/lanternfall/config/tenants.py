@@ -49,6 +49,8 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     # See journal/continuing-a-reply.md.
     on_engine_loss: OnEngineLoss | None = None  # For requests that do not say. By default `repeat`.
     objectives: TenantObjectives = TenantObjectives()
+    # The geographies that its content never leaves. By default it is not bound.
+    geos: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=32)] | None = None
     generation: Count = 1  # Which holder of its name it is. A publication sets this, and no file does.
 
     @property

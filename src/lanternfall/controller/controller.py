@@ -151,7 +151,7 @@ class Leader:
         self._decided_s = now_s
         self._lost_pods = 0
         dealer = self._dealer(now_s)
-        observation = replace(observation, fewest_decode_pods=dealer.fewest_pods())
+        observation = replace(observation, fewest_decode_pods=dealer.fewest_pods(), bound=dealer.bound_work())
         plan, memory = self._sizer.decide(observation, state.sizer_memory)
         self._may_deal = plan.pools is None and _chooses_models(fleet)
         regions = [region for region in fleet.regions if region.name not in listing.unseen]

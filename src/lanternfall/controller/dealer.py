@@ -15,6 +15,7 @@ import numpy as np
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import Vector
 from lanternfall.controller.inventory import Group, Inventory, Rented
+from lanternfall.controller.policy import BoundWork
 from lanternfall.controller.sharing import Objective, Table, Weights, share_out
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import PodRole
@@ -70,6 +71,11 @@ class Dealer:
             fewest[row] = max(spec.min_pods, is_wanted, _PERHAPS_WANTED * is_unsure[row])
         followers = self._settled("prefill").sum(axis=0) / movable.sum(axis=0).clip(min=1)
         demand = self._demand(0.0)
+        offered_per_s = {name: telemetry.popularity.of(name).rates_per_s[1] for name in fleet.model_named}
+        barred = np.zeros_like(movable)
+        barred[: self._listed] = [
+            [not spec.may_run_in(r) for r in self._regions] for spec in fleet.model_named.values()
+        ]
         self._later = Table(
             demand_pods=demand,
             rise_pods=(self._demand(_LATER_S) - demand).sum(axis=1),
@@ -82,6 +88,8 @@ class Dealer:
             pod_capacity=(1 + followers) * telemetry.popularity.pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
             lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
+            bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions),
+            barred=barred if barred.any() else None,
         )
 
     def changes(self) -> list[Change]:
@@ -120,6 +128,18 @@ class Dealer:
         demand = later.demand_pods.sum(axis=1) / later.pod_capacity.mean()
         pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
         return int(pods[later.fewest >= 1].sum()) if self._listed > 1 else 0
+
+    def bound_work(self) -> tuple[BoundWork, ...]:
+        """Returns what all models need between them, in each set of regions that some request is bound to."""
+        demand, bounds, works = self._later.demand_pods.sum(axis=1), self._later.bounds, []
+        for inside in dict.fromkeys([tuple(bound.inside.tolist()) for bound in bounds]):
+            within = sorted(
+                [each for each in bounds if (each.inside <= inside).all()], key=lambda each: each.share
+            )
+            shares = {each.row: each.share for each in within}  # A model's largest.
+            pods = sum([demand[row] * share for row, share in shares.items()])
+            works.append(BoundWork(list(inside), float(pods / max(demand.sum(), 1e-9)), len(shares)))
+        return tuple(works)
 
     def spare_pods(self) -> dict[str, int]:
         """Returns how many of each model's serving decode pods may go. One that has yet to serve replaces none."""

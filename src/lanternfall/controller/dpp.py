@@ -25,7 +25,7 @@ from lanternfall.controller.forecast import (
     Vector,
     pod_speed,
 )
-from lanternfall.controller.policy import Observation, Size, SizingPlan, lane_factor, recall
+from lanternfall.controller.policy import BoundWork, Observation, Size, SizingPlan, lane_factor, recall
 from lanternfall.protocol.sizing import Prices
 
 _COARSE_STEPS = 24
@@ -50,6 +50,8 @@ class Objective:
     surge_pods: float  # Any capacity short of this counts as missed.
     shortfall: Shortfall
     debt_weight: float  # What a pod's worth of missed requests costs.
+    # For each set of regions that work is bound to: 1 for each of them, and the capacity that they must have.
+    bound_pods: tuple[tuple[Vector, float], ...] = ()
 
     def __call__(self, fleets: Vector) -> Vector:
         """One value for each row."""
@@ -62,6 +64,8 @@ class Objective:
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
         missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
+        for inside, pods in self.bound_pods:
+            missed += (pods - capacity @ inside).clip(min=0)
         value: Vector = penalty + forwarded**2 @ self.forwarding_weight / 2 + self.debt_weight * missed
         return value
 
@@ -385,7 +389,17 @@ class DriftPlusPenalty:
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
             ),
             debt_weight=tuning.miss_weight * math.exp(kept.queues.debt),
+            bound_pods=tuple(
+                self._bound_pods(each, kept, max(demand_pods, surge_pods)) for each in observation.bound
+            ),
         )
+
+    def _bound_pods(self, work: BoundWork, kept: _Memory, fleet_pods: float) -> tuple[Vector, float]:
+        """Bound work gets its share of the fleet's room for a surge, since it can use none elsewhere."""
+        regions = self._fleet.regions
+        pods_per_decode_pod = sum(r.pods for r in regions) / max(sum(r.decode_pods for r in regions), 1)
+        floor_pods = work.models * pods_per_decode_pod * kept.capacity.usable
+        return np.array(work.inside), max(work.share * fleet_pods, floor_pods)
 
 
 def _pools(sizes: list[Size]) -> Vector:

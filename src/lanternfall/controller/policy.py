@@ -80,12 +80,21 @@ class PoolObservation(Struct, frozen=True):
     demand_pods: float  # Their load, and their part of what the model's refused requests would have added.
 
 
+class BoundWork(Struct, frozen=True):
+    """The work that may run only in some regions, or in a part of them."""
+
+    inside: list[float]  # 1 for each of those regions, and else 0.
+    share: float  # Of all work.
+    models: int  # Each needs a decode pod there.
+
+
 class Observation(Struct, frozen=True):
     elapsed_s: float  # Since the last observation: a slot, or less if pods were lost meanwhile.
     regions: dict[str, RegionObservation]
     # By model, and then by region.
     pools: dict[str, dict[str, PoolObservation]] = field(default_factory=dict)
     fewest_decode_pods: int = 0  # For every model that is wanted to have enough of its own.
+    bound: tuple[BoundWork, ...] = ()
 
     @property
     def offered_per_s(self) -> float:

@@ -7,14 +7,17 @@ fleet.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from lanternfall.controller.bounds import Bound
 from lanternfall.controller.forecast import Vector
 
 _STEPS = np.array([1, 2, 3, 4, 6, 8, 16, 64, 256])
 _MUST = 1000.0  # The cost of each pod that a model must have and lacks, or must not have and has.
+_FIRST_POD_INSIDE = 0.75
 _IMPOSSIBLE = 1e12
 _MAX_MOVES = 400
 
@@ -62,6 +65,8 @@ class Table:
     rtt_s: Vector  # From each region to each.
     lanes: int
     growth_pods: float = 0.0  # Capacity that is about to be rented, or retired if negative.
+    bounds: Sequence[Bound] = ()
+    barred: Vector | None = None  # 1 where a model's `regions` forbid it to run.
 
 
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
@@ -126,6 +131,10 @@ class Objective:
             + weights.resize * abs(pods.sum(axis=1) - start.sum())
             + weights.gap * self._shortage(model, meanwhile)
         )
+        if table.bounds:
+            cost += self._shortage_inside(model, pods)
+        if table.barred is not None:
+            cost += _MUST * pods @ table.barred[model]
         is_allowed = (movable >= table.kept[model]) & ((pods <= start) | (table.may_grow[model] > 0))
         return np.where(is_allowed.all(axis=1), cost, _IMPOSSIBLE)
 
@@ -152,6 +161,16 @@ class Objective:
         cost: Vector = self._miss_weights[model] * missed + _MUST * (
             count if fewest < 0 else (fewest - count).clip(min=0)
         )
+        return cost
+
+    def _shortage_inside(self, model: int, pods: Vector) -> Vector:
+        """The same for its bound work. A first pod inside comes second only to a model's first pod anywhere."""
+        cost = np.zeros(len(pods))
+        for _, inside, share in [bound for bound in self.table.bounds if bound.row == model]:
+            swing = self._swing[model] * math.sqrt(share) + 1e-9
+            lacking = share * self._needed[model] - self._capacity(pods) @ inside
+            cost += self._miss_weights[model] * swing * np.logaddexp(0, lacking / swing)
+            cost += _MUST * _FIRST_POD_INSIDE * (pods @ inside < 1)
         return cost
 
 

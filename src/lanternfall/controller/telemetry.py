@@ -12,6 +12,7 @@ from enum import Enum
 from math import inf
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.controller.bounds import BoundRates
 from lanternfall.controller.policy import Traffic
 from lanternfall.controller.popularity import ModelSample, Popularity
 from lanternfall.protocol.node import Member
@@ -86,6 +87,7 @@ class Telemetry:
 
     def __init__(self, fleet: Fleet) -> None:
         lanes = [fleet.profile_of(region, "decode").lanes for region in fleet.region_named]
+        self.bound_rates = BoundRates()
         self.popularity = Popularity([each / min(lanes) for each in lanes])
         self.cells: dict[CellKey, Cell] = {}
         self._fleet = fleet
@@ -148,6 +150,7 @@ class Telemetry:
                 each.flood_share = counts.flood_share
             if counts.unserved or counts.open_requests or counts.offered > earlier.offered:
                 self.popularity.note_asked(model, now_s)
+        self.bound_rates.note(now_s, demand.bound)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:
             self._ejections.setdefault(name, {})[scheduler.name] = now_s

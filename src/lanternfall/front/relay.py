@@ -27,6 +27,7 @@ from lanternfall.client.endpoints import (
     take_turn,
 )
 from lanternfall.client.events import DRAINING_CODE, SPOILED, ends_whole, fields_of, hint_in
+from lanternfall.client.geos import KEY_HEADERS
 from lanternfall.client.requests import DEFERRABLE_DEADLINE_S, is_several_prompts, is_streamed
 from lanternfall.client.silence import (
     MAX_CROWDED_OUT_S,
@@ -115,7 +116,9 @@ class Relay:
         self._shortcut = partial(self._events.shortcut, client.transport.write) if http.chunked else None
         self._deadline_s = http.arrived_s + (_seconds(http.headers.get(b"x-deadline-ms")) or inf)
         self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
-        self._is_done = False
+        self._key = tuple([http.headers.get(name.encode()) for name in KEY_HEADERS])
+        self._geos = schedulers.bindings.of(self._key, schedulers.endpoints)
+        self._is_done = self._was_misdirected = False
         self._sent_before = tries_before(http)
         self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._failures = 0  # In a row, with no event between them.
@@ -148,7 +151,9 @@ class Relay:
 
     async def _keep_trying(self) -> ApiError | None:
         endpoints = self._schedulers.endpoints
-        endpoint = endpoints.choose() or await self._schedulers.find(self._deadline_s - _ENDING_S)
+        endpoint = endpoints.choose(self._geos) or await self._schedulers.find(
+            self._deadline_s - _ENDING_S, self._geos
+        )
         failing_since_s = 0.0
         while True:
             event_id = self._events.event_id
@@ -156,6 +161,9 @@ class Relay:
                 await self._try(endpoint)
             if self._is_done:
                 return None
+            if self._was_misdirected:  # That scheduler has not failed, and other keys may go on using it.
+                self._was_misdirected, endpoint = False, await self._find_after(None)
+                continue
             if not self._failures or self._events.event_id != event_id:
                 self._failures, failing_since_s = 0, monotonic()
             self._failures += 1
@@ -178,9 +186,13 @@ class Relay:
         until_s = self._deadline_s - _ENDING_S
         if left and self._move_to and is_worth_moving(self._left_s()):
             hint = Hint(self._move_to, left, monotonic())
-            if named := await self._schedulers.search(until_s, hint):
+            if named := await self._schedulers.search(until_s, hint, self._geos):
                 return named
-        return await self._schedulers.find(until_s)
+        found = await self._schedulers.find(until_s, self._geos)
+        if self._geos and not (found or self._schedulers.bindings.of(self._key, self._schedulers.endpoints)):
+            self._geos = None  # The search has shown that none is inside.
+            return await self._schedulers.find(until_s)
+        return found
 
     def _left_s(self) -> float:
         return self._deadline_s - monotonic()
@@ -213,6 +225,8 @@ class Relay:
             upstream, self._upstream = self._upstream, None
             if upstream:
                 schedulers.release(upstream)
+        if self._was_misdirected:
+            return
         if not self._is_done:
             self._conclude(is_whole)
         if not self._is_done:
@@ -352,6 +366,8 @@ class Relay:
         self._end_turn()
         if self._upstream and (instance := headers.get(b"x-lanternfall-instance")):
             self._upstream.pulse = self._schedulers.pulses.setdefault(instance, Pulse())
+        if self._upstream:
+            self._note_geos(self._upstream.endpoint, status, headers)
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
         silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
@@ -373,6 +389,15 @@ class Relay:
             self._client.owed_until_s = self._deadline_s
             if self._mode is not Mode.WHOLE:
                 self._client.begin_events(self._request_id, self._headers, b"")
+
+    def _note_geos(self, endpoint: Endpoint, status: int, headers: dict[bytes, bytes]) -> None:
+        bindings = self._schedulers.bindings
+        geos, own_geo = [
+            headers.get(name, b"").decode("latin-1") for name in (b"x-geos", b"x-lanternfall-geo")
+        ]
+        is_outside = bindings.note(self._key, endpoint, status, geos, own_geo)
+        self._geos = bindings.of(self._key, self._schedulers.endpoints)
+        self._was_misdirected = is_outside and self._geos is not None
 
     def on_body(self, data: bytes) -> None:
         if self._is_done:

@@ -22,10 +22,12 @@ from lanternfall.client.endpoints import (
     ClientTimeouts,
     Endpoint,
     Endpoints,
+    Geos,
     Hint,
     Search,
     finish_search,
 )
+from lanternfall.client.geos import Bindings
 from lanternfall.client.probes import note_answer, note_failed_probe, note_probe, probe_request
 from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
 from lanternfall.client.wire import Sending, sending_of
@@ -151,6 +153,7 @@ class Schedulers:
         self.timeouts = timeouts
         self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
         self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
+        self.bindings = Bindings()
         self.in_use = Counter[Endpoint]()  # Connections.
         self.pulses = WeakValueDictionary[bytes, Pulse]()  # By scheduler.
         self._ssl = ssl
@@ -162,13 +165,13 @@ class Schedulers:
         self._prober = httpx2.AsyncHTTPTransport(verify=ssl)
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
 
-    async def find(self, until_s: float) -> Endpoint | None:
+    async def find(self, until_s: float, geos: Geos = None) -> Endpoint | None:
         """Returns one that has just answered a probe, or else one that may only be slow."""
-        found = await self.search(until_s)
-        return found or (self.endpoints.last_hope() if monotonic() < until_s else None)
+        found = await self.search(until_s, None, geos)
+        return found or (self.endpoints.last_hope(geos) if monotonic() < until_s else None)
 
-    async def search(self, until_s: float, hint: Hint | None = None) -> Endpoint | None:
-        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s, hint))
+    async def search(self, until_s: float, hint: Hint | None = None, geos: Geos = None) -> Endpoint | None:
+        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s, hint, geos))
 
     def connect_limit_s(self, endpoint: Endpoint, left_s: float) -> float:
         """A slow path is given twice what its last connection took, if that leaves as long for another."""

@@ -106,6 +106,7 @@ class DecodeStreams:
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
                 job.prompt_hit_tokens,
                 job.measured_hit_tokens,
+                offer.residency,
             )
             self.by_attempt[offer.attempt] = stream
             self._by_name |= dict.fromkeys(offer.reply.names, stream)
@@ -356,7 +357,7 @@ class DecodeStreams:
             self.replicas.stop(stream)
         deltas = self._engine.deltas_of(stream.sequence)
         stream.stopped_at = reply, deltas or [], end
-        stopped = StoppedReply(reply, end, deltas, stream.hit_tokens)
+        stopped = StoppedReply(reply, end, deltas, stream.hit_tokens, stream.residency)
         self.replay_buffer.keep(stream.reply, stopped, self._io.now_s())
         self._prefills.release_step(stream.sequence)
         self._pod.tenants.remove(stream.sequence)
@@ -376,8 +377,8 @@ class DecodeStreams:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
         stream = self.by_attempt.get(attach.attempt) or self._by_name.get(attach.name)
         region = self._pod.region_of(scheduler)
-        if stream is None:
-            self._replays.send(scheduler, region, attach.attempt, self.replay_buffer.replay(attach))
+        if stream is None or (stream.residency and not stream.residency.allows(region, is_caller=True)):
+            self._replays.send(scheduler, region, attach.attempt, self.replay_buffer.replay(attach, region))
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             resumed_s = self._io.now_s() - self._pod.delay_to_s(scheduler) - attach.age_s

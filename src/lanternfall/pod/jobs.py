@@ -145,7 +145,7 @@ class Jobs:
 
     def _is_open_to(self, downstream: str, offer: Offer) -> bool:
         pod, capabilities = self._pod, self._engine.capabilities
-        if offer.model != pod.model.name:
+        if offer.model != pod.model.name or (offer.residency and not self._is_inside(downstream, offer)):
             return False
         if self._engine.fault or not (capabilities.transfers or (offer.reply and len(offer.route) == 1)):
             return False
@@ -153,6 +153,12 @@ class Jobs:
             return pod.open and pod.decodes and not would_be_stranded(pod, offer)
         is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._io.me.region
         return is_in_reach and (pod.open or not offer.route[0].computes)
+
+    def _is_inside(self, downstream: str, offer: Offer) -> bool:
+        """Whether the content may be here, and at the one node to which this job would send KV cache or tokens."""
+        residency, region = offer.residency, self._pod.region_of(downstream)
+        assert residency
+        return residency.allows(self._io.me.region) and residency.allows(region, is_caller=bool(offer.reply))
 
     def _open(self, downstream: str, offer: Offer) -> Job:
         now_s, hop = self._io.now_s(), offer.route[0]
@@ -303,6 +309,7 @@ class Jobs:
             on_granted=partial(self._answer, job),
             on_arrived=partial(self._close, job),
             on_refused=partial(self._fail, job, DeclineReason.LINK),
+            residency=job.offer.residency,
         )
         now_s = self._io.now_s()
         head_start_s = 0.0
@@ -479,7 +486,8 @@ class Jobs:
         for job in self.by_attempt.values():
             if (reply := job.offer.reply) and name == (reply.request_id, reply.attempt_number):
                 if reply.continues:
-                    self._streams.replay_buffer.keep(reply, StoppedReply(reply.so_far), self._io.now_s())
+                    stopped = StoppedReply(reply.so_far, residency=job.offer.residency)
+                    self._streams.replay_buffer.keep(reply, stopped, self._io.now_s())
                 self._io.send(job.offer.scheduler, Claimed(job.offer.attempt))
                 self._close(job)
                 return

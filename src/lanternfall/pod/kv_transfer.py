@@ -120,7 +120,10 @@ class RemoteKvSender:
             while transfer.kv_chunks and transfer.kv_chunks[0][0] <= transfer.sent_bytes:
                 kv_chunks.append(transfer.kv_chunks.popleft()[1])
             self._io.send(
-                transfer.receiver, RemoteBlocks(size_bytes, transfer.attempt, kv_chunks, gate, granted.number)
+                transfer.receiver,
+                RemoteBlocks(
+                    size_bytes, transfer.attempt, kv_chunks, gate, granted.number, transfer.residency
+                ),
             )
         transfer.asked_s = None
         self._ask(transfer)

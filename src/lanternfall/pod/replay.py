@@ -11,6 +11,7 @@ from lanternfall.pod.frames import FRAME_BYTES
 from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import (
     Attach,
     Replay,
@@ -32,6 +33,7 @@ class StoppedReply(NamedTuple):
     end: int = GOES_ON
     deltas: list[Delta] | None = None  # Only a passthrough reply has these.
     hit_tokens: int | None = None  # As in `DecodeStream`.
+    residency: Residency | None = None
 
 
 class _Kept(NamedTuple):
@@ -78,10 +80,12 @@ class ReplayBuffer:
         while self._not_begun and next(iter(self._not_begun.values())) < now_s:
             self._not_begun.popitem(last=False)
 
-    def replay(self, attach: Attach) -> Iterator[Message]:
-        """It has no tokens if the attempt was never here, or has been forgotten."""
+    def replay(self, attach: Attach, region: str = "") -> Iterator[Message]:
+        """It has no tokens if the attempt was never here, has been forgotten, or may not go to that region."""
         kept = self.replies.get(attach.name)
-        tokens, end, deltas, hit_tokens = kept.reply if kept else StoppedReply()
+        if kept and kept.reply.residency and not kept.reply.residency.allows(region, is_caller=True):
+            kept = None
+        tokens, end, deltas, hit_tokens, _ = kept.reply if kept else StoppedReply()
         if deltas:
             yield from passthrough_messages(attach.attempt, deltas, end)
         if not tokens and attach.name in self._not_begun:

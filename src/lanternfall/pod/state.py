@@ -23,6 +23,7 @@ from lanternfall.pod.starvation import Starvation
 from lanternfall.pod.tenants import TenantShares
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply, Stay
 from lanternfall.protocol.sizing import PodRole
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
@@ -38,6 +39,7 @@ class RemoteTransfer:
     on_granted: Callable[[float], None]  # Called with the time until all of it has arrived.
     on_arrived: Callable[[], None]
     on_refused: Callable[[], None]  # Also called if the gate revokes its grant.
+    residency: Residency | None = None
     gate: str = ""
     granted: bool = False
     # The chunks that wait to be sent, each with the transfer's byte count at its end.
@@ -139,6 +141,7 @@ class DecodeStream:
     # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
     hit_tokens: int | None = None
     measured_hit_tokens: int | None = None  # As in `Job`.
+    residency: Residency | None = None
     stay: Stay = Stay.PASSING
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
@@ -243,11 +246,6 @@ class PodNode(Node):
         self.objectives = fleet.objectives
         self.starvation.set_objectives(self.objectives)
         self.prefills.set_objectives(fleet.objectives)
-
-    def region_of(self, name: str) -> str:
-        """Empty for an unknown node, which is then treated as remote."""
-        member = self.members.get(name)
-        return member.region if member else ""
 
     def delay_to_s(self, name: str) -> float:
         here = self.io.me.region

@@ -18,6 +18,7 @@ from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
+from lanternfall.config.settings import KNOWS_GEOS
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reference import Tokens, unpack_alphabet
 
@@ -36,6 +37,11 @@ class Member(Struct, frozen=True):
     model_digest: str = ""  # Nodes that differ in it never speak, or list each other.
     sender_counts: tuple[int, ...] = ()  # By which it divides its region's links. See `LinkQuotas`.
     cell: int = 0  # Its part of the region. See `cell_of`.
+
+    @property
+    def ignores_geos(self) -> bool:
+        """Whether it runs a release from before geographies. A simulated node has no digest."""
+        return bool(self.fleet_digest) and not self.fleet_digest.startswith(KNOWS_GEOS)
 
 
 @dataclass(frozen=True)
@@ -105,6 +111,7 @@ class Node:
         self.config = config
         self.members: Mapping[str, Member] = {}  # It is replaced on each change, and never edited.
         self._named_from: Mapping[str, Member] | None = None
+        self._older: tuple[Mapping[str, Member] | None, str] = None, ""
         self._names: dict[tuple[Role, str | None], list[str]] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {}
 
@@ -139,6 +146,18 @@ class Node:
         """Returns 0 if it is not known."""
         member = self.members.get(name)
         return member.incarnation if member else 0
+
+    def older_member(self) -> str:
+        """Names a member that ignores geographies, if there is one."""
+        if (older := self._older)[0] is not (members := self.members):
+            names = [name for name, member in members.items() if member.ignores_geos]
+            older = self._older = members, min(names, default="")
+        return older[1]
+
+    def region_of(self, name: str) -> str:
+        """Empty for an unknown node, which is then treated as remote."""
+        member = self.members.get(name)
+        return member.region if member else ""
 
     def names_of(self, role: Role, region: str | None = None) -> list[str]:
         """Returns the names in order. They are worked out once for each member list."""

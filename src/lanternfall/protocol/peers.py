@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from lanternfall.protocol.message import Id, Message, TokenCount
+from lanternfall.protocol.residency import Residency
 
 MAX_UNFINISHED = 500
 
@@ -45,6 +46,7 @@ class KeepReply(Message, tag="KeepReply"):
     attempt: Id  # As in its record.
     branch: Id
     deltas: bytes = b""  # Of a passthrough: a list of `Delta`, packed.
+    residency: Residency | None = None
 
 
 class AskReply(Message, tag="AskReply"):

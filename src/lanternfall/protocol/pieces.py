@@ -15,6 +15,7 @@ from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.message import Id, Message
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Offer
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
@@ -30,6 +31,7 @@ class OfferPiece(Message, tag="OfferPiece"):
     index: Annotated[int, Meta(ge=0, lt=_MAX_PIECES)]
     count: Annotated[int, Meta(ge=1, le=_MAX_PIECES)]
     content: bytes
+    residency: Residency | None = None
 
 
 def for_a_link(offer: Offer) -> list[Message]:
@@ -40,7 +42,7 @@ def for_a_link(offer: Offer) -> list[Message]:
     content = msgpack.encode(offer)
     starts = range(0, len(content), _PIECE_BYTES)
     return [
-        OfferPiece(offer.attempt, index, len(starts), content[start : start + _PIECE_BYTES])
+        OfferPiece(offer.attempt, index, len(starts), content[start : start + _PIECE_BYTES], offer.residency)
         for index, start in enumerate(starts)
     ]
 

@@ -8,6 +8,7 @@ from typing import Any
 from msgspec import Struct
 
 from lanternfall.native.events import digest_of
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
@@ -156,6 +157,7 @@ class Request:
         -inf
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
     group: PromptGroup | None = None
+    residency: Residency | None = None  # If it is bound. Its `root` then depends on that.
 
     @property
     def is_passthrough(self) -> bool:

@@ -11,7 +11,7 @@ on the route has set its part aside, and KV cache flows back the way the offer c
 
 from collections.abc import Iterator
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
@@ -21,6 +21,7 @@ from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
 from lanternfall.protocol.request import RenderedPrompt, TemplateHabits
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
 
@@ -162,6 +163,7 @@ class Offer(Message, tag="Offer"):
     rival_in_s: Seconds | None = None
     may_claim_room: bool = True  # For a recovery: a pod that declines it keeps new work out of its way.
     model: str = DEFAULT_MODEL  # A pod that runs another declines.
+    residency: Residency | None = None
 
 
 class Granted(Message, tag="Granted"):
@@ -210,6 +212,8 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
 class Blocks(Message, tag="Blocks"):
     """KV cache sent inside a region, where the fabric's time is modelled."""
 
+    stays_in_region: ClassVar[bool] = True
+
     attempt: Id
     kv_chunk: KvChunk
     lands_in_s: Seconds
@@ -222,10 +226,13 @@ class RemoteBlocks(Bulk, tag="RemoteBlocks"):
     kv_chunks: list[KvChunk]
     gate: str
     number: Id
+    residency: Residency | None = None
 
 
 class Keep(Message, tag="Keep"):
     """A finished reply's blocks, for the pod that holds its prompt."""
+
+    stays_in_region: ClassVar[bool] = True
 
     hashes: bytes  # From the start of the conversation.
     kv_chunk: KvChunk
@@ -250,6 +257,8 @@ class CacheTargets(Message, tag="CacheTargets"):
 
 class Replicate(Message, tag="Replicate"):
     """Gives a running context's hashes to its replica holder, with its newest blocks, if any."""
+
+    stays_in_region: ClassVar[bool] = True
 
     replica: Id
     blocks: Keep
@@ -348,6 +357,7 @@ class Render(Message, tag="Render"):
     only_counts: bool = False  # No reply will follow, so the prompt need not fit the window.
     is_shared: bool = False  # The fleet has several tenants.
     habits: TemplateHabits | None = None  # Those that the body was made for, if it depends on any.
+    residency: Residency | None = None
 
 
 class Rendered(Message, tag="Rendered"):

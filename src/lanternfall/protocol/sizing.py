@@ -87,6 +87,14 @@ class Roster(Message, tag="Roster"):
     groups: list[tuple[Standing, list[str]]]
 
 
+class BoundDemand(Struct, frozen=True, array_like=True, gc=False):
+    """A model's requests that may run only in some regions. With none that is new, some are still open."""
+
+    model: str
+    regions: tuple[str, ...]
+    offered: Amount  # Since the last report.
+
+
 class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
     """One model's part of `Demand`."""
 
@@ -119,6 +127,7 @@ class Demand(Message, tag="Demand"):
     term: Id = 0  # The highest that it, or any of its pods, obeys.
     models: dict[str, ModelDemand] = field(default_factory=dict)
     cells: tuple[CellUsage, ...] = ()
+    bound: tuple[BoundDemand, ...] = ()
 
 
 class FlexLoad(Message, tag="FlexLoad"):

@@ -18,6 +18,7 @@ from lanternfall.native.chaining import chain_hashes
 from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
 from lanternfall.native.mixing import LAYER_GROUPS as LAYER_GROUPS
 from lanternfall.native.narrowing import narrow, widen
+from lanternfall.protocol.residency import Residency
 
 TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
 BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its KV cache.
@@ -50,13 +51,22 @@ class PrefixHasher:
     def __init__(self, secret: bytes) -> None:
         self._key = sha256(b"prefix hashes\0" + secret).digest()
 
-    def root(self, cache_domain: str, cache_salt: str = "", adapter: str = "", model_salt: int = 0) -> bytes:
+    def root(
+        self,
+        cache_domain: str,
+        cache_salt: str = "",
+        adapter: str = "",
+        model_salt: int = 0,
+        residency: Residency | None = None,
+    ) -> bytes:
         """Stands before a prompt's first block. Prompts with different roots share nothing."""
         scope = f"{len(cache_domain)}:{cache_domain}{cache_salt}".encode(errors="surrogatepass")
         if adapter:  # The scope so far starts with a digit.
             scope = f"adapter{len(adapter)}:{adapter}".encode() + scope
         if model_salt:
             scope = b"model%d:%b" % (model_salt, scope)
+        if residency:
+            scope = b"regions %b:%b" % (",".join(residency.regions).encode(), scope)
         return sha256(self._key + b"root" + scope).digest()[:HASH_BYTES]
 
     def chain(self, previous: bytes, tokens: bytes) -> bytes:

@@ -89,7 +89,7 @@ class SocketIO:
         self.look_up: Callable[[str], None] | None = (
             None  # Asks for the address of a name that is not listed.
         )
-        self._held: dict[str, list[bytes]] = {}  # By name: the frames that wait for a look-up.
+        self._held: dict[str, list[Message]] = {}  # By name: the messages that wait for a look-up.
         self._idle_limits = idle_limits or IdleLimits()
         self.troubles: Counter[str] = Counter()
         self.sent_messages = self.received_messages = 0
@@ -174,13 +174,23 @@ class SocketIO:
         for name in to:
             outbox = self._outboxes.get(name) or self._new_outbox(name, self._outboxes, weight=1)
             if outbox is None:
-                self._hold(name, message, framed)
+                self._hold(name, message)
+            elif message.residency and not message.residency.allows(outbox.peer.region):
+                self._withhold(name, message)
             elif outbox.peer.region == self.me.region:
                 self._post(outbox, framed)
+            elif message.stays_in_region:
+                self._withhold(name, message)
             elif isinstance(message, Bulk):
                 self._post_bulk(name, framed, message.charged_bytes)
             else:
                 self._pass_on(outbox, framed)
+
+    def _withhold(self, to: str, message: Message) -> None:
+        """The last check of residency. Only a bug reaches it, and its sender sees a lost message."""
+        if not self.troubles["withheld_content"]:
+            log.error("withheld a %s from %s, where its content may not go", type(message).__name__, to)
+        self.troubles["withheld_content"] += 1
 
     def ready_for_bulk(self, to: str) -> bool:
         outbox = self._bulk_outbox(to)
@@ -224,12 +234,12 @@ class SocketIO:
                 channel.drop(ConnectionAbortedError())
         self._divide_links()
         for name in self._held.keys() & members.keys():
-            if outbox := self._outboxes.get(name) or self._new_outbox(name, self._outboxes, weight=1):
-                for framed in self._held.pop(name):
-                    self._pass_on(outbox, framed)
+            if self._outboxes.get(name) or self._new_outbox(name, self._outboxes, weight=1):
+                for message in self._held.pop(name):
+                    self.send(name, message)
         self._tell(self._node.on_members, dict(members))
 
-    def _hold(self, name: str, message: Message, framed: bytes) -> None:
+    def _hold(self, name: str, message: Message) -> None:
         if self.look_up and name not in self._held and len(self._held) < _MAX_LOOK_UPS:
             self._held[name] = []
             self.call_at(monotonic() + _LOOK_UP_S, self._end_look_up, name, self._held[name])
@@ -238,9 +248,9 @@ class SocketIO:
         if held is None or len(held) >= _MAX_HELD_FRAMES or isinstance(message, Bulk):
             self.troubles["unknown_peer"] += 1
         else:
-            held.append(framed)
+            held.append(message)
 
-    def _end_look_up(self, name: str, held: list[bytes]) -> None:
+    def _end_look_up(self, name: str, held: list[Message]) -> None:
         if self._held.get(name) is held:
             self.troubles["unknown_peer"] += len(self._held.pop(name))
 

@@ -5,7 +5,16 @@ The controller has no connection to any pod, so pods' usage and its orders to dr
 
 from collections import Counter
 
-from lanternfall.protocol.sizing import FRESH_S, AskRoster, Demand, DrainPods, ModelDemand, Prices, Usage
+from lanternfall.protocol.sizing import (
+    FRESH_S,
+    AskRoster,
+    BoundDemand,
+    Demand,
+    DrainPods,
+    ModelDemand,
+    Prices,
+    Usage,
+)
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.usage_digest import UsageDigest
 
@@ -73,8 +82,21 @@ class DemandReporter:
             },
             cells=self._digest.summarise(self._io.now_s()),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
+            bound=self._bound_demand(),
         )
         self._io.broadcast(self._node.names_of("controller"), demand)
+
+    def _bound_demand(self) -> tuple[BoundDemand, ...]:
+        offered = {
+            (stream.pool.model.name, request.residency.regions): 0
+            for request, stream in self._sequencer.by_request.items()
+            if request.residency
+        }
+        for model, pool in self._pools.items():
+            for residency, count in pool.bound_offers.items():
+                offered[model, residency.regions] = offered.get((model, residency.regions), 0) + count
+            pool.bound_offers.clear()
+        return tuple([BoundDemand(model, regions, count) for (model, regions), count in offered.items()])
 
     def _sees_serving(self, name: str) -> bool:
         pod = self._fleet_state.pods.get(name)

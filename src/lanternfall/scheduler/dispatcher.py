@@ -6,6 +6,7 @@ reject it or fail it again and again.
 """
 
 from functools import partial
+from math import inf
 
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import (
@@ -14,6 +15,7 @@ from lanternfall.protocol.reply import (
     UNKNOWN_EXTENT,
     EngineFailure,
 )
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import (
     Cancel,
     Declined,
@@ -37,6 +39,7 @@ from lanternfall.scheduler.streams.stream import PendingOffer, Rival, Running, S
 
 _RESUME_WAITS_S = 1.0  # Once a resume has given way for this long, its tenant's new requests give way to it.
 _RIVAL_LASTS_S = 2.0
+_MIN_STRANDED_S, _MAX_STRANDED_S = 3.0, 8.0
 # Recoveries that wait for room ask about this often between them. But each pause is shorter than a pod's claim for
 # it lasts, and is a small share of the time to its deadline.
 _RETRIES_PER_S, _MAX_PAUSE_S, _MAX_PAUSE_SHARE = 100, 0.8, 0.02
@@ -94,6 +97,33 @@ class Dispatcher:
             pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8)
             stream.waits = min(stream.waits + 1, MAX_COUNTED_WAITS)
             self._recover_later(stream, pause_s)
+            if request.residency:
+                self._let_go_if_stranded(stream, request.residency, now_s)
+        elif request.residency:
+            stream.running.stranded_s = inf
+
+    def _let_go_if_stranded(self, stream: Stream, residency: Residency, now_s: float) -> None:
+        """Does for a bound stream what `Isolation` does for a model's, since pods elsewhere hide this from that.
+
+        Another scheduler may reach a pod that this one cannot. The older the request, the longer it is held first.
+        """
+        request, running = stream.request, stream.running
+        if stream.pool.availability.has_pods(residency):
+            running.stranded_s = inf
+            return
+        running.stranded_s = min(running.stranded_s, now_s)
+        age_s = request.allowed_s - (request.deadline_s - now_s)
+        if now_s < running.stranded_s + min(max(age_s / 4, _MIN_STRANDED_S), _MAX_STRANDED_S):
+            return
+        running.stranded_s = now_s  # It may be one that cannot be let go.
+        regions = self._fleet_state.regions
+        others = [
+            name for name in residency.regions if name != self._io.me.region and regions[name].spec.schedulers
+        ]
+        if others:
+            self._sequencer.api_server.hint(request, self._io.rng.choice(others))
+        if self._sequencer.holds(stream):
+            self._sequencer.api_server.let_go(request)
 
     def _note_giving_way(self, stream: Stream, quota_status: QuotaStatus, now_s: float) -> None:
         """Counts from the resume's first try. No other request is to blame for the time before that."""

@@ -3,6 +3,7 @@
 Every stream names its pool. What all models have in common is in `Shared`.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
@@ -11,6 +12,7 @@ from operator import attrgetter
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import DrainStreams
 from lanternfall.protocol.tokens import (
     memory_blocks,
@@ -76,13 +78,14 @@ class Pool:
         self.reported_demand = (
             0  # The count of requests that the controller was last given, which must not fall.
         )
+        self.bound_offers = Counter[Residency]()  # New requests, since the controller was last told.
         self.late = 0
         self.waiting_recoveries = 0  # Accepted streams that have found no room, and will ask again.
         self.planner = planner
         self.cluster_state = state = planner.cluster_state
         self.rules = RECOVERY_RULES[model.abilities.recovery](model.name, state.models)
         self.availability = Availability(node.io, state)
-        self.unserved = UnservedQueue(node.io, self.availability)
+        self.unserved = UnservedQueue(node.io, self.availability, shared.fleet_state.regions)
         self.reachability = shared.reachability
         self._io = node.io
         self.replica_holders = self.replica_holders_kind(state, node.io)

@@ -256,8 +256,10 @@ class Scheduler(Node):
         self.counters.offered += 1
         pool.offered += 1
         self.resumes.on_new_request(stream)
-        if request.flex and pool.availability.has_pods() and pool.flex.defers(stream):
+        if request.flex and pool.availability.has_pods(request.residency) and pool.flex.defers(stream):
             return
+        if request.residency and request.tenant not in pool.fair_share.flooders:
+            pool.bound_offers[request.residency] += 1
         pool.offered_floods += request.tenant in pool.fair_share.flooders
         self.partitions.watch_admission(stream)
         pool.waiting_room.admit(stream)

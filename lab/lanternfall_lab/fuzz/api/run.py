@@ -26,7 +26,9 @@ from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.floods import flood
 from lanternfall_lab.fuzz.api.upheavals import Backup, Upheaval, back_up, befall
+from lanternfall_lab.fuzz.api.visitors import visit, with_visitors
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
+from lanternfall_lab.fuzz.geos import draw_geos_fleet, has_geos
 from lanternfall_lab.fuzz.models import has_several_models
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
 
@@ -192,9 +194,9 @@ def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Ca
 def run_api_seed(seed: int) -> SeedReport:
     needs_engines = any(seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES))
     engines = ENGINES[max(seed % len(ENGINES), needs_engines)]
-    fleet = draw_fleet(
-        Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
-    )
+    draw = partial(draw_fleet, has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS)
+    rng = Random(f"fleet {seed}")
+    fleet = with_visitors(draw_geos_fleet(draw, rng), rng) if has_geos(seed) else draw(rng)
     if seed in SEEDS_OF_MOVES or (seed in SEEDS_OF_PLUGINS and seed % 3 == 1):
         fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
     if has_several_models(seed):
@@ -260,6 +262,8 @@ async def _story(report: SeedReport, world: World) -> None:
         if is_mixed and not is_calm and rng.random() < 0.25:
             report.seen["changes of trios"] += 1
             group.create_task(faults.regroup(rng.uniform(0, pace.faults_s / 2), rng.uniform(3, 6)))
+        if has_geos(report.seed):
+            group.create_task(visit(world, Random(f"visitors {report.seed}"), pace.faults_s))
         everyone: list[Client | Caller] = [*clients, *callers]
         for each in everyone:
             group.create_task(each.run(rng.uniform(0, pace.faults_s / 2)))
@@ -299,6 +303,9 @@ async def _story(report: SeedReport, world: World) -> None:
     if backup and not report.breaches:
         upheaval = later.choice(list(Upheaval))
         report.breaches += await check_upheaval(report, world, later, upheaval, await backup, finals)
+    if world.borders:
+        report.breaches += world.borders.breaches
+        report.seen += world.borders.seen
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")
 
@@ -347,7 +354,10 @@ async def read_all_finals(world: World, rng: Random) -> list[bills.Answer]:
 
 async def _check_usage(world: World, finals: list[bills.Answer]) -> list[str]:
     for _ in range(_COUNTED_WITHIN_S):
-        calls = [world.call(world.schedulers[0], "GET /v1/usage", {}, key=tenant.name) for tenant in TENANTS]
+        calls = [
+            world.call(world.schedulers[0], "GET /v1/usage", {}, key=tenant.name)
+            for tenant in world.fleet.tenants
+        ]
         rows = [row for call in calls for row in (await call.json())["data"]]
         if not (breaches := list(bills.usage(rows, finals))):
             break

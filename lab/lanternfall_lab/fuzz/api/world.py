@@ -43,6 +43,7 @@ from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 from lanternfall_lab.fuzz.api.machine import virtual_machine
 from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe
 from lanternfall_lab.fuzz.api.witness import Loss, Strike, WatchedVllm, Witness
+from lanternfall_lab.fuzz.borders import Borders
 from lanternfall_lab.fuzz.stage import off_the_wire
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.emulation import VirtualEmulation
@@ -108,6 +109,7 @@ class World:
         self.retired: set[str] = set()  # Interim schedulers that have exited for good.
         self.relieved_by: dict[str, str] = {}  # The scheduler that each interim stands in for.
         self.errors: list[str] = []  # Exceptions that a node survived.
+        self.borders: Borders | None = None  # Only while some request is bound.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
         self.settlers: dict[str, Progress] = {}
@@ -304,6 +306,8 @@ class World:
         return near
 
     def _send(self, sender: Host, to: str, message: Message) -> None:
+        if self.borders:
+            self.borders.judge(sender, to, message)
         if sender.alive and self.can_reach(sender.me.name, to):
             self._carry(sender, to, off_the_wire(message))
 

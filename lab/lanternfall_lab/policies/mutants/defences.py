@@ -6,7 +6,9 @@ from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.reply import Ending
+from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Migrate, Offer
+from lanternfall.protocol.tokens import PrefixHasher
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
@@ -73,6 +75,29 @@ class _AnyModel(Pod):
     jobs_kind = _Undiscerning
 
 
+class _Wandering(Dispatcher):
+    """Forgets a stream's residency when it fails over."""
+
+    def fail_over(self, stream: Stream, blame: str | None) -> None:
+        if stream.accepted:
+            stream.request.residency = None
+        super().fail_over(stream, blame)
+
+
+class _FailoverAbroad(Scheduler):
+    dispatcher_kind = _Wandering
+
+
+class _SharedBlocks(Scheduler):
+    """Gives bound and unbound requests the same block hashes, so that one can fetch what the other left."""
+
+    def submit(self, request: Request) -> None:
+        hasher = PrefixHasher(self.config.secret)
+        request.root = hasher.root(request.model)
+        request.hashes = hasher.chain(request.root, bytes(request.tokens))
+        super().submit(request)
+
+
 def _overbooked_pod(io: NodeIO, config: ClusterConfig) -> Pod:
     pod = Pod(io, config)
     pod.hardware.memory.capacity_blocks += pod.hardware.memory.capacity_blocks // 4
@@ -89,6 +114,8 @@ MUTANTS = {
     "no-failover": Cores(scheduler=_NoFailover),
     "no-deadlines": Cores(scheduler=_NoDeadlines),
     "no-positions": Cores(scheduler=_NoPositions),
+    "failover-abroad": Cores(scheduler=_FailoverAbroad),
+    "shared-blocks": Cores(scheduler=_SharedBlocks),
     "any-model": Cores(pod=_AnyModel),
     "no-expiry": Cores(pod=_NoExpiry),
     "overbooked-memory": Cores(pod=_overbooked_pod),

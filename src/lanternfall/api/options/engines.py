@@ -29,7 +29,14 @@ _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", 
 
 def body_to_render(options: RequestOptions) -> bytes:
     """What a real engine needs in order to make the prompt."""
-    unread = {*LABELS, ON_ENGINE_LOSS, "delivered_text", "echo", "request_id"} - options.passed_on.keys()
+    unread = {
+        *LABELS,
+        ON_ENGINE_LOSS,
+        "inference_geo",
+        "delivered_text",
+        "echo",
+        "request_id",
+    } - options.passed_on.keys()
     fields = {name: value for name, value in options.given.items() if name not in unread}
     if options.messages is not None:
         fields["messages"] = _checked_part(fields["messages"], options.messages)

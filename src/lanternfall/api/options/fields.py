@@ -11,7 +11,7 @@ from itertools import chain
 from typing import Annotated, Any, Literal, get_args
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lanternfall.api.errors import invalid
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, is_neutral, read_json
@@ -19,6 +19,7 @@ from lanternfall.api.options.conversation import ChatMessage, arguments_of
 from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
 from lanternfall.api.options.sizes import check_structure
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.fleet import ANY_GEO
 from lanternfall.config.tenants import OnEngineLoss
 
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 32_768, 16, 256
@@ -78,10 +79,10 @@ _REFUSED = {
         Refused("a reply does not describe its prompt, which /tokenize shows", (False, 0)),
     ),
     **dict.fromkeys(("moderation", "web_search_options"), Refused("only the named model is run")),
-    # Anthropic's name for a geography, the name in OpenAI's SDKs, and LiteLLM's.
+    # The name for a geography in OpenAI's SDKs, and LiteLLM's.
     **dict.fromkeys(
-        ("inference_geo", "data_residency", "allowed_model_region"),
-        Refused("a request may be served in any region", ("global",)),
+        ("data_residency", "allowed_model_region"),
+        Refused("use `inference_geo`", (ANY_GEO,)),
     ),
     "storage_routing": Refused("no response is stored", ({},)),
     "logprob_token_ids": Refused("vLLM would change the top logprobs of other callers' requests", ([],)),
@@ -173,6 +174,8 @@ class RequestOptions(Struct):
     documents: list[dict[str, str]] = []
     chat_template_kwargs: dict[str, Any] = {}
     reasoning_effort: str | None = None
+    # Unset, it is left out of a call's digest, which then agrees with that of earlier releases.
+    inference_geo: Annotated[str, Meta(min_length=1)] | UnsetType = UNSET
     delivered_text: str = ""  # For a resume, in place of an `X-Delivered-Text` that would be too long.
     # The last three are derived, and are not fields of the body.
     given: dict[str, Any] = {}  # With real engines: the fields that are not null, as they came.
@@ -218,6 +221,8 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
     given = {name: _in_its_type(name, value) for name, value in fields.items() if name not in _DERIVED}
     if given.get("model") == "":
         del given["model"]
+    if "inference_geo" in given and given["inference_geo"] == ANY_GEO:
+        del given["inference_geo"]
     if given.get("max_tokens") == 0 and "max_completion_tokens" in given:
         del given["max_tokens"]
     if "best_of" in given and given["best_of"] == given.get("n"):

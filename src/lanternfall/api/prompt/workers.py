@@ -27,8 +27,10 @@ from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.models import ApiModel
 from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.api.window import OVERFLOW, overflow, prompt_too_long
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Render, Rendered
 
 if TYPE_CHECKING:
@@ -228,7 +230,14 @@ class EngineRendering:
     to have a long one.
     """
 
-    def __init__(self, scheduler: "Scheduler", preprocessor: Preprocessor, task_pool: TaskPool) -> None:
+    def __init__(
+        self,
+        scheduler: "Scheduler",
+        preprocessor: Preprocessor,
+        task_pool: TaskPool,
+        geographies: Geographies,
+    ) -> None:
+        self._geographies = geographies
         self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
         self._answers: dict[int, asyncio.Queue[Rendered]] = {}
         self._jobs: dict[tuple[int, str], _Job] = {}  # By the id of the `Render`, and the pod.
@@ -254,7 +263,7 @@ class EngineRendering:
                 return await work(parsed)
         else:
             await self._await_server(
-                connection, account.name, model.spec.name, self._preprocessor.time_left_s(http, account)
+                connection, account.name, ask, self._preprocessor.time_left_s(http, account)
             )
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
@@ -285,13 +294,13 @@ class EngineRendering:
         return await work(partial(self._preprocessor.preview, http, account, dialect, rendered, model))
 
     async def _await_server(
-        self, connection: HttpConnection, tenant: str, model: str, within_s: float
+        self, connection: HttpConnection, tenant: str, ask: Render, within_s: float
     ) -> None:
         """Waits in the model's queue for a server, if it has none and one is promised."""
         is_over = asyncio.Event()
-        pool = self._scheduler.pools.get(model)
+        pool = self._scheduler.pools.get(ask.model)
         if pool and pool.unserved.join(
-            tenant, is_over.set, lambda: not (connection.closing or is_over.is_set())
+            tenant, is_over.set, lambda: not (connection.closing or is_over.is_set()), ask.residency
         ):
             try:
                 await asyncio.wait_for(is_over.wait(), within_s)
@@ -349,9 +358,13 @@ class EngineRendering:
         self._jobs = {key: job for key, job in self._jobs.items() if job.until_s > now_s}
         return [job for job in self._jobs.values() if job.is_long]
 
-    def _has_half_of_pods(self, quota: Quota, model: str) -> bool:
+    def _has_half_of_pods(self, quota: Quota, ask: Render) -> bool:
         held = sum([job.quota is quota for job in self._long_jobs()])
-        return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods(model))
+        return (
+            held > 0
+            and quota.cpu.share < 1
+            and 2 * (held + 1) > len(self._usable_pods(ask.model, ask.residency))
+        )
 
     async def _ask_pods(
         self, connection: HttpConnection, tenant: str, ask: Render, is_resume: bool
@@ -360,10 +373,13 @@ class EngineRendering:
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
         quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
         while not connection.closing:
-            if is_long and self._has_half_of_pods(quota, ask.model):
+            if is_long and self._has_half_of_pods(quota, ask):
                 await asyncio.sleep(_LONG_POLL_S)
                 continue
-            pods = self._usable_pods(ask.model)
+            caller = self._scheduler.tenants.with_id(tenant)
+            if caller and caller.geos and (error := self._geographies.change_since(caller, ask.residency)):
+                raise error
+            pods = self._usable_pods(ask.model, ask.residency)
             if is_long and quota.cpu.share < 1:
                 pods.sort(key=lambda each: blake2s(f"{tenant}\0{each.name}".encode()).digest())
                 del pods[max(len(pods) // 2, 1) :]
@@ -397,10 +413,12 @@ class EngineRendering:
             had_pod_s = time.monotonic()
         raise replace(errors.HUNG_UP)
 
-    def _usable_pods(self, model: str) -> list["PodState"]:
+    def _usable_pods(self, model: str, residency: Residency | None = None) -> list["PodState"]:
         """A draining pod will do."""
         state = self._scheduler.fleet_state.of_model.get(model)
-        regions = state.regions.values() if state else ()
+        regions = list(state.regions.values()) if state else []
+        if residency:
+            regions = [region for region in regions if residency.allows(region.spec.name)]
         return [pod for region in regions for pod in region.working_set if pod.up and not pod.load.fault]
 
     def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:

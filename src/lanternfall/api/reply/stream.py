@@ -512,7 +512,10 @@ class ResponseStream(Staged):
             return ""
         tokens = reply[: self.sse_encoder.position * TOKEN_BYTES]
         plan, end = self.outcome.outline, self.source.end_to_keep
-        kept = KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas)
+        residency = self.parsed.request.residency
+        kept = KeepReply(
+            leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas, residency
+        )
         return self._kept.keep(kept, self.parsed.request.give_up_s)
 
     # While its ending waits for the record.

@@ -12,12 +12,13 @@ A resume of it would have no time to find the record and fetch it from afar.
 A keeper that restarts is sent its replies again, and a scheduler that drains hands all of its own on. So restarts
 that come one after another lose none.
 
-A long reply never crosses a link on request, or any tenant could fill the link by asking for it.
+A long reply never crosses a link on request, or any tenant could fill the link by asking for it. A bound
+reply is copied only to schedulers of its own regions.
 """
 
 import asyncio
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -27,6 +28,7 @@ from lanternfall.api.peers import Questions
 from lanternfall.api.resume.ids import allowed_s
 from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.peers import AskReply, KeepReply, TellReply
+from lanternfall.protocol.residency import Residency
 
 _ASK_S = 0.75
 # A resume last looks for the record up to 1.25 s before it is given up, and an end takes a moment to be saved.
@@ -56,6 +58,11 @@ def _size_bytes(reply: KeepReply) -> int:
     return len(reply.tokens) + len(reply.deltas) + _OVERHEAD_BYTES
 
 
+def _may_keep(peer: Member, residency: Residency) -> bool:
+    """An older release would pass it on to anybody."""
+    return residency.allows(peer.region) and not peer.ignores_geos
+
+
 class CompletedReplies:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -63,8 +70,8 @@ class CompletedReplies:
         self._newest: dict[str, int] = {}  # By request: the attempt that was kept last.
         self._size_bytes = 0
         self._sweep_at_s = 0.0
-        self._members: Mapping[str, Member] | None = None  # The list that `_keeper` was chosen from.
-        self._keeper = ""
+        self._members: Mapping[str, Member] | None = None  # The list that `_peers` came from.
+        self._peers: list[Member] = []  # The other schedulers, in the order in which they are made keeper.
         self._by_region: dict[str, list[str]] = {}  # The schedulers' names, in order.
         self._incarnations: dict[str, int] = {}  # Of each holder, when it was last sent or sent us a reply.
         self._questions = Questions(node, TellReply)
@@ -72,7 +79,7 @@ class CompletedReplies:
 
     def keep(self, reply: KeepReply, give_up_s: float) -> str:
         """Returns the keeper that was sent a copy, if any."""
-        keeper = self._choose_keeper()
+        keeper = self._choose_keeper(reply.residency)
         if keeper and (_is_short(reply) or self._is_neighbour(keeper)):
             self._node.io.send(keeper, reply)
         else:
@@ -82,6 +89,8 @@ class CompletedReplies:
             outposts = {
                 name for region in self._by_region for name in self.outposts(reply.request_id, region)
             }
+            if reply.residency:
+                outposts = {name for name in outposts if _may_keep(self._node.members[name], reply.residency)}
             self._node.io.broadcast(sorted(outposts - {keeper, self._node.io.me.name}), reply)
         return keeper
 
@@ -131,16 +140,21 @@ class CompletedReplies:
                     )
 
     async def hand_over(self) -> None:
-        if keeper := self._choose_keeper():
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_HAND_OVER_S):
-                    await self._pass_on(keeper, list(self._kept.values()))
+        by_keeper = defaultdict[str, list[_Kept]](list)
+        for kept in self._kept.values():
+            by_keeper[self._choose_keeper(kept.reply.residency)].append(kept)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_HAND_OVER_S):
+                await asyncio.gather(*(self._pass_on(name, each) for name, each in by_keeper.items() if name))
 
     async def _pass_on(self, peer: str, replies: list[_Kept]) -> None:
         """Sends the newest first, since their clients are the likeliest to come back."""
         is_near, sent_bytes = self._is_neighbour(peer), 0
         pause_s = _NEAR_PAUSE_S if is_near else _FAR_PAUSE_S
+        member = self._node.members.get(peer)
         for kept in reversed(replies):
+            if kept.reply.residency and not (member and _may_keep(member, kept.reply.residency)):
+                continue  # The scheduler that its caller chose may have made it, but may not be sent it again.
             if kept.until_s > time.monotonic() and (is_near or _is_short(kept.reply)):
                 self._node.io.send(peer, kept.reply)
                 if (sent_bytes := sent_bytes + _size_bytes(kept.reply)) > MAX_SHORT_BYTES:
@@ -149,9 +163,12 @@ class CompletedReplies:
         if sent_bytes:
             await asyncio.sleep(pause_s)  # For the last to leave.
 
-    def _choose_keeper(self) -> str:
+    def _choose_keeper(self, residency: Residency | None) -> str:
         self._follow_members()
-        return self._keeper
+        for peer in self._peers:
+            if not residency or _may_keep(peer, residency):
+                return peer.name
+        return ""
 
     def _follow_members(self) -> None:
         """The keeper is the next scheduler by name in this region, or else the nearest."""
@@ -166,7 +183,7 @@ class CompletedReplies:
 
         schedulers = [node.members[name] for name in node.names_of("scheduler")]
         peers = [each for each in schedulers if each.name != me.name]
-        self._keeper = min(peers, key=order).name if peers else ""
+        self._peers = sorted(peers, key=order)
         self._by_region = {}
         for each in schedulers:
             self._by_region.setdefault(each.region, []).append(each.name)
@@ -202,4 +219,10 @@ class CompletedReplies:
     def _on_ask(self, sender: str, ask: AskReply) -> None:
         reply = self.recall(ask.request_id, ask.attempt)
         may_send = reply and (_is_short(reply) or self._is_neighbour(sender))
+        if (
+            reply
+            and reply.residency
+            and not reply.residency.allows(self._node.region_of(sender), is_caller=True)
+        ):
+            may_send = False
         self._node.io.send(sender, TellReply(ask.question, reply if may_send else None))

@@ -143,9 +143,15 @@ class FleetFile:
         return founded(fleet, self._setup.config.model_digest, self._model_digests)
 
     def _is_same_file(self, earlier: Fleet, its_basis: str) -> bool:
-        """Releases retune the defaults of `sizing`, so a difference there is no edit if another release read it."""
+        """Releases retune the defaults of `sizing`, so a difference there is no edit if another release read it.
+
+        Nor is a `geo` that it did not know, as in the built-in fleets.
+        """
         if digest(earlier) != its_basis:
             earlier = replace(earlier, sizing=self._fleet.sizing)
+            if not earlier.geos:
+                regions = tuple(replace(region, geo=None) for region in self._fleet.regions)
+                return earlier == replace(self._fleet, regions=regions)
         return earlier == self._fleet
 
     def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:

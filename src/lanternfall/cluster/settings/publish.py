@@ -298,6 +298,8 @@ class _Publisher:
         elif not self._force:
             is_redefined = bool(redefined_models(old_fleet, fleet) or resized_models(old_fleet, fleet))
             _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
+        if not self._force:
+            _require_known_geos(fleet, members)
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
@@ -443,6 +445,15 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
     if (name := old.tenants[0].name) != new.tenants[0].name:
         raise InputError(
             f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"
+        )
+
+
+def _require_known_geos(fleet: Fleet, members: Sequence[Member]) -> None:
+    is_bound = any(tenant.geos for tenant in fleet.tenants) or any(model.regions for model in fleet.models)
+    if is_bound and (older := [member.name for member in members if member.ignores_geos]):
+        raise InputError(
+            f"a tenant's `geos` and a model's `regions` would be ignored by {min(older)}, which runs an older "
+            "release; upgrade it first"
         )
 
 

@@ -5,12 +5,14 @@ servers are being dealt out. Without that promise nothing waits here, and a requ
 """
 
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from math import inf
 from typing import NamedTuple
 
 from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.residency import Residency
 from lanternfall.scheduler.state.availability import Availability
+from lanternfall.scheduler.state.fleet_state import RegionOverview
 
 MAX_WAITING = 1000  # For each model, at each scheduler. Beyond that, the tenant with the most is refused.
 _POLL_S = 0.2
@@ -21,10 +23,12 @@ class _Waiter(NamedTuple):
     tenant: str
     release: Callable[[], None]
     is_wanted: Callable[[], bool]
+    residency: Residency | None
 
 
 class UnservedQueue:
-    def __init__(self, io: NodeIO, availability: Availability) -> None:
+    def __init__(self, io: NodeIO, availability: Availability, regions: Mapping[str, RegionOverview]) -> None:
+        self._regions = regions
         self.promised_until_s = -inf
         self._io = io
         self._availability = availability
@@ -33,13 +37,22 @@ class UnservedQueue:
     def __len__(self) -> int:
         return len(self._waiters)
 
-    def join(self, tenant: str, release: Callable[[], None], is_wanted: Callable[[], bool]) -> bool:
+    def join(
+        self,
+        tenant: str,
+        release: Callable[[], None],
+        is_wanted: Callable[[], bool],
+        residency: Residency | None = None,
+    ) -> bool:
         """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
-        if not (self._is_server_coming() and (len(self._waiters) < MAX_WAITING or self._makes_room(tenant))):
+        if not (
+            self._is_server_coming(residency)
+            and (len(self._waiters) < MAX_WAITING or self._makes_room(tenant))
+        ):
             return False
         if not self._waiters:
             self._io.call_at(self._io.now_s() + _POLL_S, self._poll)
-        self._waiters.append(_Waiter(tenant, release, is_wanted))
+        self._waiters.append(_Waiter(tenant, release, is_wanted, residency))
         return True
 
     def _makes_room(self, tenant: str) -> bool:
@@ -53,17 +66,21 @@ class UnservedQueue:
         self._io.call_at(self._io.now_s(), newest.release)
         return True
 
-    def _is_server_coming(self) -> bool:
-        return self._io.now_s() < self.promised_until_s and not self._availability.has_pods()
+    def _is_server_coming(self, residency: Residency | None) -> bool:
+        """A bound request's model can be dealt only a pod of its own regions."""
+        if residency and not any(each.pods for name, each in self._regions.items() if residency.allows(name)):
+            return False
+        return self._io.now_s() < self.promised_until_s and not self._availability.has_pods(residency)
 
     def _poll(self) -> None:
         """Releases the oldest first, and only a few at a time, so that a new server can report in between."""
         now_s = self._io.now_s()
-        places = 0 if self._is_server_coming() else _RELEASED_AT_ONCE
+        residencies = {each.residency for each in self._waiters}
+        places = {each: 0 if self._is_server_coming(each) else _RELEASED_AT_ONCE for each in residencies}
         for _ in range(len(self._waiters)):
-            _, release, is_wanted = waiter = self._waiters.popleft()
-            if places or not is_wanted():
-                places -= is_wanted()
+            _, release, is_wanted, residency = waiter = self._waiters.popleft()
+            if places[residency] > 0 or not is_wanted():
+                places[residency] -= is_wanted()
                 self._io.call_at(now_s, release)
             else:
                 self._waiters.append(waiter)

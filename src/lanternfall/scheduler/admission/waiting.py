@@ -4,7 +4,7 @@ Every wait is bounded. A request first tries to meet its TTFT SLO. When it no lo
 and may then queue for as long as its tenant's objectives allow.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from math import inf
 from typing import TYPE_CHECKING
@@ -14,6 +14,8 @@ from lanternfall.protocol.reply import (
     EngineFailure,
     Refusal,
 )
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
@@ -105,6 +107,8 @@ class WaitingRoom:
             return Wait.ENGINE
         if availability.awaits_news() or availability.awaits_waking_pods(stream.request):
             return Wait.NEWS
+        if stream.request.residency and availability.awaits_news_of_its_regions(stream.request):
+            return Wait.NEWS
         if self.is_patient(stream):
             return Wait.HOLDER
         has_waits_left = stream.waits < (1 if self._has_few_retries(stream) else self._max_waits(stream))
@@ -133,6 +137,8 @@ class WaitingRoom:
     def refuse(self, stream: Stream, verdict: Verdict) -> None:
         pool = self._pool
         is_stranded = verdict is Verdict.NO_ROOM and not (stream.throttled or pool.shedder.is_coping)
+        if residency := stream.request.residency:  # No throttling makes room where there is no pod.
+            is_stranded &= pool.availability.has_pods(residency)
         self._pool.fairness.note_refused(is_stranded=is_stranded)
         pool.fair_share.note_refused(stream.request)
         self._lifecycle.close(stream)
@@ -150,9 +156,8 @@ class WaitingRoom:
         elif verdict is Verdict.SHED:
             api_server.refused(stream.request, Refusal.SHED)
         else:
-            api_server.refused(
-                stream.request, Refusal.BUSY if pool.availability.has_pods() else Refusal.NO_PODS
-            )
+            has_pods = pool.availability.has_pods(stream.request.residency)
+            api_server.refused(stream.request, Refusal.BUSY if has_pods else Refusal.NO_PODS)
 
     # Waiting for a pod with the request's model, its KV cache or its adapter.
 
@@ -165,7 +170,7 @@ class WaitingRoom:
                 self._place(stream)
 
         if has_joined := self._pool.unserved.join(
-            stream.request.tenant, release, lambda: self._sequencer.holds(stream)
+            stream.request.tenant, release, lambda: self._sequencer.holds(stream), stream.request.residency
         ):
             self._late_queue.pop(stream, None)
         return has_joined
@@ -276,13 +281,23 @@ class WaitingRoom:
             or fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
         )
         cluster_state = self._pool.cluster_state
-        # Shedding frees lanes, which is no help to pods that lack CPU time, and it is slow to stop.
-        if 4 * len(cluster_state.starved) <= len(cluster_state.local.pods):
+        # Shedding frees lanes, which is no help to pods that lack CPU time, and it is slow to stop. For a
+        # shortage in one geography, it would refuse requests that had room elsewhere.
+        if 4 * len(cluster_state.starved) <= len(cluster_state.local.pods) and self._may_go_anywhere(request):
             self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
         self.refuse(stream, Verdict.NO_ROOM)
 
+    def _may_go_anywhere(self, request: Request) -> bool:
+        if not (residency := request.residency):
+            return True
+        return all(
+            residency.allows(name) for name, each in self._pool.cluster_state.regions.items() if each.pods
+        )
+
     def _may_wait_late(self, stream: Stream) -> bool:
-        is_only_busy = not (stream.throttled or stream.engine_failure) and self._pool.availability.has_pods()
+        is_only_busy = not (stream.throttled or stream.engine_failure) and self._pool.availability.has_pods(
+            stream.request.residency
+        )
         return is_only_busy and self._io.now_s() < stream.waiting.until_s
 
     def is_starving(self, stream: Stream, now_s: float) -> bool:
@@ -312,8 +327,10 @@ class WaitingRoom:
         self._late_queue = dict.fromkeys(queue)
         if queue:
             self._io.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
-        for number, stream in enumerate(() if self._pool.availability.awaits_news() else _in_turn(queue)):
-            if number < _LATE_TRIES or now_s >= stream.waiting.until_s:
+        tries = defaultdict[Residency | None, int](int)  # So that a full geography holds up no other.
+        for stream in () if self._pool.availability.awaits_news() else _in_turn(queue):
+            tries[stream.request.residency] += 1
+            if tries[stream.request.residency] <= _LATE_TRIES or now_s >= stream.waiting.until_s:
                 stream.avoid.clear()
                 self._place(stream)
 

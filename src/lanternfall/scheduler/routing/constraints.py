@@ -88,6 +88,8 @@ def _room_tokens(
     closed = []
     if not stream.accepted:
         closed = cluster_state.starved_regions() + pool.fair_share.regions_kept_from(stream.request.tenant)
+    if residency := stream.request.residency:
+        closed += [region for name, region in cluster_state.regions.items() if not residency.allows(name)]
     if stream.is_deferred and urgency is Urgency.BEST_EFFORT:
         closed += pool.flex.busy_regions()
     # Otherwise it would spend all of its offers on pods that can never hold it.

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender, for_a_link
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.restoring import with_only_the_prompt
 from lanternfall.protocol.serving import (
     Offer,
@@ -25,7 +26,7 @@ from lanternfall.scheduler.admission.shares import SHORT_PROMPT_TOKENS
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import Context, routing_for
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S, Plan, RoutingRequest
-from lanternfall.scheduler.state.pods import PodState
+from lanternfall.scheduler.state.pods import ClusterState, PodState
 from lanternfall.scheduler.streams.lifecycle import ANSWER_S
 from lanternfall.scheduler.streams.stream import PendingOffer, Stream
 
@@ -74,6 +75,8 @@ class Offers:
             longest_s = stream.limit_s - stream.request.arrived_s + ANSWER_S
             due_s = now_s + min(plan.predicted_s, longest_s) + ANSWER_S / 2
         stream.pool.replica_holders.protect(plan, context.tokens)
+        if (residency := stream.request.residency) and not _is_inside(plan, residency, cluster_state):
+            return False
         pending = self._lifecycle.offer(stream, plan, urgency, context.tokens, due_s)
         if routing.can_wait:
             stream.waiting.patient_offers += 1
@@ -196,6 +199,7 @@ class Offers:
             needed_in_s=_needed_in_s(stream, plan, context, now_s),
             identity=request.identity,
             model=stream.pool.model.name,
+            residency=request.residency,
         )
         return offer if reply.restore_seed is None else with_only_the_prompt(offer, bytes(request.tokens))
 
@@ -239,6 +243,15 @@ class Offers:
         if stream.live:  # A pod allows itself a wide margin over a rival.
             offer.rival_in_s = routing.budget_s / 2
             offer.may_claim_room = False
+
+
+def _is_inside(plan: Plan, residency: Residency, cluster_state: ClusterState) -> bool:
+    """Whether every pod that a plan names may have the content, whichever planner made it."""
+    names = {hop.pod for hop in plan.route}.union(plan.alternates, (plan.kv_owner, plan.replica_holder)) - {
+        ""
+    }
+    pods = [cluster_state.pods.get(name) for name in names]
+    return all(pod and residency.allows(pod.region.spec.name) for pod in pods)
 
 
 # Most steps are quicker than the SLO. Allowing all of it puts long replies ahead of short ones that cannot wait.

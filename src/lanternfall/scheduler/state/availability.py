@@ -2,6 +2,7 @@
 
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.residency import Residency
 from lanternfall.scheduler.state.pods import ClusterState
 
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
@@ -12,10 +13,14 @@ class Availability:
     def __init__(self, io: NodeIO, cluster_state: ClusterState) -> None:
         self._io = io
         self._cluster_state = cluster_state
+        self._started_s = io.now_s()
         self.had_pods_s = io.now_s()  # When it last knew of a pod in service, or else when it started.
 
-    def has_pods(self) -> bool:
-        return any(pod.up for region in self._cluster_state.regions.values() for pod in region.decoders)
+    def has_pods(self, residency: Residency | None = None) -> bool:
+        regions = self._cluster_state.regions
+        if residency:
+            regions = {name: region for name, region in regions.items() if residency.allows(name)}
+        return any(pod.up for region in regions.values() for pod in region.decoders)
 
     def can_serve(self) -> bool:
         """Whether a pod is making progress. One that has all but stopped is no reason for clients to stay."""
@@ -26,6 +31,11 @@ class Availability:
         """Whether every pod has closed since the regions were last ranked, which `has_pods` does not yet show."""
         regions = self._cluster_state.regions.values()
         return self.has_pods() and not any(pod.usable for region in regions for pod in region.decoders)
+
+    def awaits_news_of_its_regions(self, request: Request) -> bool:
+        """The same for a bound request. Word of another region's pods comes later than that of the nearest."""
+        is_new = self._io.now_s() < self._started_s + _AWAIT_NEWS_S
+        return is_new and not self.has_pods(request.residency)
 
     def awaits_news(self) -> bool:
         return not self.has_pods() and self._io.now_s() < self.had_pods_s + _AWAIT_NEWS_S

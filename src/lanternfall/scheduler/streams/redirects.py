@@ -267,9 +267,11 @@ class Isolation:
         ]
         for stream, hold in self._holds.items() if unseen else ():
             is_due = stream.request.resume and not hold.is_hinted and hold.until_s - io.now_s() <= _MIN_HOLD_S
-            if is_due and self._sequencer.holds(stream):
+            residency = stream.request.residency
+            allowed = [name for name in unseen if residency.allows(name)] if residency else unseen
+            if is_due and allowed and self._sequencer.holds(stream):
                 self._holds[stream] = hold._replace(is_hinted=True)
-                self._sequencer.api_server.hint(stream.request, io.rng.choice(unseen))
+                self._sequencer.api_server.hint(stream.request, io.rng.choice(allowed))
 
     def _streams(self) -> list[Stream]:
         return [stream for stream in self._sequencer.by_request.values() if stream.pool is self._pool]
@@ -446,6 +448,10 @@ class PartitionDetector:
         if not self._is_cut_off or stream.accepted or not self._sequencer.holds(stream):
             return
         regions = self._unreachable
+        if residency := stream.request.residency:
+            regions = [region for region in regions if residency.allows(region.spec.name)]
+            if not regions:
+                return
         weights = [region.spec.pods * (region.idle + 0.01) / (region.rtt_s + 0.02) ** 2 for region in regions]
         self._sequencer.api_server.hint(stream.request, self._io.rng.choices(regions, weights)[0].spec.name)
         if stream.request.follows_hints:

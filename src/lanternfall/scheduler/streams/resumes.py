@@ -50,6 +50,8 @@ class Resumes:
 
     def claim(self, stream: Stream, decode_pod: str, *, age_s: float) -> None:
         pod = self._fleet_state.find(decode_pod, stream.pool.model.name, self._io.now_s())
+        if pod and (residency := stream.request.residency) and not residency.allows(pod.region.spec.name):
+            pod = None  # Its tenant has been bound since, so that attempt may not go on.
         # For a reply that may never be made again, even a silent pod is asked, and raced meanwhile.
         if pod and (pod.up or stream.rules.attempts_may_differ):
             self._lifecycle.claim(stream, pod, age_s)

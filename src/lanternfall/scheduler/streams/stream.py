@@ -142,6 +142,7 @@ class Running:
     took_over: bool = False  # No client can have had more tokens than the claimed attempt has made.
     has_claimed_again: bool = False  # It has once taken its attempt back from another resume.
     gave_way_s: float = inf  # When a resume first had to ask with less urgency than a recovery.
+    stranded_s: float = inf  # Since when it has had no pod in the regions that it is bound to.
     was_hung_up: bool = False  # A working pod had let go of its attempt, as a client can arrange.
 
 

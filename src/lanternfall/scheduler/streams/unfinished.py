@@ -6,8 +6,10 @@ No resume names that scheduler, so one that is far behind asks its witnesses.
 """
 
 from collections import OrderedDict
+from typing import NamedTuple
 
 from lanternfall.protocol.peers import MAX_UNFINISHED, AskUnfinished, TellUnfinished
+from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 from lanternfall.scheduler.cells.witnesses import Witnesses
 from lanternfall.scheduler.dispatcher import Dispatcher
@@ -20,13 +22,22 @@ _MAX_KEPT_BYTES = 32 * 2**20
 _ANSWER_BYTES = 2**18  # An answer takes no further reply beyond this. The rest are asked for again.
 
 
+class _Kept(NamedTuple):
+    until_s: float = 0.0
+    tokens: bytes = b""
+    residency: Residency | None = None
+
+
+_NOTHING = _Kept()
+
+
 class UnfinishedReplies:
     def __init__(self, shared: Shared, dispatcher: Dispatcher) -> None:
-        self._io = shared.node.io
+        self._node, self._io = shared.node, shared.node.io
         self._sequencer = shared.sequencer
         self._dispatcher = dispatcher
         self._witnesses = Witnesses(shared.node)
-        self._kept = OrderedDict[str, tuple[float, bytes]]()  # By request, with its expiry. Oldest first.
+        self._kept = OrderedDict[str, _Kept]()  # By request. Oldest first.
         self._kept_bytes = 0
         self._wanted: dict[str, int] = {}  # The slot of each request that was last asked for.
 
@@ -36,7 +47,7 @@ class UnfinishedReplies:
         if stream.rules.attempts_may_differ or self._sequencer.position(stream) < _WORTH_ASKING_TOKENS:
             return
         tokens = max(self._sequencer.reply(stream), self._forget(request_id), key=len)
-        self._kept[request_id] = self._io.now_s() + _KEPT_S, tokens
+        self._kept[request_id] = _Kept(self._io.now_s() + _KEPT_S, tokens, stream.request.residency)
         self._kept_bytes += len(tokens)
         self._trim()
 
@@ -50,10 +61,10 @@ class UnfinishedReplies:
         if behind:
             ask = AskUnfinished({each.request.id: self._sequencer.position(each) for each in behind})
             self._io.broadcast(self._witnesses.names(), ask)
-            self.on_tell(self._io.me.name, self._answer(ask))
+            self.on_tell(self._io.me.name, self._answer(ask, self._io.me.region))
 
     def on_ask(self, sender: str, ask: AskUnfinished) -> None:
-        if (tell := self._answer(ask)).replies:
+        if (tell := self._answer(ask, self._node.region_of(sender))).replies:
             self._io.send(sender, tell)
 
     def on_tell(self, _: str, tell: TellUnfinished) -> None:
@@ -75,10 +86,12 @@ class UnfinishedReplies:
             return False
         return stream.silent_until >= self._sequencer.position(stream) + _WORTH_ASKING_TOKENS
 
-    def _answer(self, ask: AskUnfinished) -> TellUnfinished:
+    def _answer(self, ask: AskUnfinished, region: str) -> TellUnfinished:
         replies, size_bytes = dict[str, bytes](), 0
         for request_id, position in ask.positions.items():
-            _, tokens = self._kept.get(request_id, (0.0, b""))
+            _, tokens, residency = self._kept.get(request_id, _NOTHING)
+            if residency and not residency.allows(region, is_caller=True):
+                continue
             if _is_far_beyond(tokens, position) and (
                 not replies or size_bytes + len(tokens) <= _ANSWER_BYTES
             ):
@@ -88,13 +101,13 @@ class UnfinishedReplies:
 
     def _trim(self) -> None:
         while self._kept:
-            request_id, (until_s, _) = next(iter(self._kept.items()))
+            request_id, (until_s, _, _) = next(iter(self._kept.items()))
             if until_s > self._io.now_s() and self._kept_bytes <= _MAX_KEPT_BYTES:
                 return
             self._forget(request_id)
 
     def _forget(self, request_id: str) -> bytes:
-        _, tokens = self._kept.pop(request_id, (0.0, b""))
+        tokens = self._kept.pop(request_id, _NOTHING).tokens
         self._kept_bytes -= len(tokens)
         return tokens
 

@@ -1,0 +1,57 @@
+"""Applies a tenant's `geos` and a request's `inference_geo` at one scheduler."""
+
+from dataclasses import replace
+
+from lanternfall.api.errors import ApiError, invalid, unsupported
+from lanternfall.config.models import ModelSpec
+from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.residency import Residency, residency_of
+
+_REBOUND = ApiError(503, "geos_changed", "This tenant's `geos` changed while the request waited. Try again.")
+
+
+class Geographies:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._fleet = node.config.fleet  # Its regions change only at a restart.
+        self._region = node.io.me.region
+        self.own_header = (
+            f"X-Lanternfall-Geo: {self._fleet.region_named[self._region].geo or 'none'}\r\n".encode()
+        )
+
+    def headers_for(self, geos: tuple[str, ...]) -> bytes:
+        """Every answer to a bound tenant has these, so its client knows where not to go if this one fails."""
+        return f"X-Geos: {', '.join(geos)}\r\n".encode() + self.own_header
+
+    def misdirection(self, tenant: Tenant) -> ApiError | None:
+        """Returns the refusal of a tenant whose content this scheduler may not read."""
+        residency = residency_of(self._fleet, tenant.geos)
+        if not residency or residency.allows(self._region, is_caller=True):
+            return None
+        problem = (
+            f"This key's requests stay in {', '.join(tenant.geos or ())}, and this scheduler is in {self._region}. "
+            f"Call one in {' or '.join(residency.regions) or 'a region with that `geo`'}."
+        )
+        return ApiError(421, "wrong_geo", problem)
+
+    def change_since(self, tenant: Tenant, residency: Residency | None) -> ApiError | None:
+        """Returns the refusal of a request that was read under other `geos` than its tenant now has."""
+        now = residency_of(self._fleet, tenant.geos)
+        is_same = (now and now.callers) == (residency and residency.callers)
+        return self.misdirection(tenant) or (None if is_same else replace(_REBOUND))
+
+    def residency_for(self, tenant: Tenant | None, inference_geo: str, model: ModelSpec) -> Residency | None:
+        """Raises `ApiError` if that leaves no region."""
+        geos = tenant.geos if tenant else None
+        known = [geo for geo in self._fleet.geos if not geos or geo in geos]
+        if inference_geo and inference_geo not in known:
+            raise invalid("inference_geo", f"must be one of {', '.join([*known, 'global'])}")
+        if inference_geo and self._node.older_member():
+            raise unsupported("inference_geo", "some nodes still run a release that would ignore it")
+        residency = residency_of(self._fleet, geos, inference_geo, model.regions)
+        if residency and not residency.regions:
+            raise invalid(
+                "model", f"does not run in {inference_geo or ', '.join(geos or ())}", "model_not_in_geo"
+            )
+        return residency
