@@ -25,4 +25,10 @@ Not counting inside strings opened two holes, which tests now cover. In UTF-16 a
 
 Live, beside bodies of 16 MiB, another stream's longest gap was 0.06 to 0.10 s, against 0.05 to 0.06 s beside ordinary long prompts.
 
-**What it costs.** One unbroken word of 16 MiB cannot be refused until it is tokenised. That took 6 to 17 s of its own tenant's thread, and the scheduler peaked at 720 MB. Prose of that size is refused in 0.3 s.
+**Very long words.** At first, one unbroken word of 16 MiB was tokenised whole before it was refused. That took 6 to 17 s of its tenant's thread, and the scheduler peaked at 720 MB, where prose of that size took 0.3 s.
+
+Now the slices of a text that have few spaces are counted first, until they pass the window. A cut added at most one token on average, over eleven kinds of text, and four are allowed for. Live, on a busy machine, such words were refused in 0.3 to 0.9 s, and the scheduler peaked at 244 MB.
+
+Three options lost, by reasoning. Bytes divided by the longest token is a sure bound, but too weak for a large window. A limit on a word's length would refuse a genome that fits. And counting all of a text in slices would lose the exact count in the error for prose, by which clients shorten a conversation.
+
+A word that fits, such as 16 MiB of spaces, or one that is to be truncated, still takes its full time.

@@ -61,6 +61,31 @@ async def bad_input(traffic: Traffic) -> str | None:
     return None
 
 
+async def overflows(traffic: Traffic) -> str | None:
+    """Each dialect refuses a prompt beyond the window in the words that clients know, even if it is one word."""
+    site, url = traffic.site, traffic.pick(set())["url"]
+    for text in (" the" * 130_000, "ACGTTGCAGTC" * 300_000):
+        chat = {"messages": [{"role": "user", "content": text}], "max_tokens": 1}
+        bodies = {"/v1/chat/completions": chat, "/v1/messages": chat, "/v1/responses": {"input": text}}
+        for path, body in bodies.items():
+            status, said = await site.fetch(url + path, body, site.key, within_s=30)
+            if status != 400 or "prompt is too long" not in said or "context_length_exceeded" not in said:
+                return f"{path} answered {status}: {said}"
+    return None
+
+
+async def documents(traffic: Traffic) -> str | None:
+    """A message's document counts as its text, and citations are refused, since no reply would have them."""
+    site, url = traffic.site, traffic.pick(set())["url"] + "/v1/messages/count_tokens"
+    block = {"type": "document", "source": {"type": "text", "media_type": "text/plain", "data": " the" * 500}}
+    for cites in (False, True):
+        message = {"role": "user", "content": [block | {"citations": {"enabled": cites}}]}
+        status, said = await site.fetch(url, {"messages": [message]}, site.key)
+        if not (status == 400 if cites else status == 200 and json.loads(said)["input_tokens"] > 500):
+            return f"with citations {'on' if cites else 'off'}, it answered {status}: {said}"
+    return None
+
+
 async def locks(traffic: Traffic) -> str | None:
     """The API needs a key, and faults need the operator's."""
     site, url = traffic.site, traffic.pick(set())["url"]
@@ -164,6 +189,8 @@ async def repeated_prompts(traffic: Traffic) -> str | None:
 PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (
     alphabet,
     bad_input,
+    overflows,
+    documents,
     locks,
     forged_ids,
     disconnects,

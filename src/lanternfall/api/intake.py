@@ -36,6 +36,7 @@ from lanternfall.api.prompt.building import (
     tokenize_chat,
     truncated,
 )
+from lanternfall.api.prompt.long_words import has_more_tokens
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
@@ -181,10 +182,9 @@ class Preprocessor:
         if len(body) > _MAX_RENDER_BYTES:
             raise overflow(f"An engine can be sent {_MAX_RENDER_BYTES} bytes of text.", field)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
-        if len(body) > (most_tokens := self._most_to_tokenize(model)):
-            tokens = model.tokenizer.encoder.encode(body.decode())
-            if len(tokens) > most_tokens * TOKEN_BYTES:
-                raise prompt_too_long(field, None, window_tokens)
+        most_tokens = self._most_to_tokenize(model)
+        if len(body) > most_tokens and has_more_tokens(model.tokenizer.encoder, body.decode(), most_tokens):
+            raise prompt_too_long(field, None, window_tokens)
         return model, Render(
             0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits, residency=residency
         )
@@ -483,11 +483,16 @@ class Preprocessor:
         options, model, *_ = self._read(http, account, dialect, model)
         self._residency_of(account, options, model)
         chat = options.messages is not None
-        packed = rendered.tokens if rendered else tokenize(model, options, chat, self._wall_s())
+        most_tokens = self._most_to_tokenize(model)
+        packed = (
+            rendered.tokens
+            if rendered
+            else tokenize(model, options, chat, self._wall_s(), most_tokens=most_tokens)
+        )
         tokens = memoryview(truncated(packed, options, self._models.window_tokens(model))).cast("I")
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
-        if len(tokens) > self._most_to_tokenize(model):
+        if len(tokens) > most_tokens:
             raise prompt_too_long(
                 "messages" if chat else "prompt", len(tokens), self._models.window_tokens(model)
             )

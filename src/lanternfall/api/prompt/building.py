@@ -10,25 +10,48 @@ from lanternfall.api.models import ApiModel
 from lanternfall.api.options.body import convert
 from lanternfall.api.options.conversation import ChatMessage
 from lanternfall.api.options.fields import RequestOptions
+from lanternfall.api.prompt.long_words import TooManyTokens, check_long_words
 from lanternfall.api.prompt.template import Moment, template_inputs
+from lanternfall.api.window import prompt_too_long
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _MAX_ROLE_CHARACTERS = 64
 
 
-def tokenize(model: ApiModel, options: RequestOptions, chat: bool, now: Moment, scope: bytes = b"") -> bytes:
-    """`scope` is the root of the prompt's block hashes, under which its tokens may be remembered."""
-    if chat:
-        return tokenize_chat(model, options, now, scope)
+def tokenize(
+    model: ApiModel,
+    options: RequestOptions,
+    chat: bool,
+    now: Moment,
+    scope: bytes = b"",
+    most_tokens: int = 0,
+) -> bytes:
+    """`scope` is the root of the prompt's block hashes, under which its tokens may be remembered.
+
+    A prompt of over `most_tokens`, by default the window, may be refused uncounted unless it is to be truncated.
+    """
+    most_tokens = 0 if options.truncate_prompt_tokens is not None else most_tokens or model.spec.window_tokens
+    try:
+        if chat:
+            return tokenize_chat(model, options, now, scope, most_tokens)
+        return _tokenize_prompt(model, options, scope, most_tokens)
+    except TooManyTokens:
+        raise prompt_too_long("messages" if chat else "prompt", None, model.spec.window_tokens) from None
+
+
+def _tokenize_prompt(model: ApiModel, options: RequestOptions, scope: bytes, most_tokens: int) -> bytes:
     prompt = one_prompt(options.prompt)
     if isinstance(prompt, str):
+        check_long_words(model.tokenizer.encoder, [prompt], most_tokens)
         return model.tokenizer.encoder.encode(
             prompt, add_special_tokens=options.add_special_tokens is not False, scope=scope
         )
     return array("I", convert(prompt, model.token_ids, "prompt")).tobytes()
 
 
-def tokenize_chat(model: ApiModel, options: RequestOptions, now: Moment, scope: bytes = b"") -> bytes:
+def tokenize_chat(
+    model: ApiModel, options: RequestOptions, now: Moment, scope: bytes = b"", most_tokens: int = 0
+) -> bytes:
     try:
         return model.template.encode_chat(
             messages_of(options),
@@ -37,6 +60,7 @@ def tokenize_chat(model: ApiModel, options: RequestOptions, now: Moment, scope: 
             now,
             template_inputs(options),
             scope,
+            most_tokens,
         )
     except TemplateError as error:
         raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None

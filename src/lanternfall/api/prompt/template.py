@@ -30,6 +30,7 @@ from lanternfall.api.options.conversation import (
 )
 from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.encoder import Encoder
+from lanternfall.api.prompt.long_words import check_long_words
 from lanternfall.api.prompt.tokenizer import ModelFiles, load_tokenizer, read_template
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
@@ -124,6 +125,7 @@ class ChatEncoder(Protocol):
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
         scope: bytes = b"",
+        most_tokens: int = 0,
     ) -> bytes: ...
 
 
@@ -209,6 +211,7 @@ class ModelTemplate:
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
         scope: bytes = b"",
+        most_tokens: int = 0,
     ) -> bytes:
         """Packed ids. `now` is the time that the template is told. Raises `TemplateError` for a bad chat."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
@@ -219,6 +222,7 @@ class ModelTemplate:
             [self._as_dict(message) for message in messages], add_generation_prompt, now, inputs
         )
         text = _up_to_marked_end(text) if inputs.continues_last else text
+        check_long_words(self._encoder, [text], most_tokens)
         return self._encoder.encode(text, add_special_tokens=add_special_tokens, scope=scope)
 
     def _prompt_at(self, effort: str) -> str | None:
@@ -369,6 +373,7 @@ class ChatTemplate:
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
         scope: bytes = b"",
+        most_tokens: int = 0,
     ) -> bytes:
         if add_special_tokens and self._encoder.encode("", add_special_tokens=True):
             raise TemplateError(
@@ -382,6 +387,7 @@ class ChatTemplate:
         contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
         if inputs.tools:
             roles, contents = ("system", *roles), [msgspec.json.encode(inputs.tools).decode(), *contents]
+        check_long_words(self._encoder, contents, most_tokens)
         return self.encode(roles, contents, add_generation_prompt, scope)
 
     def encode(
