@@ -37,7 +37,9 @@ END_OF_THOUGHT = memoryview(load_tokenizer().encoder.encode("</think>")).cast("I
 
 def with_qwens_template(tools: Path, model: Path, folder: Path) -> Path:
     shutil.copytree(model, folder)
-    shutil.copyfile(next((tools / "vllm").rglob("qwen3.jinja")), folder / "chat_template.jinja")
+    template = next((tools / "vllm").rglob("qwen3.jinja")).read_text()
+    opening = "{%- if enable_thinking %}<think>{% endif %}"  # A trained model would say that itself.
+    (folder / "chat_template.jinja").write_text(template + opening)
     return folder
 
 

@@ -53,6 +53,7 @@ def check_cuts(url: str, body: dict[str, Any], cuts: tuple[int, ...]) -> None:
 @pytest.mark.parametrize("choice", [{"seed": 3}, {"temperature": 0}], ids=["seeded", "greedy"])
 @pytest.mark.parametrize("kind", [kind for kind in KINDS if kind != "hidden reasoning"])
 def test_a_reply_is_the_same_wherever_it_is_cut(engines, kind, choice):
+    check_valid(kind, added_up(events_in(post(engines["plugin"], chat(kind, 0, **choice)).text))[0])
     check_cuts(engines["plugin"], chat(kind, 0, **choice), (1, BUDGET - 1, BUDGET, BUDGET + 1, -2, -1))
 
 

@@ -54,7 +54,7 @@ class Stream:
 
     def read(self, url: str, key: str, max_tokens: int) -> None:
         body = {"prompt": self.prompt, "max_tokens": max_tokens, "ignore_eos": True} | KINDS[self.kind]
-        with _open(f"{url}/v1/completions", key, body | {"stream": True, "return_token_ids": True}) as lines:
+        with call(f"{url}/v1/completions", key, body | {"stream": True, "return_token_ids": True}) as lines:
             for event in (json.loads(line[6:]) for line in lines if line.startswith(b"data: {")):
                 self.id = event.get("id", self.id)
                 self.ending = event.get("error", {}).get("code", self.ending)
@@ -64,7 +64,7 @@ class Stream:
                 self.times_s += [time.monotonic()] * bool(self.tokens)
 
 
-def _open(url: str, key: str, body: Any = None) -> Any:
+def call(url: str, key: str, body: Any = None) -> Any:
     headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
     request = urllib.request.Request(url, body and json.dumps(body).encode(), headers)
     return urllib.request.urlopen(request, timeout=600)
@@ -88,9 +88,9 @@ def restart_an_agent_under(cluster: Cluster, streams: list[Stream], max_tokens: 
     url, key = cluster.nodes("scheduler")[0].url, cluster.api_key
 
     def record_of(stream: Stream) -> Any:
-        return json.load(_open(f"{url}/v1/requests/{stream.id}", key))
+        return json.load(call(f"{url}/v1/requests/{stream.id}", key))
 
-    while not all(_is_healthy(pod.url, key) for pod in cluster.nodes("decode")):
+    while not all(is_healthy(pod.url, key) for pod in cluster.nodes("decode")):
         time.sleep(_POLL_S)
     with ThreadPoolExecutor(len(streams)) as threads:
         reads = [threads.submit(stream.read, url, key, max_tokens) for stream in streams]
@@ -111,9 +111,9 @@ def restart_an_agent_under(cluster: Cluster, streams: list[Stream], max_tokens: 
     return took_s
 
 
-def _is_healthy(url: str, key: str) -> bool:
+def is_healthy(url: str, key: str) -> bool:
     try:
-        return bool(json.load(_open(f"{url}/health", key))["open"])
+        return bool(json.load(call(f"{url}/health", key))["open"])
     except OSError:
         return False
 

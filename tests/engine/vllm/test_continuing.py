@@ -3,16 +3,22 @@
 import asyncio
 import json
 import time
+from array import array
 from itertools import pairwise
 from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.reply.transcript import DeltaSource, Transcript
+from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.config.cost_model import Profile
+from lanternfall.config.objectives import Objectives
+from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.vllm import plugin
-from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import TENANTS, World, fleet_of_engines
 from lanternfall_vllm.continuation import options
@@ -144,7 +150,8 @@ def test_a_reply_with_state_goes_on_from_its_last_token(body, fault):
         call, first_call = await check_restored(world, reader), replies_asked(world)[0][1]
         assert (call["prompt"], call["max_tokens"]) == (first_call["prompt"], TOKENS)
         assert (call["seed"] == first_call["seed"]) == ("seed" in body)
-        assert call.get("by_token") == first_call.get("by_token") == (1 if "messages" in body else None)
+        assert ("by_token" in first_call) == ("messages" in body)
+        assert ("by_token" in call) == (body is not RESTORED["a seed, by choice"])
         assert ("grammar_first" in call, "token_ids" not in reader.reply) == (body is HIDDEN,) * 2
         assert "on_engine_loss" not in call
         if "messages" in body:
@@ -225,6 +232,19 @@ def test_a_mixed_fleet_uses_the_engine_that_is_able(fault, hands_off):
     run(story, with_plugin=(2,), hands_off=hands_off)
 
 
+def test_one_that_a_stock_engine_could_not_repeat_waits_for_room_on_the_engine_that_is_able(monkeypatch):
+    async def story(world):
+        reader = await start_on(world, 0, PENALTY)
+        with monkeypatch.context() as patch:
+            patch.setattr(world.nodes[world.pods[2]].engine, "reserve", lambda *_, **__: False)
+            await kill(world)
+            await asyncio.sleep(10)
+        await reader.task
+        assert (reader.error, [len(each.replies) for each in world.engines]) == (None, [1, 1, 1])
+
+    run(story, with_plugin=(2,))
+
+
 @pytest.mark.parametrize("body", [PENALTY, CALLS, HIDDEN], ids=str)
 @pytest.mark.parametrize("repeats", [True, False])
 def test_with_only_stock_engines_left_it_is_made_again_as_ever(body, repeats):
@@ -260,6 +280,13 @@ def test_the_prompt_and_the_reply_are_fetched_together_on_a_notice():
         assert [each["prompt"] for each in fetches] == [call["prompt"] + call["delivered"]]
 
     run(story, hands_off=True)
+
+
+def test_a_stream_moves_without_its_kv_cache_however_loose_the_tpot_slo_is():
+    async def story(world):
+        await check_restored(world, await cut(world, PENALTY, give_notice))
+
+    run(story, fleet={"objectives": Objectives(tpot_ms=2000)})
 
 
 def test_a_long_reply_is_prefilled_in_chunks():
@@ -330,3 +357,31 @@ def test_a_field_is_still_passed_to_an_engine_that_may_read_it(version):
 def test_the_pod_and_the_plugin_name_their_fields_alike():
     names = "DELIVERED", "BY_TOKEN", "GRAMMAR_FIRST"
     assert [getattr(plugin, name) for name in names] == [getattr(options, name) for name in names]
+
+
+def test_a_slow_client_gets_the_first_attempts_logprobs_of_the_tokens_that_were_released():
+    def attempt(tokens, *, restored=0):
+        said = [
+            {"text": f"{each} ", "logprobs": {"tokens": [None if at < restored else each]}}
+            for at, each in enumerate(tokens)
+        ]
+        return [
+            Delta(array("I", [each]).tobytes(), json.dumps(choice | {"index": 0}).encode())
+            for each, choice in zip(tokens, said, strict=True)
+        ]
+
+    quota = Quotas(100).of(Tenant(name="any"))
+    source = DeltaSource(quota, 1, Transcript(), is_resumable=False, in_blocks=False, end=GOES_ON)
+    source.take_deltas(attempt([1, 2, 3, 99]), from_start=True)
+    source.take([1, 2, 3], GOES_ON)
+    events = [source.next_event(0)]
+    source.take_deltas(attempt([1, 2, 3, 4, 5], restored=3), from_start=True, position=1)
+    source.take([4], GOES_ON)
+    source.take_deltas(attempt([1, 2, 3, 4, 6], restored=4), from_start=True, position=1)
+    source.take([6], GOES_ON)
+    while event := source.next_event(len(events)):
+        events.append(event)
+    assert [(list(each.tokens), each.text, each.logprobs) for each in events] == [
+        ([token], f"{token} ", {"tokens": [token]}) for token in (1, 2, 3, 4, 6)
+    ]
+    assert not quota.buffered_bytes.held

@@ -35,7 +35,9 @@ class _Version(Struct):
 def fields_for(generation: Generation, *, grammar_first: bool) -> dict[str, Any]:
     """What a streamed request adds for an engine that has the plugin."""
     passthrough = generation.sampling.passthrough
-    fields: dict[str, object] = {BY_TOKEN: 1} if passthrough and passthrough.chat else {}
+    # A completion has no parsers. But in one event with made-up logprobs, true ones would get wrong offsets.
+    by_token = passthrough and (passthrough.chat or generation.restores)
+    fields: dict[str, object] = {BY_TOKEN: 1} if by_token else {}
     if generation.restores:
         fields[DELIVERED] = memoryview(generation.repeated).cast("I").tolist()
     if grammar_first:
@@ -56,7 +58,8 @@ def without_logprobs(event: bytes, tokens: int) -> bytes:
 
 async def try_out(client: "VllmClient", alphabet: Tokens) -> Trial:
     words = sorted({int(token) for token in Random(3).choices(alphabet, k=_WORDS)})
-    ignores_other_fields = bool(_KNOWN_VERSION.fullmatch(await _version_of(client)))
+    is_rust = client.chat_route.needs_messages  # That frontend has a schema of its own.
+    ignores_other_fields = not is_rust and bool(_KNOWN_VERSION.fullmatch(await _version_of(client)))
     # Only the plugin can begin with a token that is not allowed, and only its core would count that one.
     given, allowed = words[0], words[-1]
     forced = await _reply(client, [given], temperature=0, allowed_token_ids=[allowed], max_tokens=2)

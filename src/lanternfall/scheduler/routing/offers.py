@@ -181,6 +181,8 @@ class Offers:
             stream, self._reply(stream, plan, context.so_far, rtt_s, now_s), self._io.rng
         )
         pending.continues = reply.continues
+        # A move is due just after its prefill, so to allow for slow steps would leave it no time for that.
+        first_steps_s = 0.0 if stream.is_moving else 2 * objectives.step_target_s
         offer = Offer(
             pending.attempt,
             self._io.me.name,
@@ -191,7 +193,7 @@ class Offers:
             plan.first_block,
             (bytes(request.tokens) + context.so_far)[first_byte : context.tokens * TOKEN_BYTES],
             pending.urgency,
-            pending.due_s - now_s - rtt_s - 2 * objectives.step_target_s,
+            pending.due_s - now_s - rtt_s - first_steps_s,
             self._lifecycle.timeout_s(stream),
             reply,
             alternates=plan.alternates,

@@ -10,8 +10,9 @@ from enum import Enum, auto
 from lanternfall.protocol.identity import EngineAbility, ServedModel
 from lanternfall.scheduler.streams.stream import Stream
 
-# For about a second, a reply waits for an engine that can restore it. After that, any engine may try to repeat it.
-_PATIENT_WAITS = 6
+# For under a second, a reply waits for an engine that can restore it. After that, any engine may try to repeat it.
+# Once one has failed to, it waits for about 15 s.
+_PATIENT_WAITS, _PATIENT_WAITS_IF_DIVERGED = 6, 60
 
 
 class Way(Enum):
@@ -58,7 +59,8 @@ def can_be_restored(stream: Stream) -> bool:
 
 def pods_that_cannot_restore(stream: Stream) -> set[str]:
     """Those to keep a reply from. One that is moving loses nothing by staying where it is."""
-    if not stream.is_moving and (stream.waits > _PATIENT_WAITS or not can_be_restored(stream)):
+    most_waits = _PATIENT_WAITS_IF_DIVERGED if stream.running.has_diverged else _PATIENT_WAITS
+    if not stream.is_moving and (stream.waits > most_waits or not can_be_restored(stream)):
         return set()
     pods = stream.pool.cluster_state.pods
     return {name for name, pod in pods.items() if pod.load.decodes and not _restores(pod.load.model)}
