@@ -9,9 +9,13 @@ COPY src src
 # As constraints, the lock file pins what is needed to serve without bringing the development tools.
 RUN uv venv /opt/lanternfall \
  && uv pip install --python /opt/lanternfall --compile-bytecode --constraint requirements.txt .
+# The chart copies this into each engine's pod.
+COPY plugin plugin
+RUN uv pip install --python /opt/lanternfall --target /opt/lanternfall-vllm ./plugin
 
 FROM python:3.11-slim-bookworm
 COPY --from=build /opt/lanternfall /opt/lanternfall
+COPY --from=build /opt/lanternfall-vllm /opt/lanternfall-vllm
 ENV PATH=/opt/lanternfall/bin:$PATH
 RUN install -d -o 10001 -g 10001 /var/lib/lanternfall
 WORKDIR /var/lib/lanternfall

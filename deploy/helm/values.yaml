@@ -44,6 +44,7 @@ engine:
   command: [python3, -m, vllm.entrypoints.openai.api_server]
   args: []
   env: {}
+  plugin: true # Puts lanternfall-vllm, from `image`, on vLLM's PYTHONPATH.
   device: gpu
   resources:
     limits: { nvidia.com/gpu: 1 }

@@ -23,6 +23,7 @@ from lightkube import ApiError, AsyncClient, KubeConfig
 from lightkube.resources.core_v1 import ConfigMap, Pod, Secret
 from lightkube.types import PatchType
 
+from lanternfall_lab.studies.peers.engines import PLUGIN
 from tests.deploy.manifests import SCRIPTS
 from tests.kubernetes.control_plane import ControlPlane
 
@@ -121,6 +122,9 @@ class RunningPod:
                 with suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
                 await process.wait()
+            if not (status or container in self.spec["containers"] or "restartPolicy" in container):
+                has_started.set()  # An init container that is no sidecar runs until it succeeds.
+                return
             await self._set_ready(False)
             if self.spec["restartPolicy"] == "Never":
                 ended = {"name": container["name"], "state": {"terminated": {"exitCode": status}}}
@@ -144,6 +148,8 @@ class RunningPod:
                     self.processes[container["name"]].kill()
                 await asyncio.sleep(probe["periodSeconds"])
 
+        if container not in self.spec["containers"] and "restartPolicy" not in container:
+            return
         await follow("startupProbe")
         has_started.set()
         if container in self.spec["containers"]:
@@ -174,7 +180,7 @@ class RunningPod:
         places = {
             mount["mountPath"]: str(self._volumes[mount["name"]]) for mount in container["volumeMounts"]
         }
-        places["127.0.0.1"] = self.address
+        places |= {"127.0.0.1": self.address, "/opt/lanternfall-vllm": str(PLUGIN.absolute())}
         env = {"PATH": f"{SCRIPTS}:{os.defpath}"}
 
         def local(text: str) -> str:

@@ -55,6 +55,7 @@ async def test_a_release_serves_through_a_drain_and_upgrades(tmp_path_factory):
         await until(lambda: len(site.ready("pod")) == 2)
         first, second = site.ready("pod")
         await site.learn_replies(f"{first.address}:8001")
+        await site.until_status(lambda status: '"continues"' in status)
         assert site.tls and "tls.enabled=true" in await site.helm(values, "--set=tls.enabled=false")
         assert first.metadata["ownerReferences"][0]["kind"] == "PodDisruptionBudget"
         assert "pre-rollback" in site.plane.run("helm", "get", "hooks", "test").stdout
@@ -119,7 +120,7 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
         pod = next(
             p for p in site.ready("pod") if p.metadata["annotations"]["lanternfall/model"] == "Org/Other"
         )
-        assert pod.spec["initContainers"][0]["resources"]["limits"] == {"nvidia.com/gpu": "2"}
+        assert pod.spec["initContainers"][-1]["resources"]["limits"] == {"nvidia.com/gpu": "2"}
         assert reply == await reply_of(f"{pod.address}:8001", "none", "Org/Other", "Hello")
 
 

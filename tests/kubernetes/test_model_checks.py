@@ -16,7 +16,7 @@ async def add_ready_pod(site):
     (made,) = site.plane.get("podtemplates")["items"]
     pod = made["template"] | {"apiVersion": "v1", "kind": "Pod"}
     pod["metadata"]["name"], spec = "served", pod["spec"]
-    engine = spec["initContainers"][0]
+    engine = spec["initContainers"][-1]
     sidecar = {"name": "mesh", "image": "mesh", "securityContext": engine["securityContext"]}
     spec |= {"initContainers": [sidecar, engine], "volumes": [{"name": "mesh"}, *spec["volumes"]]}
     spec["schedulerName"] = "none"

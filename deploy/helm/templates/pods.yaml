@@ -5,6 +5,11 @@
 {{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
 {{- end }}
+{{- $hasPlugin := ne (toString $engine.plugin) "false" }}
+{{- $env := deepCopy $engine.env }}
+{{- if $hasPlugin }}
+{{- $_ := set $env "PYTHONPATH" (list (get $env "PYTHONPATH") "/run/engine/plugin" | compact | join ":") }}
+{{- end }}
 {{- $flagsDigest := include "flagsDigest" $engine.args }}
 {{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
 ---
@@ -28,6 +33,18 @@ template:
     nodeSelector: {{ toJson $engine.nodeSelector }}
     tolerations: {{ toJson $engine.tolerations }}
     initContainers:
+      {{- if $hasPlugin }}
+      - name: plugin
+        image: {{ quote $.Values.image }}
+        command: [cp, -R, /opt/lanternfall-vllm/., /run/engine/plugin]
+        resources: {{ toJson $.Values.pods.resources }}
+        securityContext:
+          allowPrivilegeEscalation: false
+          readOnlyRootFilesystem: true
+          capabilities: { drop: [ALL] }
+        volumeMounts:
+          - { name: engine, mountPath: /run/engine }
+      {{- end }}
       # As a sidecar, the engine starts before the agent, and is not told to stop until the agent has drained.
       - name: engine
         restartPolicy: Always
@@ -46,7 +63,7 @@ template:
         env:
           - { name: VLLM_NIXL_SIDE_CHANNEL_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           {{- /* The image has no such user, and PyTorch wants a name and a home. */}}
-          {{- range $name, $value := merge (deepCopy $engine.env) (dict "HOME" "/run/engine" "USER" "engine") }}
+          {{- range $name, $value := merge $env (dict "HOME" "/run/engine" "USER" "engine") }}
           - { name: {{ quote $name }}, value: {{ quote $value }} }
           {{- end }}
         {{- /* It asks for no key, so it listens on loopback, which only a command can probe. */}}
