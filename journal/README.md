@@ -218,6 +218,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [what-proves-an-engine](what-proves-an-engine.md): templates, parsers and flags in the identity, and exact answers for hand-offs.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 - [moving-streams-on-vllm](moving-streams-on-vllm.md): streams leave a draining engine with their KV cache, or stay unharmed.
+- [continuing-a-reply](continuing-a-reply.md): a plugin that gives vLLM a lost reply as its own output, and offers that are safe for pods without it.
 
 ## The code
 
