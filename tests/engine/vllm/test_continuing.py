@@ -224,12 +224,13 @@ def test_with_drafts_it_has_and_takes_a_new_seed():
 
 @pytest.mark.parametrize("hands_off", [False, True])
 @pytest.mark.parametrize("fault", [kill, give_notice])
-def test_a_mixed_fleet_uses_the_engine_that_is_able(fault, hands_off):
+@pytest.mark.parametrize("able", [1, 2])
+def test_a_mixed_fleet_uses_the_engine_that_is_able(fault, hands_off, able):
     async def story(world):
         await check_restored(world, await cut(world, PENALTY, fault))
-        assert [engine for engine, _ in replies_asked(world)] == [world.engines[0], world.engines[2]]
+        assert [engine for engine, _ in replies_asked(world)] == [world.engines[0], world.engines[able]]
 
-    run(story, with_plugin=(2,), hands_off=hands_off)
+    run(story, with_plugin=(able,), hands_off=hands_off)
 
 
 def test_one_that_a_stock_engine_could_not_repeat_waits_for_room_on_the_engine_that_is_able(monkeypatch):
