@@ -102,6 +102,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Serving
 
+- [tenants-behind-a-gateway](tenants-behind-a-gateway.md): `X-Tenant`, and why it is no way round `geos` or `models`.
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [a-digest-that-cannot-be-forged](a-digest-that-cannot-be-forged.md): why an event id hides a keyed digest of the reply, where it had a CRC.
 - [collecting-when-memory-grows](collecting-when-memory-grows.md): seven leaks with one cause, and a guard that honest load never sets off.

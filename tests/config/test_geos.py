@@ -9,6 +9,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.loader import BUILT_IN, DERIVED, checked, load_fleet
 from lanternfall.config.models import Model
 from lanternfall.config.settings import incompatibilities
+from lanternfall.config.tenant_records import with_setting
 from lanternfall.config.tenants import Tenant
 
 FLEET = load_fleet("laptop")
@@ -29,6 +30,7 @@ MISTAKES = {
     "needs a region with `schedulers`": replace(
         with_first_region(geo="ca", schedulers=0), tenants=(Tenant(name="a", geos=("ca",)),)
     ),
+    "names llama": replace(FLEET, tenants=(Tenant(name="a", models=("llama",)),)),
     "cannot be global": with_first_region(geo="global"),
     "names mars": replace(FLEET, models=(Model(name="a"), Model(name="b", regions=("mars",)))),
     "in no model's `regions`": replace(FLEET, models=(Model(name="a", regions=("eu-west",)),)),
@@ -65,3 +67,10 @@ def test_a_command_sets_geos_with_commas_and_lifts_them():
     for text in ("asia", "eu,", "EU", '["eu"]'):
         with pytest.raises(InputError, match="geos"):
             set_geos(text)
+
+
+@pytest.mark.parametrize(
+    ("text", "value"), [("true", True), ("false", False), ("none", None), ("acme,1", ("acme", "1"))]
+)
+def test_may_act_for_is_typed_as_a_switch_or_a_list(text, value):
+    assert with_setting(Tenant(name="a"), "may_act_for", text).may_act_for == value

@@ -57,6 +57,8 @@ async def try_once(site: Site, call: Call, scheduler: Json, most_tokens: int) ->
         "X-Deadline-Ms": str(1000 * DEADLINE_S),
     }
     headers |= {"Last-Event-ID": call.event_id} if call.event_id else {}
+    if "inference_geo" not in call.body and len(call.body["prompt"]) > 100:  # These come through a gateway.
+        headers |= site.key | {"X-Tenant": "bound"}
     with suppress(*NETWORK_ERRORS):
         post = site.http.post(scheduler["url"] + "/v1/completions", json=call.body, headers=headers)
         async with await asyncio.wait_for(post, SILENCE_S if call.id else DEADLINE_S) as response:
@@ -260,6 +262,8 @@ def main() -> int:
     ) as file:
         add = [COMMAND, "tenants", "add", "bound", "geos=eu", "--state", str(file.parent)]
         bound_key = subprocess.run(add, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+        gateway = [COMMAND, "tenants", "set", "default", "may_act_for=bound", "--state", str(file.parent)]
+        subprocess.run(gateway, check=True)
         calls, control, complaints = asyncio.run(audit(file, bound_key, oracle))
     complaints += escapes(out, oracle, calls, control)
     print(

@@ -76,6 +76,7 @@ class ParsedRequest:
     model: ApiModel
     account: Account
     authorization: bytes  # The key may be revoked before the request is accepted.
+    x_tenant: bytes | None  # So may its right to act for that tenant.
     signed_id: RequestRef
     resume_token: ResumeToken | None
     fingerprint: bytes  # A hash of all that decides the reply.
@@ -353,6 +354,7 @@ class Preprocessor:
             model=model,
             account=account,
             authorization=http.headers.get(b"authorization", b""),
+            x_tenant=http.headers.get(b"x-tenant"),
             signed_id=signed_id,
             resume_token=resume_token,
             fingerprint=terms.fingerprint,
@@ -527,7 +529,9 @@ class Preprocessor:
         )
 
     def _model_for(self, http: HttpRequest, options: RequestOptions, account: Account | None) -> ApiModel:
-        return self._resumed_model(http) or self._models.for_request(options, account.name if account else "")
+        return self._resumed_model(http) or self._models.for_request(
+            options, account.name if account else "", account.tenant.models if account else None
+        )
 
     def _resumed_model(self, http: HttpRequest) -> ApiModel | None:
         event_id = http.headers.get(b"last-event-id")

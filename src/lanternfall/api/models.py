@@ -160,14 +160,19 @@ class ModelDirectory:
         with self._tagging:
             self._tagged = self._tagged | {model.tag: model for model in models}
 
-    def for_request(self, options: RequestOptions, tenant: str) -> ApiModel:
+    def for_request(
+        self, options: RequestOptions, tenant: str, allowed: Collection[str] | None = None
+    ) -> ApiModel:
+        """`allowed` has the only names that the tenant may ask for, here and below."""
         named, aliases, fleet = self._offering
         name = next(iter(named)) if options.model is None else options.model
+        if allowed and name not in allowed:
+            raise self._not_found(allowed)
         if weights := aliases.get(name):
             conversation = msgspec.msgpack.encode([name, tenant, _opening_of(options)])
             name = model_for(conversation, weights, fleet.alias_splits.get(name))
         if name not in named:
-            raise self._not_found()
+            raise self._not_found(allowed)
         return named[name]
 
     def for_resume(self, tag: int) -> ApiModel:
@@ -208,12 +213,14 @@ class ModelDirectory:
         has_other_tokens = served.added_tokens not in (0, model.tokenizer.added_tokens_checksum)
         return has_other_tokens or (chat and served.parses_every_chat)
 
-    def cards(self) -> list[dict[str, object]]:
+    def cards(self, allowed: Collection[str] | None = None) -> list[dict[str, object]]:
         """Returns the entries of `/v1/models`."""
-        return [self.card(name) for name in {**self._offering.named, **self._offering.aliases}]
+        return [self.card(name) for name in self._names(allowed)]
 
-    def card(self, name: str) -> dict[str, object]:
+    def card(self, name: str, allowed: Collection[str] | None = None) -> dict[str, object]:
         """Has what OpenAI's, vLLM's and Anthropic's clients each look for."""
+        if allowed and name not in self._names(allowed):
+            raise self._not_found(allowed)
         card, created = (
             self._own_card(name),
             time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self._created_s)),
@@ -242,9 +249,13 @@ class ModelDirectory:
         ]
         return min(windows) if all(is_known) else None
 
-    def _not_found(self) -> ApiError:
-        names = list({**self._offering.named, **self._offering.aliases})
-        choices = " or ".join(names) if len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
+    def _names(self, allowed: Collection[str] | None) -> list[str]:
+        names = {**self._offering.named, **self._offering.aliases}
+        return [name for name in names if not allowed or name in allowed]
+
+    def _not_found(self, allowed: Collection[str] | None = None) -> ApiError:
+        names = self._names(allowed)
+        choices = " or ".join(names) if 0 < len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
         return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
 
 

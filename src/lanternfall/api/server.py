@@ -53,7 +53,7 @@ from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.resume.unread import UnreadResumes, last_event
-from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
+from lanternfall.api.tenants.accounts import BAD_KEY, NOT_ITS_TENANT, Account, Keyring
 from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -217,7 +217,10 @@ class ApiServer:
     def _on_tenants_changed(self, names: Collection[str]) -> None:
         """Keys are checked for each request, so only those that wait at admission need another look."""
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
-            if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
+            if (
+                self._keyring.find_caller(stream.parsed.authorization, stream.parsed.x_tenant)
+                is not stream.parsed.account
+            ):
                 stream.refuse(replace(BAD_KEY))
             elif error := self._geographies.change_since(
                 stream.parsed.account.tenant, stream.parsed.request.residency
@@ -356,6 +359,11 @@ class ApiServer:
         if not account and (key := http.headers.get(b"x-api-key")):  # As Anthropic's clients send it.
             authorization = http.headers[b"authorization"] = b"Bearer " + key
             account = self._keyring.find(authorization)
+        impostor = None
+        if b"x-tenant" in http.headers and route and route.access is not Access.PROBE:
+            named = self._keyring.find_caller(authorization, http.headers[b"x-tenant"])
+            impostor = None if named else NOT_ITS_TENANT if account else BAD_KEY
+            account = named or account
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
         quota = (
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
@@ -371,7 +379,7 @@ class ApiServer:
             return Routed(quota, _NOT_STORED if path.startswith(RESPONSES.path) else _NOT_FOUND)
         if origins and is_preflight(http):
             return Routed(quota, partial(answer_preflight, route.method))
-        if problem := problem_with_headers(http):
+        if problem := impostor or problem_with_headers(http):
             return Routed(quota, problem)
         if http.method != route.method and (http.method, route.method) != (b"HEAD", b"GET"):
             return Routed(quota, partial(_refuse_method, route.method))
@@ -452,7 +460,10 @@ class ApiServer:
         """A client decides how long its request waits after its headers. Its tenant may change meanwhile."""
         if not account or http.keyring_changes == self._keyring.changes:
             return
-        if self._keyring.find(http.headers[b"authorization"]) is not account:
+        if (
+            self._keyring.find_caller(http.headers[b"authorization"], http.headers.get(b"x-tenant"))
+            is not account
+        ):
             raise replace(BAD_KEY)
         error = self._geographies.misdirection(account.tenant) if http.method == b"POST" else None
         for each in parsed:
@@ -518,13 +529,15 @@ class ApiServer:
             Batch(connection, requests).start(self.streams.begin)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        cards = self._models.cards()
+        cards = self._models.cards(account.tenant.models if account else None)
         page = {"has_more": False, "first_id": cards[0]["id"], "last_id": cards[-1]["id"]} if cards else {}
         connection.respond(200, msgspec.json.encode({"object": "list", "data": cards, **page}))
 
     def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         name = unquote(http.target.removeprefix(_MODEL_PATH))  # SDKs escape the slash in a model's name.
-        connection.respond(200, msgspec.json.encode(self._models.card(name)))
+        connection.respond(
+            200, msgspec.json.encode(self._models.card(name, account.tenant.models if account else None))
+        )
 
     def _tokenize(
         self, dialect: Dialect | None, account: Account | None, connection: HttpConnection, http: HttpRequest

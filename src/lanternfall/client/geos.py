@@ -4,7 +4,7 @@ from collections.abc import Hashable
 
 from lanternfall.client.endpoints import Endpoint, Endpoints, Geos
 
-KEY_HEADERS = ("authorization", "x-api-key")  # They say whose request it is.
+KEY_HEADERS = ("authorization", "x-api-key", "x-tenant")  # They say whose request it is.
 MISDIRECTED = 421
 _MAX_KEYS = 100_000
 

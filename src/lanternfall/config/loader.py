@@ -221,6 +221,11 @@ def tenant_problems(tenant: Tenant, fleet: Fleet, prefix: str) -> Iterator[str]:
             yield f"`{prefix}geos` names {geo}, which is no region's `geo`"
     if tenant.geos and not any(each.geo in tenant.geos and each.schedulers for each in fleet.regions):
         yield f"`{prefix}geos` needs a region with `schedulers`, since no other may read its requests"
+    for name in tenant.models or ():
+        if name not in fleet.aliases and not any(
+            name in (each.name, *each.adapters) for each in fleet.served_models
+        ):
+            yield f"`{prefix}models` names {name}, which is no model, adapter or alias of the fleet"
     if tenant.objectives.ttft_base_ms:
         yield from _unmeetable_ttft(tenant.objectives.over(fleet.objectives), prefix)
     for model, tokens in (tenant.model_tokens_per_min or {}).items():

@@ -17,11 +17,12 @@ from lanternfall.config.tenants import Tenant
 
 NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
 MODEL_LIMIT = "model_tokens_per_min."
-_LISTS = ("geos",)  # They are typed with commas.
+# Each is a list, which is typed with commas. Release 0.3.1 would ignore them, and let through what they forbid.
+RESTRICTIONS = ("geos", "models", "may_act_for")
 SETTINGS = (
     *("weight", "cache_domain", "max_requests_per_s", "max_streams", "max_tokens_per_min"),
     "on_engine_loss",
-    *_LISTS,
+    *RESTRICTIONS,
     *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
 )
 
@@ -38,7 +39,8 @@ def with_setting(tenant: Tenant, path: str, text: str) -> Tenant:
         raise msgspec.ValidationError(
             f"`{path}` is no setting of a tenant. They are {', '.join(SETTINGS)} and {MODEL_LIMIT}MODEL"
         )
-    typed = None if is_no_value(text) else text.split(",") if path in _LISTS else text
+    is_list = path in RESTRICTIONS and not (path == "may_act_for" and text.lower() in ("true", "false"))
+    typed = None if is_no_value(text) else text.split(",") if is_list else text
     alone = msgspec.convert(
         {"name": "any", key: {inner_key: typed} if inner_key else typed}, Tenant, strict=False
     )

@@ -51,11 +51,25 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     objectives: TenantObjectives = TenantObjectives()
     # The geographies that its content never leaves. By default it is not bound.
     geos: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=32)] | None = None
+    # The models, adapters and aliases that it may name. By default, all.
+    models: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    # Gain: tenants behind one gateway key get their own shares, limits and bills. Why off: its keys can then read
+    # those tenants' records. Turn on: for that gateway. See journal/tenants-behind-a-gateway.md.
+    may_act_for: bool | tuple[Name, ...] | None = None  # The tenants that `X-Tenant` may name. True is any.
     generation: Count = 1  # Which holder of its name it is. A publication sets this, and no file does.
 
     @property
     def id(self) -> str:
         return self.name if self.generation == 1 else f"{self.name}.{self.generation}"
+
+    def acts_for(self, other: "Tenant") -> bool:
+        """Whether its keys may call as that tenant. That never frees them of its own `geos` or `models`."""
+        is_named = self.may_act_for is True or other.name in (self.may_act_for or ())
+        return is_named and _is_within(other.geos, self.geos) and _is_within(other.models, self.models)
+
+
+def _is_within(names: Collection[str] | None, limit: Collection[str] | None) -> bool:
+    return limit is None or (names is not None and set(names) <= set(limit))
 
 
 def name_in(tenant_id: str) -> str:

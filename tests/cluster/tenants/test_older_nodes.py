@@ -13,7 +13,7 @@ from tests.cluster.tenants.rig import FLEET, TenantWorld, edit
 OLD = Member("old-pod", "decode", "here", 1, fleet_digest="0123456789abcdef")
 
 
-@pytest.mark.parametrize("settings", [{"geos": "eu"}])
+@pytest.mark.parametrize("settings", [{"geos": "eu"}, {"models": "lanternfall"}, {"may_act_for": "true"}])
 def test_a_command_is_refused_but_may_lift_the_setting(tmp_path, settings):
     async def story(world):
         for name in world.schedulers:
@@ -25,10 +25,10 @@ def test_a_command_is_refused_but_may_lift_the_setting(tmp_path, settings):
     TenantWorld(tmp_path).run(story)
 
 
-@pytest.mark.parametrize("settings", [{"geos": ("eu",)}])
+@pytest.mark.parametrize("settings", [{"geos": ("eu",)}, {"models": ("lanternfall",)}, {"may_act_for": True}])
 def test_a_publication_is_refused(settings):
     fleet = replace(FLEET, tenants=(Tenant(name="ada", **settings),))
-    publish._require_known_geos(FLEET, [OLD])
-    publish._require_known_geos(fleet, [replace(OLD, fleet_digest=startup_digest(fleet))])
+    publish._require_known_restrictions(FLEET, [OLD])
+    publish._require_known_restrictions(fleet, [replace(OLD, fleet_digest=startup_digest(fleet))])
     with pytest.raises(InputError, match="would be ignored by old-pod"):
-        publish._require_known_geos(fleet, [OLD])
+        publish._require_known_restrictions(fleet, [OLD])

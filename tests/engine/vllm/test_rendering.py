@@ -179,7 +179,7 @@ async def test_the_first_chats_tools_do_not_hide_the_models_limit_on_a_reply(rig
 async def test_a_text_that_waits_for_its_models_first_pod_is_reported_as_demand(rig, monkeypatch):
     core, sent = (await rig.start()).core, []
     with monkeypatch.context() as patch:
-        patch.setattr(core.pool.unserved, "_is_server_coming", lambda: True)
+        patch.setattr(core.pool.unserved, "_is_server_coming", lambda residency: True)
         patch.setattr(core.io, "broadcast", lambda _, demand: sent.append(demand))
         core.pool.unserved.join("ada", lambda: None, lambda: True)
         core.demand.report(1.0)

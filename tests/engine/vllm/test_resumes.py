@@ -128,7 +128,7 @@ async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_runn
     monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RegenerateRules.awaits_resume_s", 600)
     site, _, number = await begin(rig)
     rig.engines[number].is_paused = True
-    monkeypatch.setattr(site.core.pool.availability, "has_pods", lambda: False)
+    monkeypatch.setattr(site.core.pool.availability, "has_pods", lambda residency=None: False)
     monkeypatch.setattr(site.core.admission, "decide", lambda *_: Verdict.NO_ROOM)
     (stream,) = site.api_server.streams.open.values()
     site.api_server.streams.let_go(stream.parsed.request)

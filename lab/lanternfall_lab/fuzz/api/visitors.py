@@ -18,6 +18,7 @@ from lanternfall_lab.fuzz.borders import Binding, Borders
 
 _VISITORS = 4
 _TRIES = 6
+_GATEWAY = Tenant(name="gateway", key_sha256=(sha256(b"gateway").hexdigest(),), may_act_for=True)
 _WORDS = 100  # Other clients' bills are found by their prompts' lengths, and none has so long a one.
 
 
@@ -28,7 +29,7 @@ def with_visitors(fleet: Fleet, rng: Random) -> Fleet:
         Tenant(name=name, key_sha256=(sha256(name.encode()).hexdigest(),), geos=rng.choice(choices))
         for name in names
     ]
-    return replace(fleet, tenants=(*fleet.tenants, *tenants))
+    return replace(fleet, tenants=(*fleet.tenants, _GATEWAY, *tenants))
 
 
 async def visit(world: World, rng: Random, within_s: float) -> None:
@@ -54,6 +55,8 @@ async def _call(world: World, borders: Borders, binding: Binding, rng: Random, w
     body = {"prompt": f"{binding.name} " * _WORDS, "max_tokens": rng.choice((4, 12, 40)), "stream": True}
     body |= {"inference_geo": binding.inference_geo or "global"}
     headers: dict[str, object] = {"X-Resumable": 1, "X-Deadline-Ms": rng.choice((3000, 6000, 30_000))}
+    key = rng.choice((binding.name, _GATEWAY.name))
+    headers |= {"X-Tenant": binding.name} if key == _GATEWAY.name else {}
     event_ids: list[str] = []
     await asyncio.sleep(rng.uniform(0, within_s / 2))
     for _ in range(_TRIES):
@@ -61,7 +64,7 @@ async def _call(world: World, borders: Borders, binding: Binding, rng: Random, w
         geo = world.fleet.region_named[world.host(scheduler).me.region].geo
         borders.callers.add((binding.name, scheduler))
         resume = {"Last-Event-ID": rng.choice(event_ids[-3:])} if event_ids else {}
-        call = world.call(scheduler, "POST /v1/completions", headers | resume, body, binding.name)
+        call = world.call(scheduler, "POST /v1/completions", headers | resume, body, key)
         with suppress(TimeoutError):
             async with asyncio.timeout(rng.uniform(0.5, within_s / 3)):
                 while (line := await call.lines.get()) is not None:

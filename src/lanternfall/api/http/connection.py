@@ -554,7 +554,9 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             raise replace(_HEAD_TOO_LARGE)
         # A trailer comes after a proxy has checked the headers, and may not replace them.
         if not self._routed:
-            request.headers[name.lower()] = value
+            if (name := name.lower()) == b"x-tenant" and name in request.headers:
+                value = b""  # One of the two may not be the gateway's.
+            request.headers[name] = value
 
     def on_headers_complete(self) -> None:
         request, parser = self._incoming, self._parser

@@ -22,6 +22,12 @@ IDLE_S = 120.0
 _RECENT_S = 30.0
 _CANDIDATES_FOR_BUSIEST = 500
 BAD_KEY = ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
+NOT_ITS_TENANT = ApiError(
+    403,
+    "tenant_not_allowed",
+    "`X-Tenant` must be sent once, and name a tenant that this key's `may_act_for`, `geos` and `models` cover.",
+    "X-Tenant",
+)
 
 
 class TenantTotals(Struct, gc=False):
@@ -191,6 +197,18 @@ class Keyring:
         if tenant is None or scheme.lower() != b"bearer":
             return None
         account = self.account_named(tenant.name)
+        account.note_call(time.monotonic())
+        return account
+
+    def find_caller(self, authorization: bytes, x_tenant: bytes | None) -> Account | None:
+        """Returns the account of the tenant that `X-Tenant` names, if the key may act for it, or else nothing."""
+        account = self.find(authorization)
+        if not account or x_tenant is None:
+            return account
+        named = self._directory.in_force.get(x_tenant.strip().decode("latin-1"))
+        if not (named and (named.id == account.name or account.tenant.acts_for(named))):
+            return None
+        account = self.account_named(named.name)
         account.note_call(time.monotonic())
         return account
 

@@ -64,6 +64,7 @@ from lanternfall.config.settings import (
     resized_models,
     startup_digest,
 )
+from lanternfall.config.tenant_records import RESTRICTIONS
 from lanternfall.config.tenants import all_but
 from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord, read_members
@@ -299,7 +300,7 @@ class _Publisher:
             is_redefined = bool(redefined_models(old_fleet, fleet) or resized_models(old_fleet, fleet))
             _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
         if not self._force:
-            _require_known_geos(fleet, members)
+            _require_known_restrictions(fleet, members)
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
@@ -448,12 +449,14 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
         )
 
 
-def _require_known_geos(fleet: Fleet, members: Sequence[Member]) -> None:
-    is_bound = any(tenant.geos for tenant in fleet.tenants) or any(model.regions for model in fleet.models)
-    if is_bound and (older := [member.name for member in members if member.ignores_geos]):
+def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None:
+    keys = [
+        f"a tenant's `{key}`" for key in RESTRICTIONS if any(getattr(each, key) for each in fleet.tenants)
+    ]
+    keys += ["a model's `regions`" for model in fleet.models if model.regions]
+    if keys and (older := [member.name for member in members if member.ignores_geos]):
         raise InputError(
-            f"a tenant's `geos` and a model's `regions` would be ignored by {min(older)}, which runs an older "
-            "release; upgrade it first"
+            f"{keys[0]} would be ignored by {min(older)}, which runs an older release; upgrade it first"
         )
 
 

@@ -17,7 +17,7 @@ from lanternfall.cluster.tenants.follower import TenantFollower
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import refuse_mistakes
-from lanternfall.config.tenant_records import TenantRecord, is_no_value
+from lanternfall.config.tenant_records import NO_VALUE, RESTRICTIONS, TenantRecord, is_no_value
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Node
 from lanternfall.runtime.store import StoreAway
@@ -149,10 +149,10 @@ class TenantService:
     def _edited(self, edit: Edit) -> TenantRecord:
         if edit.if_revision not in ("", self._directory.revision_of(edit.name)):
             raise _Overtaken
-        geos = edit.settings.get("geos", "")
-        if geos and not is_no_value(geos) and (older := self._core.older_member()):
+        keys = [key for key in RESTRICTIONS if not is_no_value(edit.settings.get(key) or NO_VALUE)]
+        if keys and (older := self._core.older_member()):
             raise InputError(
-                f"`geos` would be ignored by {older}, which runs an older release; upgrade it first"
+                f"`{keys[0]}` would be ignored by {older}, which runs an older release; upgrade it first"
             )
         now_ms = time.time_ns() // 1_000_000
         return edited(
