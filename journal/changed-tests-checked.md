@@ -478,3 +478,27 @@ A model that had written none of these changes read them. Tests that were only a
 | `test_merging.py` waits for a backup in three more cases | Stricter. The old case keeps its steps and assertions |
 | `protocol/schema.txt` gains `FactsStranded` | As strict. No earlier message changed |
 | A new test in `test_lookups.py` demands doubt after a resume got `resume_mismatch` | No checker changed, and the campaign still fails seed 230006027. But `docs/api.md` **widened** the meaning of `usage_in_doubt` as that case was [judged no bug](bugs/bug-a-record-is-in-doubt-with-no-fact-lost.md) |
+
+## The changes since 130ed6e0
+
+A model that had written none of these changes read them, through `fe038814`. Tests that were only added are left out.
+
+| Change | Verdict |
+|---|---|
+| `test_request_cost.py` adds writes, looks and syncs into one count of system calls | **Was looser** for syncs, which could rise by half within the slack. They have a bound of their own again. The other counts are closer than before |
+| The API campaign lets a reply that was received whole be `unknown`, if another connection failed | **A new exemption,** which is [a stated limit](../docs/limits.md#statuses). `checks.py` allows it only where a rival reply was possible, but `bills.py` allowed it for any call. It now demands real engines and a client that resumes |
+| The same campaign excuses an unsent ending only if its scheduler lost power or was struck over more than 25 s, and an error on a completed request in fewer cases | Stricter. The 25 s run from a scheduler's first fault to its last, so two short ones also count |
+| Two expected failures in `test_two_completions.py` pass with `unknown`, where they demanded `failed`. A third case, and one in `test_lookups.py`, go from `completed` to `unknown` | Each still allows one status and one bill. **The promise is weaker,** by that limit |
+| `test_lost_legs.py` replaces the expected failure about a retired trio | It demands `unknown` and not `completed`. The model of the roster now explores that retirement in every run |
+| `test_recorder.py` gives a lone recorder's first end 0.8 s without the store, and not 0.02 s | **Looser** for that one end, which is the cost of waiting for the store |
+| `test_rival_replies.py` waits 0.3 s, and not 0.1 s, before its resume | As strict. A trace shows that the engine used to be called only after a first move was on record. Now it is called at once, and the move is saved 0.25 s later. With 0.02 to 0.2 s the resume gets the attempt that is still on record, and no wrong token |
+| `test_slow_engines.py` keeps an engine paused until a reply has been made twice | As strict. The seed, the pauses' least lengths and the assertions are the same |
+| `test_envoy.py` admits the try that Envoy kept, and gives one test's health checks 30 s | As strict. The first also demands that only one try is left. The second judges no timing, and the test of a frozen scheduler keeps the shipped timeout |
+| `test_purged_logs.py` waits 180 s for a new stream, and `frozen_state.py` 400 s for a start or a command | **Easier,** with no judgement changed. The first comes before any fault |
+| `crowding.py` starts fewer tests on a busy machine | **Easier,** with no test's limits changed |
+| `test_deployments.py` gives a slow engine's examination 140 to 180 s, and not 80 to 120 s | **Looser,** since an unproven engine is now asked for exact answers |
+| Three tests of engines that round differently give them `trust=1` | As strict, since the comparison within a tolerance still runs. The case without it was an expected failure, and now passes |
+| Tests of rollbacks to releases before 0.3.1, and of serving beside them, are deleted | That is no longer promised. The frozen states still cover their data |
+| `test_nginx.py` sends 17 and 18 MB to be refused, and `test_dialects.py` reads our code from `error.type` | As strict, after a change of the product |
+| Many tests of the API run in virtual time | The same assertions, and they **cover less** of uvloop and real sockets |
+| The core campaign excuses a missed ending while no scheduler ran that its client may call | It applies only to the new requests that are bound to a geography |

@@ -44,16 +44,17 @@ KINDS = (
     "packets",  # All that one node sends another at one instant goes in one.
     "scheduler wake-ups",  # The instants at which one runs.
     "pod wake-ups",
+    "syncs",  # They are too few to show among the system calls, and cost far more.
 )
 # fmt: off
 BOUNDS = {
-    "chat":               (    848,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
-    "messages":           (    867,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
-    "responses":          (    886,    236,   38.5,   12.0,   10.7,   13.6,    4.2),
-    "an engine's text":   (    977,   1880,   41.5,   15.3,   12.9,   15.4,   47.0),
-    "an engine's deltas": (   1033,   2256,   44.5,   26.8,   13.0,   17.3,   47.3),
-    "a chat on servers":  (    964,    448,   55.4,   31.2,   30.2,   14.9,    8.4),
-    "an idle second":     (  10941,   8174,    914,    898,    890,    250,    215),
+    "chat":               (    848,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
+    "messages":           (    867,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
+    "responses":          (    886,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
+    "an engine's text":   (    977,   1880,   41.5,   15.3,   12.9,   15.4,   47.0,    2.4),
+    "an engine's deltas": (   1033,   2256,   44.5,   26.8,   13.0,   17.3,   47.3,    2.9),
+    "a chat on servers":  (    964,    448,   55.4,   31.2,   30.2,   14.9,    8.4,    2.4),
+    "an idle second":     (  10941,   8174,    914,    898,    890,    250,    215,    0.0),
 }
 # fmt: on
 
@@ -72,7 +73,7 @@ class CostMeter:
             for owner, name, wrapper in (
                 (pipes.Pipe, "write", self._system_call),
                 (pipes.Pipe, "_tcp_state", self._system_call),
-                (MemoryDisk, "append", self._system_call),
+                (MemoryDisk, "append", self._sync),
                 (LoopHost, "enter", self._enter),
                 (self._world, "_carry", self._carry),
             ):
@@ -85,6 +86,10 @@ class CostMeter:
     def _system_call(self, usual, *args):
         self._counts["system calls"] += current_host().me.role == "scheduler"
         return usual(*args)
+
+    def _sync(self, usual, *args):
+        self._counts["syncs"] += 1
+        return self._system_call(usual, *args)
 
     def _carry(self, usual, sender, to, message):
         packet = sender.me.name, to, round(sender.clock.now_s, 4)
@@ -178,7 +183,8 @@ def test_a_cell_stays_within_its_counts(case):
     bounds = dict(zip(KINDS, BOUNDS[case], strict=True))
     if describe_missing() or write_rows not in FALLBACK_OF:
         del bounds["scheduler calls"], bounds["pod calls"]
-    assert {kind: (counts[kind], most) for kind, most in bounds.items() if not 0 < counts[kind] <= most} == {}
+    assert {kind: (counts[kind], most) for kind, most in bounds.items() if counts[kind] > most} == {}
+    assert all(counts[kind] for kind, most in bounds.items() if most)
 
 
 def row_of_bounds(case):

@@ -136,6 +136,8 @@ def _bill(purchase: Purchase, final: Answer, *, is_lost: bool, may_be_unsent: bo
         yield "it is on another tenant's bill"
     if delivery.is_whole and not is_completed:
         yield "it was received whole"
+    if is_disputed(final) and not purchase.may_branch:
+        yield "its completion is disputed, though its client could have had no other reply"
     # A completion is saved before its ending is written, and a reply that is not streamed is all ending.
     if not (is_completed and is_in_doubt and may_be_unsent):
         if tokens > delivery.written:
