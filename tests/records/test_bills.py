@@ -335,3 +335,11 @@ async def test_a_completion_that_an_error_disputes_is_unknown_and_carries_its_ca
     assert rig.verdicts()[REF.id].status == "unknown"
     await rig.ship(ended(NEXT, call=CALL))
     assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+async def test_a_withdrawal_after_a_crash_has_the_step_that_the_release_before_shows(rig):
+    await rig.ship(UNSENT, replace(UNSENT, step=UNSENT.step + 1, ending="cancelled", reason="scheduler_lost"))
+    await billed(rig)
+    answer = await rig.look_up(REF)
+    assert (answer["final"], answer["status"]) == (True, "unknown")
+    assert answer["timeline"][-1]["reason"] == "scheduler_lost"

@@ -152,6 +152,14 @@ def test_an_end_outlives_the_disk_of_a_lone_recorder():
         assert end in rig.stored()
 
 
+def test_so_does_the_open_of_a_stream_that_has_its_200():
+    with running(one_region(1, 1)) as rig:
+        fact, stored = rig.fact(rig.request()), []
+        rig.hosts[FIRST].enter(rig.records[FIRST].writer.open, fact, lambda: stored.extend(rig.stored()))
+        rig.wait(3.0)
+        assert fact in stored
+
+
 def test_a_lone_recorders_ends_wait_for_the_store_only_while_that_answers():
     with running(one_region(1, 1)) as rig:
         rig.cut_off = {STORE}

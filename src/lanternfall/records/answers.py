@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from lanternfall.protocol.placement import Placement
-from lanternfall.records.facts import SCHEDULER_LOST, Fact, Plan, RequestRef, decode_facts
+from lanternfall.records.facts import Fact, Plan, RequestRef, decode_facts
 from lanternfall.records.verdicts import Verdict
 
 Answer = dict[str, Any]
@@ -133,7 +133,7 @@ def _timeline(request: RequestRef, legs: Sequence[Fact]) -> list[Answer]:
         if not leg.leg and 0 < leg.first_token_ms < left_ms + _CLOCK_ERROR_MS:
             middle.append(_step("first_token", leg.first_token_ms, leg))
         steps += [opening, *sorted(middle, key=lambda step: step["at"])]
-        if leg.ending and leg.reason != SCHEDULER_LOST:
+        if leg.ending:
             steps.append(_step(leg.ending, leg.at_ms, leg) | ({"reason": leg.reason} if leg.reason else {}))
     return steps
 

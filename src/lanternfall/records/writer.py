@@ -24,7 +24,7 @@ from math import inf
 from operator import attrgetter
 
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.records import FactsRefused, FactsSaved, FactsStranded, PackedFact, SaveFacts
+from lanternfall.protocol.records import FactsRefused, FactsSaved, FactsShipped, FactsStranded, PackedFact, SaveFacts
 from lanternfall.records.facts import Fact, pack
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import partition_of
@@ -149,9 +149,10 @@ class Writer:
             self._add(packed_fact(fact), now_s if fact.ending else now_s + _LINGER_S)
 
     def open(self, fact: Fact, then: Callable[[], None]) -> Wait:
-        """Calls `then` once a first leg's open is saved."""
-        self._waits.append(wait := Wait(then))
-        self._add(packed_fact(fact), self._sent_at_s + _GATHER_S)
+        """Calls `then` once a first leg's open is saved, and in the store too if it would be on only one disk."""
+        packed = packed_fact(fact)
+        self._waits.append(wait := Wait(then, packed if self._reach.has_lone_recorder else None))
+        self._add(packed, self._sent_at_s + _GATHER_S)
         return wait
 
     def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> Wait:
@@ -341,6 +342,7 @@ class Writer:
             async with asyncio.timeout(_FORGET_AFTER_S):
                 await self._shipper.ship(message.facts)
                 self._reach.is_store_silent = False
+                self._io.broadcast(sent.message.holders, FactsShipped([message.batch]))
                 partitions = {partition_of(fact.page) for fact in message.facts if message.stamp_ms}
                 for partition in partitions:
                     if (await self._source.coverage(partition)).newest_ms >= message.stamp_ms:
