@@ -38,6 +38,7 @@ class FactsShipped(Message, tag="FactsShipped"):
     """A receipt: the log has those batches."""
 
     batches: list[Id]
+    is_behind: bool = False  # The sender has more that it is about to ship, so nobody need stand in for it.
 
 
 class FactsStranded(Message, tag="FactsStranded"):

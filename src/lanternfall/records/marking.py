@@ -86,8 +86,10 @@ class Marker:
         shipper: Shipper,
         source: MarkSource,
         shipped_through_ms: Callable[[], int],
+        has_backlog: Callable[[], bool],
     ) -> None:
-        """`shipped_through_ms` gives the time up to which the log has all that was taken, or 0 with a backlog."""
+        """`shipped_through_ms` gives the time up to which the log has all that was taken, or 0 if none is known."""
+        self._has_backlog = has_backlog
         self._io = io
         self._shipped_through_ms = shipped_through_ms
         self._trio = trio
@@ -179,7 +181,7 @@ class Marker:
             self._highest_mark_ms,
             listed,
             self.runs,
-            not self._shipped_through_ms(),
+            self._has_backlog(),
             self._remembers_from,
             tuple(sorted(self._closures.names)),
             min(self._clock.now_ms(), self._shipped_through_ms()),

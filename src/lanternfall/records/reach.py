@@ -3,8 +3,9 @@
 from collections.abc import Collection, Iterable
 
 from lanternfall.protocol.node import Node
-from lanternfall.records.trios import Trio, nearest_first
+from lanternfall.records.trios import SCHEDULERS_PER_TRIO, Trio, nearest_first
 
+_SCHEDULERS_PER_RECORDER = SCHEDULERS_PER_TRIO // 3
 _PROBE_EVERY_S = 1.0
 _SLACK_S = 0.1  # For gathering and syncing, on top of a round trip.
 
@@ -16,12 +17,14 @@ class Reach:
         self._io = node.io
         fleet, me = node.config.fleet, node.io.me
         self._trios = nearest_first(trios, fleet, me)
-        # Each trio's last recorder carries no requests, so it is the first choice to ship and to keep far copies.
+        # A scheduler that the fleet file does not name, such as an interim, has the place of the first.
+        here = [name for trio in trios if trio.region == me.region for name in trio.schedulers]
+        self._place = here.index(me.name) if me.name in here else 0
         far_trios = [trio for trio in self._trios if trio.region != me.region]
         self._far_rtt_s = {
-            name: fleet.rtt_s(me.region, trio.region)
-            for trio in far_trios
-            for name in reversed(trio.recorders)
+            name: fleet.rtt_s(me.region, region)
+            for region in dict.fromkeys(trio.region for trio in far_trios)
+            for name in self._in_turn([trio for trio in far_trios if trio.region == region])
         }
         self.far_recorders = tuple(self._far_rtt_s)
         self.far_schedulers = {name for trio in far_trios for name in trio.schedulers}
@@ -92,6 +95,19 @@ class Reach:
             self._silent |= added
             self._choose()
 
+    def _in_turn(self, trios: list[Trio]) -> list[str]:
+        """Orders their recorders so that each gets an equal load, even once one of them has died.
+
+        All of a scheduler's batches have one shipper, since a page's facts then make few entries. Each trio's last
+        recorder carries no requests, so in a small region it is everyone's first choice.
+        """
+        names = [
+            name for rank in zip(*(trio.recorders[::-1] for trio in trios), strict=True) for name in rank
+        ]
+        first = self._place // _SCHEDULERS_PER_RECORDER % len(names)
+        rest = names[first + 1 :] + names[:first]
+        return [names[first], *(rest[::-1] if self._place % _SCHEDULERS_PER_RECORDER >= 2 else rest)]
+
     def _answers(self, trio: Trio) -> bool:
         return sum(name not in self._silent for name in trio.recorders) >= trio.quorum
 
@@ -100,7 +116,7 @@ class Reach:
         self._far = next((name for name in self._far_rtt_s if name not in self._silent), "")
         # The nearest trio is always sent a batch, so that it is used again as soon as it can be.
         trios = [trio for trio in (self._trio, *self._trios[:1]) if trio]
-        names = dict.fromkeys(name for trio in trios for name in reversed(trio.recorders))
+        names = dict.fromkeys(name for trio in trios for name in self._in_turn([trio]))
         self._holders = tuple(sorted(names, key=lambda name: name in self._silent))
         self._with_far_copy = tuple(
             dict.fromkeys([*self._holders, self._far] if self._far else self._holders)

@@ -1,7 +1,7 @@
 """A recorder: it appends batches of facts to its disk, answers once they are synced, and ships them to the log.
 
 Recorders have no leader and never copy from each other. A writer sends each batch to several, and names the one
-that ships it. The others ship it too if no receipt comes. While the store is away, each also relays the ends that
+that ships it (see `courier`). While the store is away, each also relays the ends that
 never left its region.
 """
 
@@ -10,6 +10,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from lanternfall.protocol.node import Node
@@ -24,6 +25,7 @@ from lanternfall.protocol.records import (
     SaveFacts,
     TellFacts,
 )
+from lanternfall.records.courier import RETRY_S, Courier
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marking import BEAT_EVERY_S, Marker
 from lanternfall.records.marks import FOREVER_MS, encode_mark
@@ -34,19 +36,9 @@ from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
-SHIP_EVERY_S = 0.25
-# Each page of a shipment is an append, which every store node syncs. So a busy recorder ships less often.
-_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.03, 1.0
-# For the first that stands in for a batch's shipper. Each further one waits longer.
-AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
-_NEXT_STAND_IN_S = 0.5
-_SHIPMENT_BYTES = 4 * 2**20
-_RECEIPTS_AT_ONCE = 2000
-_RETRY_DISK_S = 1.0
 _STORE_AWAY_S = 10.0  # While the store is away, a shipment fails more often than this.
 # Nodes that are stopped together hear of it at slightly different times.
 _AWAIT_DRAINS_S, _STAY_S = 0.3, 2.0
-_READ_TRIES = 5
 # An answer must fit in the largest message that its sender's link quota allows.
 _ANSWER_BYTES = {"scheduler": 400_000}
 _SMALL_ANSWER_BYTES = 24_000
@@ -73,10 +65,12 @@ class Recorder:
         self._shipper = shipper
         self._far_copies = far_copies
         self._limits = limits or SpoolLimits()
-        self._marker = Marker(node.io, trio, clock, disk, shipper, source, self._shipped_through_ms)
+        self._marker = Marker(
+            node.io, trio, clock, disk, shipper, source, self._shipped_through_ms, self._has_backlog
+        )
         self._spool: Spool | None = None  # None while it does not hold the disk.
+        self._courier: Courier | None = None
         self._needed_until_s = 0.0
-        self._store_back_s = 0.0  # When a shipment last failed. No receipt could have come before then.
         self._dropped_ms = 0  # The time of the newest batch that it has forgotten, since the log has it.
 
     @property
@@ -106,25 +100,26 @@ class Recorder:
         """Records until it is cancelled."""
         try:
             spool = self._spool = await self._take_disk()
+            courier = self._courier = self._courier_of(spool)
             async with asyncio.TaskGroup() as group:
                 group.create_task(spool.keep_writing())
-                group.create_task(self._keep_shipping(spool))
-                group.create_task(self._keep_relaying(spool))
+                group.create_task(courier.keep_shipping())
+                group.create_task(self._keep_relaying(spool, courier))
                 group.create_task(self._marker.keep_marking())
                 group.create_task(self._marker.keep_voting())
                 while True:
                     self._marker.beat()
                     await asyncio.sleep(BEAT_EVERY_S if self.is_caught_up else BEAT_EVERY_S / 5)
         finally:
-            self._spool = None
+            self._spool = self._courier = None
             self._disk.unlock()
 
     async def stop(self) -> None:
         """Ships what is in memory without waiting for receipts, and ends its run. The disk keeps what fails."""
         self._marker.stop_taking()
-        if spool := self._spool:
+        if (spool := self._spool) and self._courier:
             with suppress(StoreAway, OSError):
-                await self._ship(spool, list(spool.batches.values()))
+                await self._courier.ship_batches(list(spool.batches.values()))
                 if not spool.backlog:
                     await self._marker.end_run()
 
@@ -145,23 +140,26 @@ class Recorder:
         """
         try:
             spool = await self._take_disk()
+            courier = self._courier_of(spool)
             async with asyncio.TaskGroup() as group:
-                relaying = group.create_task(self._keep_relaying(spool))
-                await self._ship_and_leave(spool)
+                relaying = group.create_task(self._keep_relaying(spool, courier))
+                await self._ship_and_leave(spool, courier)
                 relaying.cancel()
             await spool.remove_shipped()
         finally:
             self._disk.unlock()
 
-    async def _ship_and_leave(self, spool: Spool) -> None:
+    async def _ship_and_leave(self, spool: Spool, courier: Courier) -> None:
         while True:
             with suppress(StoreAway, OSError):
                 while spool.backlog:
-                    await self._ship_from_backlog(spool)
+                    await courier.ship_parcels(spool.backlog[0].parcels.copy())
                 await self._marker.leave()
                 return
-            self._store_back_s = self._io.now_s()
-            await asyncio.sleep(_RETRY_DISK_S)
+            await asyncio.sleep(RETRY_S)
+
+    def _courier_of(self, spool: Spool) -> Courier:
+        return Courier(self._io, spool, self._shipper, partial(self._drop, spool), self._marker.on_loss)
 
     async def _take_disk(self) -> Spool:
         has_failed = False
@@ -173,7 +171,7 @@ class Recorder:
                 if not has_failed:
                     log.error("the recorder cannot open its disk, and keeps trying: %s", error)
                 has_failed = True
-                await asyncio.sleep(_RETRY_DISK_S)
+                await asyncio.sleep(RETRY_S)
         await self._marker.load()
         return Spool(self._disk, files, self._io.now_s, self._acknowledge, self._limits)
 
@@ -200,6 +198,8 @@ class Recorder:
     def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
         if self._spool:
             self._drop(self._spool, receipt.batches)
+        if self._courier and receipt.is_behind:
+            self._courier.note_behind(sender)
 
     def _on_stranded(self, sender: str, stranded: FactsStranded) -> None:
         if self._spool and (batch := self._spool.batches.get(stranded.batch)):
@@ -208,6 +208,7 @@ class Recorder:
     def _drop(self, spool: Spool, ids: list[int]) -> None:
         """What the log has is saved, even if the disk is full or stalled."""
         shipped = [batch for each in set(ids) if (batch := spool.batches.get(each))]
+        spool.note_receipts(each for each in ids if each not in spool.batches)
         self._acknowledge([batch for batch in shipped if not batch.segment])
         for batch in shipped:
             spool.drop(batch)
@@ -233,81 +234,22 @@ class Recorder:
         self._io.send(sender, TellFacts(ask.question, facts, encode_mark(mark) if mark else b"", stored_ms))
 
     def _shipped_through_ms(self) -> int:
-        spool = self._spool
-        if not spool or spool.backlog:
+        if not (spool := self._spool):
             return 0
-        return min((batch.holds_marks_at_ms - 1 for batch in spool.batches.values()), default=FOREVER_MS)
+        held_ms = [each.holds_marks_at_ms for each in spool.batches.values()]
+        held_ms += [each.holds_marks_at_ms for each in spool.backlog]
+        return min(held_ms) - 1 if held_ms else FOREVER_MS
 
-    async def _keep_shipping(self, spool: Spool) -> None:
-        while True:
-            spool.tidy()
-            due, has_more = self._due(spool)
-            try:
-                await self._ship(spool, due)
-                if spool.backlog:
-                    await self._ship_from_backlog(spool)
-            except StoreAway:
-                self._store_back_s = self._io.now_s()
-                pause_s = SHIP_EVERY_S
-            else:
-                pause_s = 0 if has_more or spool.backlog else _pause_after_s(due)
-            await asyncio.sleep(pause_s)
+    def _has_backlog(self) -> bool:
+        return not self._spool or bool(self._spool.backlog)
 
-    async def _keep_relaying(self, spool: Spool) -> None:
+    async def _keep_relaying(self, spool: Spool, courier: Courier) -> None:
         while self._far_copies:
-            await asyncio.sleep(_RETRY_DISK_S)
-            while spool.stranded and self._io.now_s() < self._store_back_s + _STORE_AWAY_S:
+            await asyncio.sleep(RETRY_S)
+            while spool.stranded and self._io.now_s() < courier.failed_s + _STORE_AWAY_S:
                 del spool.stranded[segment := next(iter(spool.stranded))]
                 try:
                     await self._far_copies.relay(spool, segment)
                 except OSError:
                     spool.stranded[segment] = None
                     break
-
-    def _due(self, spool: Spool) -> tuple[list[Batch], bool]:
-        """Returns the batches to ship now, and whether more are due."""
-        now_s, me = self._io.now_s(), self._io.me.name
-        due, size_bytes = [], 0
-        for batch in spool.batches.values():
-            turn = batch.holders.index(me) if me in batch.holders else 1
-            waited_s = now_s - max(batch.taken_s, self._store_back_s)
-            if not turn or waited_s > AWAIT_RECEIPT_S + (turn - 1) * _NEXT_STAND_IN_S:
-                due.append(batch)
-                size_bytes += batch.size_bytes
-                if size_bytes >= _SHIPMENT_BYTES or len(due) >= _RECEIPTS_AT_ONCE:
-                    return due, True
-        return due, False
-
-    async def _ship(self, spool: Spool, batches: list[Batch]) -> None:
-        if not batches:
-            return
-        await self._shipper.ship(fact for batch in batches for fact in batch.facts)
-        by_holder: defaultdict[str, list[int]] = defaultdict(list)
-        for batch in batches:
-            for holder in batch.holders:
-                by_holder[holder].append(batch.id)
-        by_holder.pop(self._io.me.name, None)
-        for holder, ids in by_holder.items():
-            self._io.send(holder, FactsShipped(ids))
-        self._drop(spool, [batch.id for batch in batches])
-
-    async def _ship_from_backlog(self, spool: Spool) -> None:
-        segment = spool.backlog[0]
-        for _ in range(_READ_TRIES):
-            with suppress(OSError):
-                facts, is_whole = await spool.read(segment)
-                is_readable = True
-                break
-            await asyncio.sleep(_RETRY_DISK_S)
-        else:  # The file is left for the next run to try.
-            facts, is_whole, is_readable = [], False, False
-        await self._shipper.ship(facts)
-        if not is_whole:
-            log.error("part of the recorder's disk is damaged or gone", extra={"file": segment.name})
-            self._marker.on_loss()
-        spool.drop_from_backlog(segment, keep_file=not is_readable)
-
-
-def _pause_after_s(shipped: list[Batch]) -> float:
-    pages = {fact.page for batch in shipped for fact in batch.facts}
-    return min(max(len(pages) * _PAUSE_S_PER_PAGE, SHIP_EVERY_S), _LONGEST_PAUSE_S)

@@ -59,7 +59,7 @@ class FarCopies:
 
     async def relay(self, spool: Spool, segment: Segment) -> None:
         """Returns once another region or the log has the ends that are now in that file. It may raise `OSError`."""
-        facts, _ = await spool.read(segment)
+        facts = await spool.read(segment)
         for first in range(segment.relayed_facts, len(facts), _FACTS_IN_A_TURN):
             self.owed.extend(filter(self._is_own_end, facts[first : first + _FACTS_IN_A_TURN]))
             await asyncio.sleep(0)

@@ -10,6 +10,7 @@ from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.tasks import map_concurrently
 
 ENTRY_BYTES = 128 * 1024
+_ENTRIES_AT_ONCE = 64  # A busy recorder's shipment then takes one round trip.
 
 
 class Shipper:
@@ -17,12 +18,12 @@ class Shipper:
 
     def __init__(self, log: Log, entry_bytes: float = ENTRY_BYTES) -> None:
         self._log = log
-        self._entry_bytes = entry_bytes
+        self.entry_bytes = entry_bytes
 
     async def ship(self, facts: Iterable[PackedFact]) -> int:
         """Returns the last sequence number that they took."""
         numbers = await map_concurrently(
-            lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts)
+            lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts), _ENTRIES_AT_ONCE
         )
         return max(numbers, default=0)
 
@@ -38,6 +39,6 @@ class Shipper:
             first = size_bytes = 0
             for count, each in enumerate(packed, 1):
                 size_bytes += len(each)
-                if size_bytes >= self._entry_bytes or count == len(packed):
+                if size_bytes >= self.entry_bytes or count == len(packed):
                     yield page, body_of(packed[first:count])
                     first, size_bytes = count, 0

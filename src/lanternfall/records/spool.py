@@ -2,16 +2,21 @@
 
 Batches are appended to segment files, and a file is removed once the log has all of it. Memory normally holds
 them too. The *backlog* is the files that are only on disk: those of an earlier run, and those that did not fit in
-memory while the store was away.
+memory while the store was away. Of the latter, memory keeps each batch's id and place, which takes 12 bytes. So
+receipts cover them too, and a recorder ships only its own part of such a file.
 """
 
 import asyncio
 import logging
 import struct
+import sys
+from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
@@ -44,8 +49,10 @@ class Segment:
     name: str
     size_bytes: int = 0
     opened_s: float = 0.0
-    is_inherited: bool = False  # An earlier run wrote it, and may have died in the middle of a frame.
     batches: dict[int, "Batch"] = field(default_factory=dict)
+    parcels: list["Parcel"] = field(default_factory=list)  # In place of `batches`, once it is in the backlog.
+    holds_marks_at_ms: int = 1  # As in `Batch`, once it is there. An earlier run's file holds all marks back.
+    is_unreadable: bool = False  # It is left for the next run to try.
     relayed_facts: int = 0  # Another region has the ends among that many.
     is_shipped: bool = False
 
@@ -59,8 +66,30 @@ class Batch:
     taken_s: float
     holds_marks_at_ms: int  # No mark may reach this time until the log has the batch.
     size_bytes: int = 0
-    segment: Segment | None = None  # Set once it is synced.
+    segment: Segment | None = None  # Set once it is synced, as is the next.
+    offset: int = 0
     is_stranded: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class Parcel:
+    """A backlog file's unshipped batches that have the same holders. With no ids, all of an earlier run's file."""
+
+    segment: Segment
+    holders: tuple[str, ...] = ()
+    taken_s: float = -inf  # Of its last batch.
+    size_bytes: int = 0  # Before any receipt.
+    ids: "array[int]" = field(default_factory=lambda: array("q"))
+    offsets: "array[int]" = field(default_factory=lambda: array("I"))
+    is_on_its_way: bool = False
+
+
+class Contents(NamedTuple):
+    """What could be read of a file."""
+
+    facts: list[PackedFact]
+    batches: list[tuple[int, tuple[str, ...]]]  # The id and the holders of each that is intact, if known.
+    is_whole: bool  # The disk has kept all that was synced, of what was asked for.
 
 
 def frame(facts: list[PackedFact]) -> bytes:
@@ -72,16 +101,30 @@ def unframe(content: bytes) -> tuple[list[PackedFact], int, int]:
     """Returns the intact facts, how many bytes their frames take, and where the last of those ends."""
     facts: list[PackedFact] = []
     at = intact_bytes = end = 0
-    while 0 <= (at := content.find(_MAGIC, at)) <= len(content) - _HEADER.size:
-        _, size, checksum = _HEADER.unpack_from(content, at)
-        body = content[at + _HEADER.size : at + _HEADER.size + size]
-        if 0 < size == len(body) and crc32(body) == checksum:
+    while (at := content.find(_MAGIC, at)) >= 0:
+        if body := _body_at(content, at):
             facts += _decode(body)
-            at = end = at + _HEADER.size + size
-            intact_bytes += _HEADER.size + size
+            at = end = at + _HEADER.size + len(body)
+            intact_bytes += _HEADER.size + len(body)
         else:
             at += 1
     return facts, intact_bytes, end
+
+
+def _body_at(content: bytes, at: int) -> bytes:
+    """Returns nothing unless an intact frame begins there."""
+    if at + _HEADER.size > len(content):
+        return b""
+    _, size, checksum = _HEADER.unpack_from(content, at)
+    body = content[at + _HEADER.size : at + _HEADER.size + size]
+    return body if size == len(body) and crc32(body) == checksum else b""
+
+
+def _inherited_contents(content: bytes, size_bytes: int) -> Contents:
+    """The run that wrote the file may have died in the middle of a frame."""
+    facts, intact_bytes, end = unframe(content)
+    is_at_worst_torn = intact_bytes == end and not _has_its_full_length(content[end:])
+    return Contents(facts, [], is_at_worst_torn and len(content) >= size_bytes)
 
 
 def _has_its_full_length(tail: bytes) -> bool:
@@ -117,11 +160,14 @@ class Spool:
         self._on_synced = on_synced
         self._limits = limits
         inherited = sorted(file for file in files if file[0].removesuffix(_SUFFIX).isdecimal())
-        self.backlog = deque(Segment(name, size, is_inherited=True) for name, size in inherited)
+        self.backlog = deque(Segment(name, size) for name, size in inherited)
+        for segment in self.backlog:
+            segment.parcels.append(Parcel(segment, size_bytes=segment.size_bytes))
         self.stranded = dict.fromkeys(self.backlog)  # The files that may have ends which no other region has.
         self.batches: dict[int, Batch] = {}  # Those in memory, oldest first.
         self.is_disk_failing = False
         self._by_request: dict[str, list[PackedFact]] = {}
+        self._receipts: set[int] = set()  # Of batches that may be in the backlog.
         self._memory_bytes = 0
         self._number = int(inherited[-1][0].removesuffix(_SUFFIX)) if inherited else 0
         self._open: Segment | None = None
@@ -166,21 +212,59 @@ class Spool:
             del segment.batches[batch.id]
             self._remove_if_shipped(segment)
 
-    async def read(self, segment: Segment) -> tuple[list[PackedFact], bool]:
-        """Returns a backlog segment's facts, and whether the disk has kept all that was synced."""
-        try:
-            content = await self._disk.read(segment.name)
-        except FileNotFoundError:
-            content = b""
-        facts, intact_bytes, end = unframe(content)
-        is_at_worst_torn = intact_bytes == end and not _has_its_full_length(content[end:])
-        is_whole = is_at_worst_torn if segment.is_inherited else intact_bytes >= segment.size_bytes
-        return facts, is_whole and len(content) >= segment.size_bytes
+    def note_receipts(self, ids: Iterable[int]) -> None:
+        """Takes batches that the log has, and that memory lacks."""
+        if self.backlog:
+            self._receipts.update(ids)
 
-    def drop_from_backlog(self, segment: Segment, *, keep_file: bool = False) -> None:
+    def apply_receipts(self) -> None:
+        """Receipts are mostly for the oldest files, so this seldom has to look at the rest."""
+        receipts, self._receipts = self._receipts, set()
+        for segment in list(self.backlog):
+            if not receipts:
+                return
+            for parcel in segment.parcels.copy():
+                shipped = receipts.intersection(parcel.ids)
+                receipts -= shipped
+                if not shipped or parcel.is_on_its_way:  # Its file must stay while it is being read.
+                    continue
+                left = [n for n, each in enumerate(parcel.ids) if each not in shipped]
+                parcel.ids = array("q", [parcel.ids[n] for n in left])
+                parcel.offsets = array("I", [parcel.offsets[n] for n in left])
+                if not left:
+                    self.drop_parcel(parcel)
+
+    async def read(self, segment: Segment) -> list[PackedFact]:
+        """Returns all of a file's intact facts."""
+        return unframe(await self._content_of(segment))[0]
+
+    async def read_parcels(self, parcels: list[Parcel]) -> Contents:
+        """They must be of one file."""
+        content = await self._content_of(segment := parcels[0].segment)
+        if not parcels[0].ids:
+            return _inherited_contents(content, segment.size_bytes)
+        facts, batches = list[PackedFact](), []
+        for parcel in parcels:
+            for batch_id, offset in zip(parcel.ids, parcel.offsets, strict=True):
+                if body := _body_at(content, offset):
+                    facts += _decode(body)
+                    batches.append((batch_id, parcel.holders))
+        return Contents(facts, batches, len(batches) == sum(len(parcel.ids) for parcel in parcels))
+
+    async def _content_of(self, segment: Segment) -> bytes:
+        try:
+            return await self._disk.read(segment.name)
+        except FileNotFoundError:
+            return b""
+
+    def drop_parcel(self, parcel: Parcel) -> None:
+        segment = parcel.segment
+        segment.parcels.remove(parcel)
+        if segment.parcels:
+            return
         self.backlog.remove(segment)
         self._note_shipped(segment)
-        if not keep_file:
+        if not segment.is_unreadable:
             self._to_remove.append(segment.name)
             self._has_work.set()
 
@@ -232,13 +316,15 @@ class Spool:
             self._close_segment()
             return
         self.is_disk_failing = False
-        segment.size_bytes += len(content)
-        synced = [batch for each in frames if (batch := self.batches.get(each)) and not batch.segment]
-        for batch in synced:
-            batch.segment = segment
-            segment.batches[batch.id] = batch
-            if batch.is_stranded:
-                self.note_stranded(batch)
+        synced = []
+        for batch_id, framed in frames.items():
+            if (batch := self.batches.get(batch_id)) and not batch.segment:
+                batch.segment, batch.offset = segment, segment.size_bytes
+                segment.batches[batch.id] = batch
+                synced.append(batch)
+                if batch.is_stranded:
+                    self.note_stranded(batch)
+            segment.size_bytes += len(framed)
         self._on_synced(synced)
 
     async def _remove_files(self) -> None:
@@ -266,8 +352,17 @@ class Spool:
     def _move_to_backlog(self, segment: Segment) -> None:
         del self._closed[segment]
         self.backlog.append(segment)
+        parcels: dict[tuple[str, ...], Parcel] = {}
         for batch in segment.batches.values():
+            if not (parcel := parcels.get(batch.holders)):
+                parcel = parcels[batch.holders] = Parcel(segment, tuple(map(sys.intern, batch.holders)))
+            parcel.ids.append(batch.id)
+            parcel.offsets.append(batch.offset)
+            parcel.size_bytes += batch.size_bytes
+            parcel.taken_s = batch.taken_s
             self._free(batch)
+        segment.parcels = list(parcels.values())
+        segment.holds_marks_at_ms = min(batch.holds_marks_at_ms for batch in segment.batches.values())
         segment.batches.clear()
 
     def _free(self, batch: Batch) -> None:

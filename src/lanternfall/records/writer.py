@@ -24,7 +24,14 @@ from math import inf
 from operator import attrgetter
 
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.records import FactsRefused, FactsSaved, FactsShipped, FactsStranded, PackedFact, SaveFacts
+from lanternfall.protocol.records import (
+    FactsRefused,
+    FactsSaved,
+    FactsShipped,
+    FactsStranded,
+    PackedFact,
+    SaveFacts,
+)
 from lanternfall.records.facts import Fact, pack
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import partition_of
@@ -49,7 +56,7 @@ _SECOND_TRIO_AFTER_S = 0.05
 _RESTAMP_AFTER_S = 0.5
 _FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to it are ignored.
 _BATCH_BYTES = 96 * 1024
-# All of a region's schedulers send these to one recorder, which must ship them beside its own.
+# Several schedulers send these to one recorder, which must ship them beside its own.
 _MAX_OWED_COPIES = 2000
 _retired_of = attrgetter("retired")
 

@@ -83,6 +83,8 @@ def in_replies(bug, promise, client):
         in_trio("one mark is enough", MISSED),
         in_trio("a stamp behind the mark is taken", MISSED),
         in_trio("a mark overtakes its facts", "a saved fact outlives one disk"),
+        in_trio("a mark overtakes its backlog", MISSED),
+        in_trio("a file is dropped with no receipt", "a saved fact outlives one disk"),
         in_trio("a look-up reads the store first", "a complete look-up sees every saved fact", looks_up=True),
         in_trio("answers to two stamps are added", MISSED, {"empty disk"}, 1),
         in_trio("two runs share a disk", MISSED, {"restart"}, 1),

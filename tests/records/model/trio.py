@@ -150,9 +150,26 @@ class Trio:
             )
             is_stored = s.is_stored or (r.holds_fact and self._bug != "a mark overtakes its facts")
             yield f"ships, with mark {mark}", self._with(s, index, shipped, is_stored=is_stored)
+        if self._has_store and r.holds_fact:
+            yield from self._leave_it_to_another(s, index, r, mark)
         if s.look_up_saw is False and r.answered < 0:
             answered = r._replace(answered=span(r.start, LAST_TICK))
             yield "answers the look-up", self._with(s, index, answered, look_up_saw=r.holds_fact)
+
+    def _leave_it_to_another(self, s, index, r, mark):
+        """A recorder with a backlog marks as far as its oldest file, and forgets what a receipt covers."""
+        if s.is_stored or self._bug == "a file is dropped with no receipt":
+            yield "gets a receipt", self._with(s, index, r._replace(holds_fact=False))
+        if self._bug != "a mark overtakes its backlog":
+            mark = min(mark, r.acked - 1)
+        if mark > r.stored_mark:
+            marked = r._replace(
+                mark=max(mark, r.mark),
+                stored_mark=mark,
+                covered=r.covered | span(r.start, mark),
+                vouched=r.vouched | span(r.disk_since, mark),
+            )
+            yield f"marks {mark} beside its backlog", self._with(s, index, marked)
 
     def _confirm_time(self, s, index):
         """Yields the states in which a peer has agreed, and noted, that the fact's stamp is not in the future."""

@@ -1,0 +1,210 @@
+"""Gets a recorder's batches into the log, so that each is shipped once by all its holders together.
+
+A batch's first holder ships it, and sends the others a receipt. Each further holder stands in after a longer wait,
+which starts again whenever an earlier one says that it is behind. So a backlog is divided as fresh batches are.
+
+None of this decides whether a fact is safe. A holder forgets a batch only once the log has it, and a batch that is
+shipped twice changes no verdict.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
+from functools import cache
+from itertools import groupby
+from math import inf
+from operator import attrgetter
+from typing import TypeVar
+
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.records import FactsShipped, PackedFact
+from lanternfall.records.shipping import Shipper
+from lanternfall.records.spool import Batch, Contents, Parcel, Spool
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+SHIP_EVERY_S = 0.25
+# Each page of a shipment is an append, which every store node syncs. So a busy recorder ships less often.
+_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.03, 1.0
+# For the first that stands in for a batch's shipper. Each further one waits longer.
+AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
+_NEXT_STAND_IN_S = 0.5
+_MAX_SLOWNESS_S = (
+    5.0  # Stand-ins wait up to this much longer while the store is slow, or they would swamp it.
+)
+# Compressed, a shipment takes under a second of its sender's quota, so that receipts keep coming.
+_ENTRIES_IN_A_SHIPMENT = 24
+_MIN_SHIPMENT_BYTES = 64 * 1024
+_SHIPMENTS_AT_ONCE = 2  # Of memory, and as many of the backlog. One is sent while the other is confirmed.
+_RECEIPTS_AT_ONCE = 2000
+_READ_TRIES = 5
+RETRY_S = 1.0
+
+Load = TypeVar("Load", Batch, Parcel)
+
+
+class Courier:
+    def __init__(
+        self,
+        io: NodeIO,
+        spool: Spool,
+        shipper: Shipper,
+        on_shipped: Callable[[list[int]], None],
+        on_loss: Callable[[], None],
+    ) -> None:
+        """`on_shipped` takes the ids of batches that the log has. `on_loss` hears of a damaged file."""
+        self.failed_s = 0.0  # When a shipment last failed. No receipt could have come before then.
+        self._io = io
+        self._spool = spool
+        self._shipper = shipper
+        self._on_shipped = on_shipped
+        self._on_loss = on_loss
+        self._is_store_away = False
+        self._slowness_s = 0.0  # How long its last shipment took.
+        self._on_their_way: set[int] = set()  # Batches from memory.
+        self._has_more_batches = self._has_more_parcels = False
+        self._behind_s: dict[str, float] = {}  # When each other holder last said that it was behind.
+
+    def note_behind(self, holder: str) -> None:
+        self._behind_s[holder] = self._io.now_s()
+
+    async def keep_shipping(self) -> None:
+        """Memory does not wait for the backlog, or all that is new would have to go through the disk too."""
+        shipments: set[asyncio.Task[None]] = set()
+        clearing: asyncio.Task[None] | None = None
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._spool.tidy()
+                if self._spool.backlog and not (clearing and not clearing.done()):
+                    clearing = group.create_task(self._clear_backlog())
+                began_s = self._io.now_s()
+                waiting = (each for each in self._spool.batches.values() if each.id not in self._on_their_way)
+                batches, self._has_more_batches = self._take_due(waiting)
+                if batches:
+                    self._on_their_way.update(each.id for each in batches)
+                    await self._overlap(group, shipments, self.ship_batches(batches))
+                if self._has_more_batches and not self._is_store_away:
+                    continue
+                if shipments:
+                    await asyncio.wait(shipments, timeout=began_s + _LONGEST_PAUSE_S - self._io.now_s())
+                pages = {fact.page for batch in batches for fact in batch.facts}
+                pause_s = max(len(pages) * _PAUSE_S_PER_PAGE, SHIP_EVERY_S)
+                left_s = (
+                    SHIP_EVERY_S if self._is_store_away else began_s + _LONGEST_PAUSE_S - self._io.now_s()
+                )
+                await asyncio.sleep(min(pause_s, max(left_s, 0)))
+
+    async def _clear_backlog(self) -> None:
+        spool, shipments = self._spool, set[asyncio.Task[None]]()
+        async with asyncio.TaskGroup() as group:
+            while spool.backlog:
+                spool.apply_receipts()
+                waiting = (each for file in spool.backlog for each in file.parcels if not each.is_on_its_way)
+                parcels, has_more = self._take_due(waiting)
+                # Of an earlier run's files it cannot tell which part is its own, so others must stand in.
+                self._has_more_parcels = has_more and bool(parcels[-1].ids)
+                parcels = [each for each in parcels if self._on_their_way.isdisjoint(each.ids)]
+                for parcel in parcels:
+                    parcel.is_on_its_way = True
+                if parcels:
+                    await self._overlap(group, shipments, self.ship_parcels(parcels))
+                if self._is_store_away or not (parcels and has_more):
+                    await asyncio.sleep(SHIP_EVERY_S)
+        self._has_more_parcels = False
+
+    async def _overlap(
+        self,
+        group: asyncio.TaskGroup,
+        shipments: set[asyncio.Task[None]],
+        shipment: Coroutine[None, None, None],
+    ) -> None:
+        """Starts a shipment, and returns once there is room for another."""
+
+        async def attempt() -> None:
+            with suppress(StoreAway):
+                await shipment
+
+        shipments.add(task := group.create_task(attempt()))
+        task.add_done_callback(shipments.discard)
+        task.add_done_callback(lambda _: shipment.close())  # It may have been cancelled before it began.
+        while len(shipments) >= (1 if self._is_store_away else _SHIPMENTS_AT_ONCE):
+            await asyncio.wait(shipments, return_when=asyncio.FIRST_COMPLETED)
+
+    def _take_due(self, waiting: Iterable[Load]) -> tuple[list[Load], bool]:
+        """Returns a shipment's worth of those that are due, and whether more are. A silent store gets little."""
+        entries = 1 if self._is_store_away else _ENTRIES_IN_A_SHIPMENT
+        room_bytes = max(entries * self._shipper.entry_bytes, _MIN_SHIPMENT_BYTES)
+        due: list[Load] = []
+        due_before_s = cache(self._due_before_s)
+        for each in waiting:
+            if each.taken_s < due_before_s(each.holders):
+                if room_bytes <= 0:
+                    return due, True
+                due.append(each)
+                room_bytes -= each.size_bytes
+        return due, False
+
+    def _due_before_s(self, holders: tuple[str, ...]) -> float:
+        """Returns the time before which a batch with those holders must have been taken, to be shipped now."""
+        me = self._io.me.name
+        turn = holders.index(me) if me in holders else min(len(holders), 1)
+        if not turn:
+            return inf
+        before_s = self._io.now_s() - AWAIT_RECEIPT_S - self._slowness_s - (turn - 1) * _NEXT_STAND_IN_S
+        excused_s = max(self.failed_s, *(self._behind_s.get(name, -inf) for name in holders[:turn]))
+        return before_s if excused_s < before_s else -inf
+
+    async def ship_batches(self, batches: list[Batch]) -> None:
+        """It may raise `StoreAway`, as may the next."""
+        ids = [batch.id for batch in batches]
+        try:
+            facts = [fact for batch in batches for fact in batch.facts]
+            await self._ship(facts, [(batch.id, batch.holders) for batch in batches])
+            self._on_shipped(ids)
+        finally:
+            self._on_their_way.difference_update(ids)
+
+    async def ship_parcels(self, parcels: list[Parcel]) -> None:
+        """Several files go together, since a page's facts then make fewer entries, which compress better."""
+        try:
+            by_file = groupby(parcels, attrgetter("segment"))
+            files = {segment.name: await self._read(list(some)) for segment, some in by_file}
+            facts = [fact for each in files.values() for fact in each.facts]
+            await self._ship(facts, [batch for each in files.values() for batch in each.batches])
+        finally:
+            for parcel in parcels:
+                parcel.is_on_its_way = False
+        for name in (name for name, contents in files.items() if not contents.is_whole):
+            log.error("part of the recorder's disk is damaged or gone", extra={"file": name})
+            self._on_loss()
+        for parcel in parcels:
+            self._spool.drop_parcel(parcel)
+
+    async def _read(self, parcels: list[Parcel]) -> Contents:
+        for _ in range(_READ_TRIES):
+            with suppress(OSError):
+                return await self._spool.read_parcels(parcels)
+            await asyncio.sleep(RETRY_S)
+        parcels[0].segment.is_unreadable = True
+        return Contents([], [], is_whole=False)
+
+    async def _ship(self, facts: list[PackedFact], batches: list[tuple[int, tuple[str, ...]]]) -> None:
+        began_s = self._io.now_s()
+        try:
+            await self._shipper.ship(facts)
+        except StoreAway:
+            self._is_store_away, self.failed_s = True, self._io.now_s()
+            raise
+        self._is_store_away, self._slowness_s = False, min(self._io.now_s() - began_s, _MAX_SLOWNESS_S)
+        by_holder: defaultdict[str, list[int]] = defaultdict(list)
+        for batch_id, holders in batches:
+            for holder in holders:
+                by_holder[holder].append(batch_id)
+        by_holder.pop(self._io.me.name, None)
+        is_behind = self._has_more_batches or self._has_more_parcels
+        for holder, ids in by_holder.items():
+            for first in range(0, len(ids), _RECEIPTS_AT_ONCE):
+                self._io.send(holder, FactsShipped(ids[first : first + _RECEIPTS_AT_ONCE], is_behind))

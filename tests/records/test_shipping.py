@@ -1,0 +1,110 @@
+"""A trio shares out its shipping, and ships each fact once, even after an outage of the store."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.node import Member
+from lanternfall.records.log import Kind
+from lanternfall.records.marking import MARK_FILE
+from lanternfall.records.memory import MemoryLog
+from lanternfall.records.reach import Reach
+from lanternfall.records.spool import SpoolLimits
+from lanternfall.records.trios import planned_trios
+from tests.records.recorders import STORE, one_region, running
+
+DOZEN = one_region(12, 1)
+(TRIO,) = planned_trios(DOZEN)
+LIMITS = SpoolLimits(segment_bytes=40_000, memory_bytes=100_000)
+QUOTA_BYTES_PER_S = 100_000  # Each recorder's. `serve` writes about 140,000 for the three.
+
+
+@pytest.fixture
+def rig(monkeypatch):
+    shipped_bytes, free_at_s, append = Counter(), Counter(), MemoryLog.append
+
+    async def paced(log, kind, page, body):
+        if kind is Kind.FACTS and STORE not in rig.cut_off:
+            free_at_s[log] = max(free_at_s[log], rig.clock.now_s) + len(body) / QUOTA_BYTES_PER_S
+            await asyncio.sleep(free_at_s[log] - rig.clock.now_s)
+            shipped_bytes[log] += len(body)
+        return await append(log, kind, page, body)
+
+    with running(DOZEN, limits=LIMITS) as rig:
+        monkeypatch.setattr(MemoryLog, "append", paced)
+        for name in TRIO.recorders:
+            rig.records[name]._shipper.entry_bytes = 2000
+        rig.shipped_bytes = lambda: [shipped_bytes[rig.records[name].log] for name in TRIO.recorders]
+        yield rig
+
+
+def serve(rig, seconds):
+    facts = []
+    for _ in range(4 * seconds):
+        for name in rig.schedulers:
+            facts.append(rig.fact(rig.request(name), client_request_id="x" * 2800))
+            rig.hosts[name].enter(rig.records[name].writer.record, facts[-1])
+        rig.wait(0.25)
+    return facts
+
+
+def held_bytes(rig):
+    return sum(rig.records[name].recorder.unshipped_bytes for name in TRIO.recorders if rig.hosts[name].alive)
+
+
+def test_a_trio_ships_more_than_one_recorders_quota_in_equal_parts(rig):
+    facts = serve(rig, 20)
+    rig.wait(2.0)
+    assert Counter(rig.stored()) == Counter(facts)
+    assert max(rig.shipped_bytes()) < 1.01 * min(rig.shipped_bytes())
+
+
+def test_a_backlog_is_shipped_once_under_load_and_the_marks_follow_it(rig):
+    rig.cut_off, began_ms = {STORE}, rig.now_ms()
+    facts = serve(rig, 30)
+    rig.cut_off = set()
+    facts += serve(rig, 15)
+    assert held_bytes(rig) > 10 * LIMITS.memory_bytes
+    covered_ms = rig.coverage().covered_through_ms(began_ms)
+    assert began_ms + 8000 < covered_ms
+    assert {each for each in facts if each.at_ms < covered_ms - 250} <= set(rig.stored())
+    facts += serve(rig, 20)
+    assert held_bytes(rig) < 3 * 1.5 * 140_000  # Each holds its last second or so.
+    rig.wait(8.0)
+    assert set(rig.stored()) == set(facts) and len(rig.stored()) < 1.02 * len(facts)
+    assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO.recorders)
+
+
+@pytest.mark.parametrize("fault", ["dies", "restarts", "has its files damaged"])
+def test_the_others_ship_the_backlog_of_a_recorder_that(rig, fault):
+    rig.cut_off, victim = {STORE}, TRIO.recorders[2]
+    facts = serve(rig, 10)
+    rig.cut_off = set()
+    rig.wait(1.5)
+    if fault == "has its files damaged":
+        files = rig.platter(victim).files
+        files |= {name: files[name].replace(b"xxx", b"xyx") for name in files.keys() - {MARK_FILE}}
+    else:
+        rig.kill(victim)
+    if fault == "restarts":
+        rig.start(victim)
+    rig.wait(25.0)
+    assert set(rig.stored()) == set(facts) and not held_bytes(rig)
+    assert fault == "restarts" or len(rig.stored()) < 1.2 * len(facts)
+
+
+def test_a_full_size_fleet_spreads_its_shipping_and_its_far_copies_over_its_recorders():
+    fleet, shippers, keepers = load_fleet("servers-tiered"), Counter(), Counter()
+    trios = planned_trios(fleet)
+    for name in (name for trio in trios if trio.region == "us-east" for name in trio.schedulers):
+        io = SimpleNamespace(me=Member(name, "scheduler", "us-east", 1))
+        holders = Reach(SimpleNamespace(io=io, config=SimpleNamespace(fleet=fleet)), trios).holders(
+            with_far_copy=True
+        )
+        shippers[holders[0]] += 1
+        keepers[holders[-1]] += 1
+    assert list(shippers.values()) == list(keepers.values()) == [4] * 10
+    assert all(name.startswith("us-central") for name in keepers)
