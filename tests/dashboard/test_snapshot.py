@@ -228,6 +228,15 @@ def test_status_warns_of_engines_that_hide_their_hits_or_reject_chats(capsys):
     assert "--enable-prompt-tokens-details: us-east-pod-0" in said and "template: us-east-pod-1" in said
 
 
+def test_status_says_which_engines_have_the_plugin_and_nothing_of_simulated_ones(capsys):
+    answers = answers_of(LAPTOP)
+    heard = answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods
+    heard[:2] = replace(heard[0], abilities=("continues",)), replace(heard[1], abilities=())
+    print_status(SnapshotBuilder(LAPTOP).build(answers))
+    said = capsys.readouterr().out
+    assert "Stock engines: us-east-pod-1\nEngines with the plugin (continues): us-east-pod-0\n" in said
+
+
 def test_8640_servers_fit_a_screen_and_a_small_picture_which_keeps_the_failing_pod(capsys):
     fleet = load_fleet("servers")
     answers = answers_of(fleet)

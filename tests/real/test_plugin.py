@@ -7,6 +7,9 @@ from typing import Any
 import httpx2
 import pytest
 
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.plugin import try_out
 from lanternfall_vllm.continuation.options import BY_TOKEN, DELIVERED, GRAMMAR_FIRST
 from tests.engine.vllm.agents import added_up, events_in
 from tests.real.cut_replies import BUDGET, FLAGS, KINDS, LONG, chat, check_valid, with_qwens_template
@@ -99,6 +102,18 @@ def test_a_grammar_can_apply_from_the_first_token_with_the_ids_shown(engines):
     shown = reply_to(engines["plugin"], hidden | {"include_reasoning": True}, **{GRAMMAR_FIRST: 1})
     assert len(shown["token_ids"]) == own[-1]["usage"]["completion_tokens"]
     assert (shown.get("content"), shown["finish_reason"]) == (added_up(own)[0].get("content"), "stop")
+
+
+@pytest.mark.parametrize("kind", ["plugin", "drafts", "stock"])
+async def test_a_pods_trial_finds_what_the_engine_can_do(engines, kind):
+    client = VllmClient(engines[kind])
+    try:
+        await client.check()
+        trial = await try_out(client, load_tokenizer().alphabet)
+    finally:
+        await client.aclose()
+    assert (trial.continues, trial.ignores_other_fields) == (kind != "stock", True)
+    assert kind == "drafts" or trial.follows_seeds == trial.continues
 
 
 BAD = {
