@@ -7,7 +7,10 @@ drives every kind of engine.
 
 from collections.abc import Callable, Mapping
 from itertools import islice
+from math import inf
 from typing import Any
+
+from msgspec.structs import replace
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
@@ -17,10 +20,12 @@ from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication import CacheHandover
 from lanternfall.pod.lane_budget import MANY_SERVERS
 from lanternfall.pod.listeners import Listeners
+from lanternfall.pod.resting import RestPolicy
 from lanternfall.pod.state import BuildEngine, PodNode
 from lanternfall.protocol.control import (
     MAX_SLACK_S,
     MAX_STATUS_GAP_S,
+    RESTING_STATUS_GAP_S,
     STATUS_INTERVAL_S,
     AllKeys,
     Follow,
@@ -30,6 +35,7 @@ from lanternfall.protocol.control import (
 )
 from lanternfall.protocol.followers import Followers
 from lanternfall.protocol.links import URGENT_S, LinkDone, LinkGrant, LinkRefusal, LinkReport, SendCredit
+from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 from lanternfall.protocol.pieces import OfferAssembler, OfferPiece
 from lanternfall.protocol.serving import (
@@ -62,7 +68,8 @@ from lanternfall.protocol.sizing import (
     prefills_for_s,
 )
 
-USAGE_INTERVAL_S = 1.0
+USAGE_INTERVAL_S = RESTING_STATUS_GAP_S
+_LATE_S = 0.03  # A pod whose timer is later than this does not rest.
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 _REFIT_RETRY_S = 0.1
@@ -72,11 +79,13 @@ _MIGRATION_S = 8.0  # A pod that is told to stop spreads its migrations over thi
 class StatusReporter:
     """Tells schedulers how a pod is doing."""
 
-    def __init__(self, pod: PodNode) -> None:
-        self._pod, self._io = pod, pod.io
+    def __init__(self, pod: PodNode, has_jobs: Callable[[], bool]) -> None:
+        self._pod, self._io, self._has_jobs = pod, pod.io, has_jobs
         self._started_s = pod.io.now_s()
         self._number = 0
         self._sent_s = float("-inf")
+        self._due_s = self._started_s  # Of the one timer that counts. There is none while it rests.
+        self.rest = RestPolicy(pod)
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self.listeners = Listeners(pod)
         self._followers = Followers(pod.io)  # Schedulers of other cells, which cannot hear this cell's.
@@ -92,16 +101,38 @@ class StatusReporter:
         self.send_status()
         self._plan_status(self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S)
 
+    @property
+    def is_resting(self) -> bool:
+        return self._due_s == inf
+
+    def wake(self) -> None:
+        self.rest.note_activity()
+        if self.is_resting:
+            self._plan_status(self._io.now_s())
+
+    def wake_for_new_listeners(self) -> None:
+        if self.is_resting and not self._may_rest():
+            self.wake()
+
+    def _may_rest(self) -> bool:
+        return self.rest.may_rest(self.listeners.names()) and not self._followers.current()
+
     def _plan_status(self, due_s: float) -> None:
+        self._due_s = due_s
         self._io.call_at(due_s, self._send_if_overdue, self._number, due_s)
 
     def _send_if_overdue(self, number: int, due_s: float) -> None:
+        if due_s != self._due_s:
+            return
         self._pod.starvation.note_timer(due_s)
+        if self._io.now_s() > due_s + _LATE_S:
+            self.rest.note_activity()
         try:
             if number == self._number:
                 self.send_status()
         finally:
-            self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
+            if not self.is_resting:
+                self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
 
     def send_status(self) -> None:
         since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
@@ -116,7 +147,13 @@ class StatusReporter:
         )
         names = self.listeners.names()
         names = names + [name for name in self._followers.current() if name not in names]
-        self._io.broadcast(names, Status(self._number, self.load(), self._pod.kv_publisher.take_changes()))
+        load, changes = self.load(), self._pod.kv_publisher.take_changes()
+        self.rest.note_status(load, has_work=bool(changes) or self._has_jobs())
+        if self._may_rest():
+            load, self._due_s = replace(load, is_resting=True), inf
+        elif self.is_resting:
+            self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
+        self._io.broadcast(names, Status(self._number, load, changes))
 
     def on_follow(self, scheduler: str, _: Follow) -> None:
         self._followers.add(scheduler)
@@ -169,6 +206,10 @@ class StatusReporter:
         )
 
     def send_usage(self, usage: Usage) -> None:
+        if self.is_resting:
+            if self._io.now_s() > self._sent_s + RESTING_STATUS_GAP_S + _LATE_S:
+                self.rest.note_activity()
+            self.send_status()
         self._io.broadcast(self.listeners.names(), usage)
 
     def usage(self, jobs: int, term: int) -> Usage:
@@ -193,6 +234,7 @@ class StatusReporter:
 
     def check_schedulers(self) -> None:
         self.listeners.check(self._number)
+        self.rest.ask_for_leave(self.listeners.names())
 
     def on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._io.now_s()
@@ -212,7 +254,7 @@ class Pod(PodNode):
         self, io: NodeIO, config: ClusterConfig, build_engine: BuildEngine = simulated_engine
     ) -> None:
         super().__init__(io, config, build_engine)
-        self.reporter = StatusReporter(self)
+        self.reporter = StatusReporter(self, lambda: self.jobs_now > 0)
         self.streams = DecodeStreams(self, self.reporter.on_frames_sent)
         self.jobs = self.jobs_kind(
             self, self.streams, self.admission_kind(self.engine, self.prefills, self.tenants)
@@ -224,6 +266,7 @@ class Pod(PodNode):
         self._refitting = False
         self._offer_assembler = OfferAssembler()
         self.handlers = self._handlers()
+        self._waking_kinds = self.handlers.keys() - {Listening, LinkReport}  # Those two come all the time.
 
     def _handlers(self) -> dict[type, Callable[[str, Any], None]]:
         """Every message that a pod handles."""
@@ -296,8 +339,15 @@ class Pod(PodNode):
         self.reporter.start()
         self.every(USAGE_INTERVAL_S, self._each_second)
 
+    def on_message(self, sender: str, message: Message) -> None:
+        if type(message) in self._waking_kinds:
+            self.reporter.wake()
+        if handler := self.handlers.get(type(message)):
+            handler(sender, message)
+
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)
+        self.reporter.wake_for_new_listeners()
         here = self.io.me.region
         self.prefills.planned_servers = self.config.fleet.region_named[here].planned_pods
         servers = (1 for each in members.values() if each.region == here and each.role in POD_ROLES)
@@ -306,6 +356,8 @@ class Pod(PodNode):
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
         self.reporter.listeners.on_peer_down(name)
+        self.reporter.rest.on_peer_down(name)
+        self.reporter.wake_for_new_listeners()
 
     def _on_offer_piece(self, scheduler: str, piece: OfferPiece) -> None:
         if offer := self._offer_assembler.add(scheduler, piece):
@@ -314,6 +366,7 @@ class Pod(PodNode):
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)
         self.reporter.listeners.on_listening(scheduler)
+        self.reporter.rest.on_listening(scheduler, listening)
         self.jobs.on_answer(scheduler, listening)
 
     def _each_second(self) -> None:

@@ -18,6 +18,7 @@ MAX_SLACK_S = 100.0
 STATUS_INTERVAL_S = 0.2
 # A pod reports at least this often. The extra time lets it share a write with its frames.
 MAX_STATUS_GAP_S = 0.21
+RESTING_STATUS_GAP_S = 1.0  # Or this often, while it rests. Its `Usage` goes in the same write.
 # Streams are *bound by memory* when they take this many times more of a server's memory than of its time.
 MEMORY_BINDS_FROM = 1.2
 
@@ -64,6 +65,12 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
     model_name: str = DEFAULT_MODEL  # The fleet's model that it runs. Empty if it runs none of them.
     is_starved: bool = False  # Its agent has no CPU time to spare, and declines new requests.
+    is_resting: bool = False  # It has no work, and reports less often.
+
+    @property
+    def status_gap_s(self) -> float:
+        """How soon its next status is due."""
+        return RESTING_STATUS_GAP_S if self.is_resting else MAX_STATUS_GAP_S
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

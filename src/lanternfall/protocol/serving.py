@@ -295,6 +295,8 @@ class TokenFrame(Message, tag="TokenFrame"):
 class Listening(Message, tag="Listening"):
     """A scheduler's answer to a `TokenFrame` with `wants_answer`."""
 
+    allows_rest: bool = False  # It knows of `Load.is_resting`.
+
 
 class Attach(Message, tag="Attach"):
     """Asks for a request's tokens again, after a lost frame or for a client that resumed."""

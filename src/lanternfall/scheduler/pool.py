@@ -29,6 +29,7 @@ from lanternfall.scheduler.routing.plan import Planner
 from lanternfall.scheduler.routing.replicas import ReplicaHolders
 from lanternfall.scheduler.state.availability import Availability
 from lanternfall.scheduler.state.fleet_state import FleetState
+from lanternfall.scheduler.state.health import PodHealth
 from lanternfall.scheduler.state.reachability import Reachability
 from lanternfall.scheduler.streams.lifecycle import Lifecycle
 from lanternfall.scheduler.streams.recovery import RECOVERY_RULES, RecoveryRules
@@ -50,6 +51,7 @@ class Shared:
     lag: LoopLag
     fleet_state: FleetState
     reachability: Reachability
+    pod_health: PodHealth
     pools: dict[str, "Pool"]  # By model. One that was removed stays for as long as it has pods or streams.
 
     def rules_of(self, pod_name: str) -> RecoveryRules:

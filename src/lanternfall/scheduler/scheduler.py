@@ -108,6 +108,7 @@ class Scheduler(Node):
         self.admission = self.admission_kind(self, self.sequencer, self.tenants, self.token_buckets)
         self.pools: dict[str, Pool] = {}
         self._dropped: dict[str, ModelSpec] = {}
+        self.pod_health = self.pod_health_kind(io, state, self.sequencer, self.counters, self._on_pod_silent)
         self._shared = shared = Shared(
             self,
             self.sequencer,
@@ -117,6 +118,7 @@ class Scheduler(Node):
             LoopLag(),
             state,
             self.reachability,
+            self.pod_health,
             self.pools,
         )
         self.dispatcher = dispatcher = self.dispatcher_kind(shared)
@@ -128,7 +130,6 @@ class Scheduler(Node):
         self.frame_batcher = FrameBatcher(io, self.replies.release)
         self.watch = self.watch_kind(shared, dispatcher, self.hedging, self.replies, self.frame_batcher)
         self.losses = PodLosses(shared, dispatcher, self.hedging)
-        self.pod_health = self.pod_health_kind(io, state, self.sequencer, self.counters, self._on_pod_silent)
         self.state_sync = StateSync(self, state, self.pod_health, self.losses.on_lost, self.losses.on_ejected)
         self.health = SchedulerHealth(self, self.sequencer, self.counters, self.has_pods)
         self.partitions = PartitionDetector(shared, dispatcher, self.state_sync.forget_summary)
@@ -315,7 +316,7 @@ class Scheduler(Node):
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
         self.partitions.token_senders.add(sender)
         if frame.wants_answer:
-            self.io.send(sender, Listening())
+            self.io.send(sender, Listening(allows_rest=True))
         if frame.cached_tokens is not None and len(frame.rows) == ROW_BYTES:
             self.replies.on_cache_hit(sender, CacheHit(attempt_of(frame.rows, 0), frame.cached_tokens))
         if not len(frame.rows) % ROW_BYTES:
@@ -377,6 +378,8 @@ class Scheduler(Node):
 
     def _on_pod_silent(self, pod: PodState) -> None:
         self.state_sync.lose(pod)
+        if pod.load.is_resting:  # It was asked, so it may only be unable to hear.
+            self.reachability.on_unanswered((pod.name,))
 
     # Timers.
 

@@ -48,6 +48,7 @@ class Offers:
         self._admission = shared.admission
         self._counters = shared.counters
         self._lag = shared.lag
+        self._pod_health = shared.pod_health
         self._hasher = PrefixHasher(shared.node.config.secret)
         self._pieces = PieceSender(shared.node)
         self._long_offers: defaultdict[str, deque[_LongOffer]] = defaultdict(deque)  # By region.
@@ -111,6 +112,9 @@ class Offers:
         if stream.accepted:
             self._add_rival(offer, stream, routing)
         self._counters.offers += 1
+        for pod in route:
+            if pod.load.is_resting:
+                self._pod_health.question(pod)
         if region.is_local or len(pieces := for_a_link(offer)) == 1:
             self._io.send(route[0].name, offer)
             self._await_answer(stream, pending, offer, route, now_s)

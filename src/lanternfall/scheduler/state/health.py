@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.control import MAX_STATUS_GAP_S, Load
 from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.serving import QUESTION
 from lanternfall.protocol.tokens import (
     ROW_BYTES,
     attempt_of,
@@ -21,6 +22,7 @@ from lanternfall.scheduler.streams.sequencer import TokenSequencer
 _TICK_S = 0.1
 _JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
 _MIN_GRACE_S = 0.1  # How far overdue a status may be on a quiet machine.
+_DIAL_ROUND_TRIPS = 6  # For a question and its answer, if a connection must be made each way.
 _USUAL_LATENESS_LASTS_S = 20.0
 _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, but always at least one.
 
@@ -55,6 +57,7 @@ class HealthRecord:
     sampled: dict[int, int | None] = field(default_factory=dict)
     sampled_s: float = float("-inf")
     behind_s: float = 0.0
+    gap_s: float = MAX_STATUS_GAP_S  # Its next status is due this long after its last.
     fault: str = ""  # Why it is ejected, while it is.
     ejected_until_s: float = float("-inf")
     ejection_s: float = 0.0
@@ -86,6 +89,7 @@ class PodHealth:
     A pod promises a status at a fixed interval, and tokens at the TPOT SLO. It fails in three ways:
 
     - It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
+      A resting pod has no streams, and reports seldom. It is silent when it is offered work and does not answer.
     - It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
     - It is *slow* when the fastest of a few of its streams gets tokens far less often than it should. One that
       says it is recovering streams is allowed longer steps, but only by as much as that can explain.
@@ -119,6 +123,8 @@ class PodHealth:
         self._on_silent = on_silent
         self._records: dict[str, HealthRecord] = {}
         self._awaited: OrderedDict[str, HealthRecord] = OrderedDict()  # The longest unheard first.
+        self._resting: dict[str, HealthRecord] = {}  # Those are not awaited.
+        self._questioned: set[str] = set()  # The resting pods that owe an answer.
         self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
         self._suspected_s: list[float] = []
         self._ejected_s: list[float] = []
@@ -139,10 +145,11 @@ class PodHealth:
         stood_still_s = self._stood_still_s + max(now_s - self._tick_due_s, 0.0)
         if (record := self._records.get(name)) is None:
             record = self._records[name] = HealthRecord(now_s, stood_still_s)
-        late_s = now_s - record.heard_s - MAX_STATUS_GAP_S - (stood_still_s - record.stood_still_s)
-        record.heard_s, record.stood_still_s = now_s, stood_still_s
-        self._awaited[name] = record
-        self._awaited.move_to_end(name)
+        late_s = now_s - record.heard_s - record.gap_s - (stood_still_s - record.stood_still_s)
+        record.heard_s, record.stood_still_s, record.gap_s = now_s, stood_still_s, load.status_gap_s
+        self._awaited.pop(name, None)
+        self._resting.pop(name, None)
+        (self._resting if load.is_resting else self._awaited)[name] = record
         record.note_lateness(late_s, now_s)
         if late_s > _JITTER_S:
             self._note_late(name, record, late_s, now_s)
@@ -167,8 +174,38 @@ class PodHealth:
         """Its next incarnation starts with a clean record."""
         self._records.pop(name, None)
         self._awaited.pop(name, None)
+        self._resting.pop(name, None)
+
+    def _reporting(self) -> list[HealthRecord]:
+        return [*self._awaited.values(), *self._resting.values()]
 
     # Silence.
+
+    def question(self, pod: PodState) -> None:
+        """Asks a resting pod of any cell whether it is there, since a request is about to depend on it."""
+        if pod.name not in self._questioned:
+            self._questioned.add(pod.name)
+            self._io.send(pod.name, QUESTION)
+            now_s = self._io.now_s()
+            due_s = now_s + max(self._grace_s(now_s), _MIN_GRACE_S) + _DIAL_ROUND_TRIPS * pod.region.rtt_s
+            self._io.call_at(due_s, self._check_answer, pod, now_s, due_s)
+
+    def _check_answer(self, pod: PodState, asked_s: float, due_s: float) -> None:
+        now_s = self._io.now_s()
+        is_silent = pod.answered_s < asked_s and self._fleet_state.pods.get(pod.name) is pod
+        if is_silent and now_s > due_s + _JITTER_S:  # The answer is probably waiting to be read.
+            self._io.call_at(now_s + _JITTER_S, self._check_answer, pod, asked_s, now_s + _JITTER_S)
+            return
+        self._questioned.discard(pod.name)
+        if is_silent:
+            self._suspect(pod, now_s)
+
+    def _suspect(self, pod: PodState, now_s: float) -> None:
+        self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
+        if pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
+            self._suspected_s.append(now_s)
+            self._counters.suspicions += 1
+            self._on_silent(pod)
 
     def _tick(self) -> None:
         now_s = self._io.now_s()
@@ -194,12 +231,8 @@ class PodHealth:
             if overdue_s < (grace_s := self._grace_s(now_s)):
                 return grace_s - overdue_s
             del self._awaited[name]
-            self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
-            pod = self._fleet_state.pods.get(name)
-            if pod and pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
-                self._suspected_s.append(now_s)
-                self._counters.suspicions += 1
-                self._on_silent(pod)
+            if pod := self._fleet_state.pods.get(name):
+                self._suspect(pod, now_s)
         return _TICK_S
 
     def _grace_s(self, now_s: float) -> float:
@@ -228,11 +261,11 @@ class PodHealth:
         if record.fault:
             return
         if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S:
-            late_pods = sum([self._is_late(each, now_s) for each in self._awaited.values()])
-            if 2 * late_pods <= len(self._awaited):
+            late_pods = sum([self._is_late(each, now_s) for each in self._reporting()])
+            if 2 * late_pods <= len(self._reporting()):
                 self._eject(name, record, "its reports keep coming late", now_s)
         elif record.stall_s:  # Its stalls are too long for two to fall in the window.
-            steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._awaited.values()])
+            steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._reporting()])
             if 2 * steady_pods >= len(self._records):
                 self._eject(name, record, "it stands still for longer than it runs", now_s)
 
@@ -260,7 +293,7 @@ class PodHealth:
         if record.behind_s > self._max_behind_s and not record.fault:
             peers_keep_up = [
                 peer.behind_s < self._max_behind_s / 2
-                for peer in self._awaited.values()
+                for peer in self._reporting()
                 if peer is not record and now_s - peer.sampled_s < _SPEED_KNOWN_FOR_S
             ]
             if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):

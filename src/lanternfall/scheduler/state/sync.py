@@ -9,7 +9,15 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 
 from lanternfall.protocol.cells import CellDigest, schedulers_by_cell
-from lanternfall.protocol.control import AllKeys, Follow, KeyChanges, Resync, Status, Summary
+from lanternfall.protocol.control import (
+    MAX_STATUS_GAP_S,
+    AllKeys,
+    Follow,
+    KeyChanges,
+    Resync,
+    Status,
+    Summary,
+)
 from lanternfall.protocol.links import LinkReport
 from lanternfall.protocol.node import POD_ROLES, Member, Node
 from lanternfall.protocol.serving import AskCacheTargets, CacheTargets
@@ -26,6 +34,7 @@ _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
 _BAD_NEWS_S = 0.02  # Pods that were lost together go in one message.
 _POD_SILENT_S = 1.0
+_OVERDUE_S = _POD_SILENT_S - MAX_STATUS_GAP_S
 _FORGET_POD_S = 120.0
 _FORGET_HEARSAY_S = 600.0  # Such a pod is heard of only when its keys change, and they can last this long.
 _MIN_RESYNC_INTERVAL_S = 20.0
@@ -211,7 +220,9 @@ class StateSync:
             for pod in list(self._direct[name].values()):
                 if pod.knowledge is Knowledge.DIGEST:
                     self._stop_watching(pod)
-                elif now_s - pod.heard_s > _POD_SILENT_S + STALLS_ALLOWED * region.stall_s:
+                elif (
+                    now_s - pod.heard_s > pod.load.status_gap_s + _OVERDUE_S + STALLS_ALLOWED * region.stall_s
+                ):
                     self.lose(pod)
             self._rank(name)
 

@@ -1,0 +1,60 @@
+"""Decides when an idle pod *rests*: it then reports once a second, and not five times.
+
+A pod rests only by leave of every scheduler that it reports to, since one of an earlier release would take it for
+dead. Any message about work wakes it. So does a late timer, since schedulers find a pod that is short of CPU by the
+lateness of its statuses. A scheduler that offers work to a resting pod asks whether it is there (`PodHealth`).
+"""
+
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.serving import Listening, TokenFrame
+
+_IDLE_STATUSES = 10  # In a row, before it rests. That is about two seconds.
+_NEGLIGIBLE = 0.001  # Of a smoothed figure, which would fade more slowly at rest.
+
+
+class RestPolicy:
+    def __init__(self, pod: Node) -> None:
+        self._pod = pod
+        self._idle_statuses = 0
+        self._answers: dict[
+            str, tuple[int, bool]
+        ] = {}  # By scheduler: its incarnation, and if it gave leave.
+
+    def note_activity(self) -> None:
+        self._idle_statuses = 0
+
+    def note_status(self, load: Load, *, has_work: bool) -> None:
+        is_idle = load.open and not has_work and max(load.turned_away, load.fabric_fill) < _NEGLIGIBLE
+        self._idle_statuses = self._idle_statuses + 1 if is_idle else 0
+
+    def may_rest(self, listeners: list[str]) -> bool:
+        """Another region's scheduler passes a pod's load on only while that is under a second old."""
+        if self._idle_statuses < _IDLE_STATUSES or not listeners:
+            return False
+        members, here = self._pod.members, self._pod.io.me.region
+        return all(self._answer_of(name) and members[name].region == here for name in listeners)
+
+    def ask_for_leave(self, listeners: list[str]) -> None:
+        """Called each second."""
+        if self._idle_statuses >= _IDLE_STATUSES // 2:
+            unasked = [name for name in listeners if self._answer_of(name) is None]
+            self._answers = {name: self._answers[name] for name in listeners if name not in unasked}
+            if unasked:
+                self._pod.io.broadcast(unasked, TokenFrame(b"", wants_answer=True))
+
+    def on_listening(self, scheduler: str, listening: Listening) -> None:
+        self._answers[scheduler] = self._pod.incarnation_of(scheduler), listening.allows_rest
+
+    def on_peer_down(self, name: str) -> None:
+        self._answers.pop(name, None)
+
+    def _answer_of(self, scheduler: str) -> bool | None:
+        """Returns None until the scheduler's present incarnation has answered."""
+        incarnation, gave_leave = self._answers.get(scheduler, (0, False))
+        member = self._pod.members.get(scheduler)
+        return (
+            gave_leave
+            if scheduler in self._answers and member and member.incarnation == incarnation
+            else None
+        )
