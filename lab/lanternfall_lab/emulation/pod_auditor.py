@@ -1,6 +1,5 @@
 """The emulation's part in a pod's process: it audits the pod's memory, and injects hardware faults."""
 
-import asyncio
 import logging
 from time import monotonic
 
@@ -10,6 +9,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.pod.agent import Pod
+from lanternfall.runtime.process import rest_in_step
 from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
@@ -39,7 +39,7 @@ class PodAuditor:
     async def run(self) -> None:
         pod, role, counters = self._pod, self._pod.io.me.role, read_counters(self._counters_file)
         while True:
-            await asyncio.sleep(_AUDIT_S)
+            await rest_in_step(_AUDIT_S)
             if is_over_its_memory(pod.hardware):
                 log.error("over the memory limit")
                 counters.violations += 1

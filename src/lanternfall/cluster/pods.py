@@ -22,7 +22,7 @@ from lanternfall.engine.remote.identity_records import IdentityRecords
 from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO, starting_model
-from lanternfall.runtime.process import read_if_present, write_if_room
+from lanternfall.runtime.process import read_if_present, rest_in_step, write_if_room
 
 log = logging.getLogger(__name__)
 
@@ -123,7 +123,7 @@ async def restart_for_another_model(
         return own.is_saved and not (newest and newest.serial > own.serial)
 
     while True:
-        await asyncio.sleep(_CHECK_MODEL_S)
+        await rest_in_step(_CHECK_MODEL_S)
         wanted = pod.engines_model if isinstance(pod, VllmPod) else pod.config.pod_model
         if (
             wanted != pod.model.name

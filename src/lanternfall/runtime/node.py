@@ -22,7 +22,7 @@ from lanternfall.protocol.members import AskAddress
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
-from lanternfall.runtime.process import read_if_present, write_atomically
+from lanternfall.runtime.process import read_if_present, rest_in_step, write_atomically
 from lanternfall.runtime.registry.introductions import ask_after, tell_of_caller
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.registry.registration import Registration
@@ -198,7 +198,7 @@ class NodeRuntime:
 
     async def _give_way(self) -> None:
         while not (address := self.io.member_list.my_successor):
-            await asyncio.sleep(_CHECK_S)
+            await rest_in_step(_CHECK_S)
         self.replaced.set_result(f"a newer node, at {address}, has taken this one's name")
 
     async def _introduce_without_store(self) -> None:
@@ -216,7 +216,7 @@ class NodeRuntime:
 
     async def _seek_the_moved(self) -> None:
         while True:
-            await asyncio.sleep(_INTRODUCE_S)
+            await rest_in_step(_INTRODUCE_S)
             if not (self.in_touch or self.registrar()):
                 ask_after(self.io, self.io.unreached())
 
@@ -248,7 +248,7 @@ class NodeRuntime:
                 members = self._needed_without_store()
                 if members == saved or await _save(self._members_file, members):
                     seen_changes, saved = changes, members
-            await asyncio.sleep(_SAVE_MEMBERS_S)
+            await rest_in_step(_SAVE_MEMBERS_S)
 
     async def _remember_the_silent(self) -> None:
         """Whoever revokes a key while the store is away must still be told of them."""

@@ -217,6 +217,10 @@ def allow_many_files() -> int:
     return _WANTED_FILES if soft == resource.RLIM_INFINITY else soft
 
 
+_PHASE_STEP_S = 0.618  # The golden ratio spreads neighbouring process ids evenly.
+_EARLY_S = 0.005
+
+
 async def rest(seconds: float) -> None:
     """The pause between two rounds of a loop that runs until it is cancelled.
 
@@ -226,6 +230,17 @@ async def rest(seconds: float) -> None:
     """
     stop_if_cancelled()
     await asyncio.sleep(seconds)
+
+
+async def rest_in_step(period_s: float) -> None:
+    """As `rest`, for housekeeping. A process's loops wake together, since waking is most of their cost."""
+    await rest(_until_next_step_s(period_s))
+
+
+def _until_next_step_s(period_s: float) -> float:
+    """Each process has its own phase. The loop's timers can fire a little early, so a very near step is skipped."""
+    wait_s = period_s - (time.monotonic() + os.getpid() * _PHASE_STEP_S) % period_s
+    return wait_s if wait_s > _EARLY_S else wait_s + period_s
 
 
 def stop_if_cancelled() -> None:
@@ -276,7 +291,8 @@ class GrowthWatch:
     def keep_checking(self) -> None:
         before_s, self._cpu_s = self._cpu_s, time.process_time()
         is_idle = self._cpu_s - before_s < _IDLE_CPU_S
-        asyncio.get_running_loop().call_later(_IDLE_CHECK_S if is_idle else _CHECK_S, self.keep_checking)
+        wait_s = _until_next_step_s(_IDLE_CHECK_S if is_idle else _CHECK_S)
+        asyncio.get_running_loop().call_later(wait_s, self.keep_checking)
         with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
             self.check()
 

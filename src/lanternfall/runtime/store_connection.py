@@ -79,6 +79,7 @@ class StoreConnection:
         self._tls = tls.dialling if tls else None
         logging.getLogger("asyncio").addFilter(_is_worth_logging)
         self._client: NatsClient | None = None
+        self._is_kept = asyncio.Event()
         self._former: dict[Client, float] = {}  # Each stays open until its last request would time out.
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
@@ -98,6 +99,7 @@ class StoreConnection:
         return self._client
 
     async def keep(self) -> None:
+        self._is_kept.set()
         try:
             for address in cycle(self._addresses):
                 if await self._move_to(address):
@@ -106,6 +108,7 @@ class StoreConnection:
                 await self._close_former()
                 await rest(_RETRY_S)
         finally:
+            self._is_kept.clear()
             await asyncio.gather(*map(_close, (self._client, *self._former)))
 
     @asynccontextmanager
@@ -391,6 +394,8 @@ class RelayedConnection(StoreConnection):
                         self._adopt(client, *place)
                 await self._close_former()
                 await rest(_RETRY_S)
+                if not (self._client or self._former):
+                    await main._is_kept.wait()  # Most pods connect only for a moment, as they start.
         finally:
             await asyncio.gather(*map(_close, (self._client, *self._former)))
 

@@ -9,7 +9,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import Member, scheduler_names
 from lanternfall.runtime.members import Membership
-from lanternfall.runtime.process import rest
+from lanternfall.runtime.process import rest, rest_in_step
 from lanternfall.runtime.registry.registration import Registration
 from lanternfall.runtime.store import StoreAway
 
@@ -62,7 +62,7 @@ class StoreVisits:
         while True:
             if self._registration.in_touch:
                 place = random() * self._fleet_pods
-                await rest(_REGISTER_S)
+                await rest_in_step(_REGISTER_S)
                 continue
             per_s = _UNHURRIED_VISITS_PER_S if self._registration.registrar else VISITS_PER_S
             await rest(min(place / per_s, _CHECK_S))
