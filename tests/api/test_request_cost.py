@@ -152,6 +152,7 @@ async def serve(path, body, world):
 
 async def idle(world):
     """Returns the counts for each second."""
+    await asyncio.sleep(2)  # Until the pods rest.
     counts = await CostMeter(world).count(asyncio.sleep(IDLE_S))
     return {kind: count / IDLE_S for kind, count in counts.items()}
 

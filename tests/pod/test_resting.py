@@ -12,7 +12,8 @@ from tests.scheduler.rig import Rig, pod_of, stall_s
 
 def resting_rig(**options):
     rig = Rig(**options)
-    rig.run_for(3)
+    rig.run_for(5)
+    assert all(pod.load.is_resting for pod in rig.schedulers()[0].fleet_state.pods.values())
     return rig
 
 
@@ -47,7 +48,7 @@ def test_only_the_pod_that_has_work_reports_often_and_none_is_suspected():
     client = rig.ask(100, 1000)
     assert statuses_a_second(rig)[pod_of(client)] == 5
     rig.finish()
-    rig.run_for(6)
+    rig.run_for(8)
     assert statuses_a_second(rig) == {"r0-pod-0": 1, "r0-pod-1": 1}
     assert [each.counters.suspicions for each in rig.schedulers()] == [0, 0]
 
@@ -68,7 +69,7 @@ def test_no_pod_rests_once_a_scheduler_has_been_rolled_back(silently):
         return usual(sender, to, message)
 
     rig.tamper = note
-    rig.run_for(8)
+    rig.run_for(12)
     assert set(told) == {False} and statuses_a_second(rig) == {"r0-pod-0": 5, "r0-pod-1": 5}
 
 
@@ -84,7 +85,7 @@ def test_a_request_soon_leaves_a_pod_that_froze_at_rest(regions, most_s):
         rig = Rig(regions=regions)
         for name in ["r0-pod-0", "r0-pod-1"] * (regions > 1):
             rig.cluster.kill(name)
-        rig.run_for(4)
+        rig.run_for(6)
         return rig
 
     usual_s, chosen = first_token_s(rig_with_far_pods())
