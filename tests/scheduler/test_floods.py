@@ -37,6 +37,20 @@ def test_a_flood_is_told_from_an_overload_and_is_forgotten_once_it_ends(named, u
     assert not floods.spare
 
 
+def test_a_reviews_work_grows_only_in_step_with_the_tenants_that_it_knows():
+    def weighings(tenants):
+        weighed = []
+        floods = Floods(lambda tenant: weighed.append(tenant) or 1.0)
+        work_of = {f"tenant-{n}": Work(prefill=0.4, asked=0.4) for n in range(tenants)}
+        work_of |= {"flooder": Work(prefill=50, asked=200), EVERYONE: Work(prefill=130, asked=280)}
+        for _ in range(10):
+            floods.review(work_of, lanes=100)
+        assert set(floods.spare) == {"flooder"}
+        return len(weighed)
+
+    assert weighings(200) < 2.2 * weighings(100)
+
+
 def test_one_burst_does_not_leave_a_full_fleets_largest_tenant_marked_as_a_flood():
     floods = Floods(lambda tenant: 1.0)
     for largest, flooding in ((110, ["a"]), (60, [])):

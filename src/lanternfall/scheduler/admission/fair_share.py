@@ -243,7 +243,11 @@ class FairShareLimiter:
         self._measure_pods(sum([usage.work.get(EVERYONE, Work()).decode for usage in (own, others)]))
         for tenant, work in others.work.items():
             self._granted[tenant] = plus(self._granted[tenant], work)
-        backlogs = {tenant: self._drained(tenant, work) for tenant, work in self._granted.items()}
+        backlogs = {
+            tenant: self._drained(tenant, work)
+            for tenant, work in self._granted.items()
+            if work.prefill or work.short_prefill or work.resumed_prefill  # Most have only running streams.
+        }
         self._granted = defaultdict(Work, {t: work for t, work in backlogs.items() if work != Work()})
         for tenant, work in (*own.work.items(), *others.work.items()):
             self._granted[tenant].decode += work.decode

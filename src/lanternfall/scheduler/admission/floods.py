@@ -12,6 +12,7 @@ import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from itertools import accumulate
 from statistics import fmean
 from typing import NamedTuple
 
@@ -148,14 +149,8 @@ class Floods:
         self._seconds_left |= dict.fromkeys([*self._beyond_chance(lanes), *holders], _REMEMBERED_S)
         others = [asked for tenant, asked in self._asked_lanes.items() if tenant not in self._seconds_left]
         self.others_fit = self._unnamed_lanes + sum(others) < lanes
-        insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
-        usable_lanes = lanes - _KEPT_FREE * math.sqrt(lanes)
-        prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
-        # A flood draws pods to its model until it is noticed. Long streams on those would keep them there.
         self._past_lanes.append(lanes)
-        stream_lanes = _FILLED_BY_STREAMS * min(lanes, fmean(self._past_lanes))
-        decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, stream_lanes))
-        self.spare = {t: self._spare_for(t, prefill / lanes, decode / lanes) for t in self._seconds_left}
+        self.spare = self._spare_for_floods(lanes) if self._seconds_left else {}
         flood_lanes = sum([work.prefill for t, work in work_of.items() if t in self.spare])
         self._flood_lanes = _averaged(self._flood_lanes, flood_lanes)
         self._granted_lanes = _averaged(self._granted_lanes, max(total.prefill + total.decode, flood_lanes))
@@ -164,6 +159,15 @@ class Floods:
     def share(self) -> float:
         """Floods' prefill, as a part of all granted work. Their streams cannot give way, so those are not in it."""
         return self._flood_lanes / max(self._granted_lanes, _NEGLIGIBLE)
+
+    def _spare_for_floods(self, lanes: float) -> dict[str, Spare]:
+        insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
+        usable_lanes = lanes - _KEPT_FREE * math.sqrt(lanes)
+        prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
+        # A flood draws pods to its model until it is noticed. Long streams on those would keep them there.
+        stream_lanes = _FILLED_BY_STREAMS * min(lanes, fmean(self._past_lanes))
+        decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, stream_lanes))
+        return {t: self._spare_for(t, prefill / lanes, decode / lanes) for t in self._seconds_left}
 
     def _holds_the_spare(self, tenant: str, decode_lanes: float, lanes: float) -> bool:
         spare_lanes = max(self.spare[tenant].decode, _SMALLEST_FLOOD) * lanes
@@ -187,6 +191,8 @@ class Floods:
         least_rest_lanes = _REST_MATTERS * lanes + 0.5
         if self._rest_granted_lanes < least_rest_lanes:
             return []
+        if _STILL_FLOODING * max(self._asked_lanes.values(), default=0.0) <= _SMALLEST_FLOOD * lanes + 1:
+            return []  # None is large, as is usual.
         fair_lanes = self._lanes_for_each_weight(self._asked_lanes, lanes)
         in_order = sorted(self._asked_lanes, key=self._asked_for_its_weight, reverse=True)
         all_lanes = rest_lanes = self._unnamed_lanes + sum(self._asked_lanes.values())
@@ -214,12 +220,14 @@ class Floods:
     def _lanes_for_each_weight(self, asked_lanes: Mapping[str, float], lanes: float) -> float:
         """Returns the most that a tenant of weight 1 gets of those lanes, or infinity if everything fits."""
         left = lanes - self._unnamed_lanes
-        unserved = sorted(asked_lanes, key=lambda tenant: -asked_lanes[tenant] / self._weight_of(tenant))
-        while unserved:
-            level = max(left, 0.0) / sum(map(self._weight_of, unserved))
-            if asked_lanes[unserved[-1]] > level * self._weight_of(unserved[-1]):
+        asks = [(asked, self._weight_of(tenant)) for tenant, asked in asked_lanes.items()]
+        asks.sort(key=lambda ask: -ask[0] / ask[1])
+        for unserved_weight in reversed(list(accumulate([weight for _, weight in asks]))):
+            asked, weight = asks.pop()  # The lightest of those that are left.
+            level = max(left, 0.0) / unserved_weight
+            if asked > level * weight:
                 return level
-            left -= asked_lanes[unserved.pop()]
+            left -= asked
         return math.inf
 
 
