@@ -48,13 +48,13 @@ KINDS = (
 )
 # fmt: off
 BOUNDS = {
-    "chat":               (    848,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
-    "messages":           (    867,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
-    "responses":          (    886,    236,   38.5,   12.0,   10.7,   13.6,    4.2,    2.4),
-    "an engine's text":   (    977,   1880,   41.5,   15.3,   12.9,   15.4,   47.0,    2.4),
-    "an engine's deltas": (   1033,   2256,   44.5,   26.8,   13.0,   17.3,   47.3,    2.9),
-    "a chat on servers":  (    964,    448,   55.4,   31.2,   30.2,   14.9,    8.4,    2.4),
-    "an idle second":     (  10941,   8174,    914,    898,    890,    250,    215,    0.0),
+    "chat":               (   1323,    451,   38.7,   12.1,   10.6,   17.9,    5.3,    2.4),
+    "messages":           (   1360,    451,   38.7,   12.1,   10.6,   17.9,    5.3,    2.4),
+    "responses":          (   1446,    451,   38.7,   12.1,   10.6,   17.9,    5.3,    2.4),
+    "an engine's text":   (   1641,   2109,   40.9,   15.3,   12.8,   20.4,   47.1,    2.4),
+    "an engine's deltas": (   2738,   2499,   44.1,   27.2,   12.7,   20.4,   47.7,    2.9),
+    "a chat on servers":  (   1586,    691,   47.0,   24.9,   21.6,   28.9,    8.1,    2.4),
+    "an idle second":     (  14574,   4104,    206,    338,    183,    413,   45.3,    0.0),
 }
 # fmt: on
 
@@ -64,11 +64,12 @@ class CostMeter:
 
     def __init__(self, world):
         self._world = world
+        self._is_counting = False
         self._counts = Counter()
         self._instants = defaultdict(set)
 
-    async def count(self, work):
-        """Returns the counts of each kind while that is awaited."""
+    def run(self, story):
+        """The wrappers are in place before any node starts, since nodes keep references to what they wrap."""
         with ExitStack() as stack:
             for owner, name, wrapper in (
                 (pipes.Pipe, "write", self._system_call),
@@ -77,11 +78,19 @@ class CostMeter:
                 (LoopHost, "enter", self._enter),
                 (self._world, "_carry", self._carry),
             ):
-                wrapped = partial(wrapper, getattr(owner, name))
-                stack.enter_context(patch.object(owner, name, lambda *args, call=wrapped: call(*args)))
-            await work
+                stack.enter_context(patch.object(owner, name, self._wrapped(getattr(owner, name), wrapper)))
+            return self._world.run(partial(story, self))
+
+    def _wrapped(self, usual, wrapper):
+        return lambda *args: wrapper(usual, *args) if self._is_counting else usual(*args)
+
+    async def count(self, work):
+        """Returns the counts of each kind while that is awaited."""
+        self._is_counting = True
+        await work
+        self._is_counting = False
         counts = self._counts + Counter({kind: len(each) for kind, each in self._instants.items()})
-        return Counter({kind: counts[kind] for kind in KINDS})
+        return {kind: counts[kind] for kind in KINDS}
 
     def _system_call(self, usual, *args):
         self._counts["system calls"] += current_host().me.role == "scheduler"
@@ -130,7 +139,7 @@ def servers():
     return structs.replace(fleet, regions=(region,), controllers=0, tenants=(*TENANTS, *quiet))
 
 
-async def serve(path, body, world):
+async def serve(path, body, meter, world):
     """Returns the counts for each request. All of them go to one scheduler."""
 
     async def ask(after_s):
@@ -145,15 +154,15 @@ async def serve(path, body, world):
     for engine in world.engines:
         engine.token_s = TOKEN_S
     requests = asyncio.gather(*[ask((n + world.rng.random()) / PER_S) for n in range(REQUESTS)])
-    counts = await CostMeter(world).count(requests)
+    counts = await meter.count(requests)
     assert world.host(world.schedulers[0]).node.sequencer.output_tokens == REQUESTS * REPLY_TOKENS
     return {kind: count / REQUESTS for kind, count in counts.items()}
 
 
-async def idle(world):
+async def idle(meter, world):
     """Returns the counts for each second."""
     await asyncio.sleep(2)  # Until the pods rest.
-    counts = await CostMeter(world).count(asyncio.sleep(IDLE_S))
+    counts = await meter.count(asyncio.sleep(IDLE_S))
     return {kind: count / IDLE_S for kind, count in counts.items()}
 
 
@@ -174,7 +183,7 @@ CASES = {
 def counts_of(case, seeds):
     """Returns each kind's count in each seed."""
     fleet, story = CASES[case]
-    runs = [World(seed, fleet(), repeats=True).run(story) for seed in range(seeds)]
+    runs = [CostMeter(World(seed, fleet(), repeats=True)).run(story) for seed in range(seeds)]
     return {kind: [run[kind] for run in runs] for kind in KINDS}
 
 
