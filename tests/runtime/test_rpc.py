@@ -331,7 +331,7 @@ async def test_without_a_store_the_twin_that_has_run_longer_stops_though_its_clo
     assert far.members["twin"] == newer.io.me
 
 
-BRIEF = IdleLimits(usual_s=0.2, between_pods_s=0.2, sweep_s=0.05)
+BRIEF = IdleLimits(unused_s=0.2, sweep_s=0.05)
 
 
 @on_uvloop

@@ -52,14 +52,8 @@ _MAX_HELD_FRAMES = 16  # For each pod whose address is being looked up.
 class IdleLimits:
     """How long a connection may go unused, in both directions, before its caller closes it."""
 
-    usual_s: float = 60.0
-    # A busy pod meets several others a second, and a new connection within a region takes about a millisecond.
-    between_pods_s: float = 10.0
+    unused_s: float = 60.0
     sweep_s: float = 2.5
-
-    def between(self, one: Member, other: Member) -> float:
-        are_pods = one.role in POD_ROLES and other.role in POD_ROLES
-        return self.between_pods_s if are_pods and one.region == other.region else self.usual_s
 
 
 class SocketIO:
@@ -262,9 +256,8 @@ class SocketIO:
         for outboxes in (self._outboxes, self._bulk_outboxes):
             for name, outbox in list(outboxes.items()):
                 outbox.idle_s += limits.sweep_s
-                peer = outbox.peer
-                limit_s = limits.between(self.me, peer)
-                is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(peer) > limit_s
+                limit_s = limits.unused_s
+                is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(outbox.peer) > limit_s
                 if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
                     outboxes.pop(name).close()
         for name in self.member_list.outsiders().difference(

@@ -58,7 +58,7 @@ class Meter:
         me = self.host.me
         now_s = self.host.now_s()
         connections = sum(
-            peer in self._hosts and now_s - at_s < IdleLimits().between(me, self._hosts[peer].me)
+            peer in self._hosts and now_s - at_s < IdleLimits().unused_s
             for (peer, _), at_s in self._spoke_s.items()
         )
         span_s = now_s - self._since_s
