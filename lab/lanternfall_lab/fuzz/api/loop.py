@@ -56,6 +56,17 @@ class LoopHost(Host):
         else:
             super().run(callback, args)
 
+    def wake(self) -> None:
+        """A story may call this. Its task steps aside, since Python 3.14 lets a thread be in only one at a time."""
+        if not (current_host() and (story := asyncio.current_task())):
+            super().wake()
+            return
+        asyncio._leave_task(story.get_loop(), story)
+        try:
+            super().wake()
+        finally:
+            asyncio._enter_task(story.get_loop(), story)
+
     def enter(self, callback: Callable[..., Any], *args: Any) -> Any:
         """Calls it at once, with this host's loop and clocks as the current ones."""
         outer = asyncio._get_running_loop()
