@@ -9,7 +9,7 @@ from lanternfall.protocol.control import Load
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.serving import Listening, TokenFrame
 
-_IDLE_STATUSES = 24  # In a row, before it rests. That is five seconds, so a pod between two requests seldom does.
+_IDLE_STATUSES = 24  # In a row, before it rests: five seconds, which seldom pass between two requests.
 _NEGLIGIBLE = 0.001  # Of a smoothed figure, which would fade more slowly at rest.
 
 
