@@ -76,7 +76,8 @@ def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_rest
         assert seen["tenants"][0]["streams"] > 0 and statuses("leaver") == [401, 401]
         assert "completed" in bare.run("explain", next(iter(eventually(lambda: completed))))
         eventually(lambda: picture(key_for("operator", SECRET)).get("figures", {}).get("itl_p50_ms"))
-        assert picture(key_for("operator", SECRET))["tenants"] and not picture("none")["tenants"]
+        assert picture(key_for("operator", SECRET))["tenants"]["rows"]
+        assert not picture("none")["tenants"]["rows"]
 
         bare.stop("store")
         bare.processes[FIRST].kill()
