@@ -37,6 +37,17 @@ None of the rejected options was built, except as that planted bug, so they have
 - The built-in fleets gained geos, so the first `up` after an upgrade took its fleet for edited, and dropped the published tenants. The frozen states caught it.
 - A client with no scheduler inside ended with a connection error. It now hands back the `421`.
 
+## What was measured
+
+| Check | Result |
+|---|---|
+| The cores' campaign, on the seeds with geos from 300,001,000 | 3,700 of 3,700 passed, with 222,019 bound requests and 676,827 of their messages on links |
+| The same through the API, from 300,000,100 | 100 of 100 passed |
+| `tools.audit.residency`, live, twice | Passed. In the second run, 464 calls were made and 13 MB left `eu`, with none of their content |
+| Unbound seeds 240,000,000 to 240,000,015, before and after | The same faults, outcomes and counts of messages |
+| `sim` of `peak` on `lanternfall` at 0.025, before and after | The same requests were good. Egress differed by two parts in a million, for the new fields' bytes |
+| `tests.api.test_request_cost`, before and after | 848 and 848 calls for a chat; 977 and 982 on a real engine; 10,941 and 10,953 for an idle second |
+
 ## What it promises
 
 1. No node sends a tenant's text, token ids or KV cache outside its `geos`, through any fault, drain, hedge or resume.
