@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.pod.admission import Admission
+from lanternfall.pod.awaited import AwaitedAttempts
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication import CacheHandover
@@ -22,6 +23,7 @@ from lanternfall.pod.lane_budget import MANY_SERVERS
 from lanternfall.pod.listeners import Listeners
 from lanternfall.pod.resting import RestPolicy
 from lanternfall.pod.state import BuildEngine, PodNode
+from lanternfall.protocol.attempts import AwaitAttempt
 from lanternfall.protocol.control import (
     MAX_SLACK_S,
     MAX_STATUS_GAP_S,
@@ -271,11 +273,12 @@ class Pod(PodNode):
     def _handlers(self) -> dict[type, Callable[[str, Any], None]]:
         """Every message that a pod handles."""
         jobs, streams, remote = self.jobs, self.streams, self.jobs.kv_sender.remote
+        awaited = AwaitedAttempts(self.io, streams, jobs.on_cancel)
         handlers: dict[type, Callable[[str, Any], None]] = {
             # From a scheduler, or from the previous pod on a request's route.
             Offer: jobs.on_offer,
             OfferPiece: self._on_offer_piece,
-            Cancel: jobs.on_cancel,
+            Cancel: awaited.on_cancel,
             # From the next pod on the route.
             Granted: jobs.on_granted,
             Declined: jobs.on_declined,
@@ -285,6 +288,7 @@ class Pod(PodNode):
             Replay: jobs.on_answer,
             # From a scheduler.
             Attach: jobs.on_attach,
+            AwaitAttempt: awaited.on_await,
             Listening: self._on_listening,
             DrainStreams: streams.on_drain_streams,
             ChangeReplicaHolder: streams.on_change_replica_holder,

@@ -7,9 +7,23 @@ The offers that are made before a request is accepted count up from 0. Later one
 theirs are scattered over the upper half of 32 bits.
 """
 
+from typing import Annotated
+
+from msgspec import Meta
+
+from lanternfall.protocol.message import Id, Message
+
 AttemptName = tuple[str, int | None]  # A request's id and a number. `None` stands for its newest attempt.
 
 _LATER = 2**31
+AWAIT_INTERVAL_S = 1.0
+
+
+class AwaitAttempt(Message, tag="AwaitAttempt"):
+    """Tells a pod, at that interval, that a resume will claim the attempt as soon as it may."""
+
+    request_id: Annotated[str, Meta(max_length=64)]
+    attempt_number: Id
 
 
 def later_number(random_bits: int) -> int:

@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.protocol import (
+    attempts,
     cells,
     control,
     links,
@@ -29,7 +30,20 @@ from lanternfall.protocol.message import Message
 VERSION = 4
 OLDEST_VERSION = 4
 
-_MODULES = (serving, control, cells, links, sizing, settings, peers, pieces, records, tenants, members)
+_MODULES = (
+    serving,
+    attempts,
+    control,
+    cells,
+    links,
+    sizing,
+    settings,
+    peers,
+    pieces,
+    records,
+    tenants,
+    members,
+)
 
 
 def all_kinds() -> list[type[Message]]:
