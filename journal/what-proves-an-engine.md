@@ -65,3 +65,8 @@ vLLM's Rust frontend passed all of this and then failed 12 of 12 chats, since it
 | Always send a chat's messages | Not used. Every offer would carry the prompt twice, and a stock engine would render it again. |
 | Send them only where the trial fails, and check the prompt that is reported | Used. They are added after a resume's fingerprint is taken, so schedulers need not agree. |
 | Close a pod whose chats fail | Not used. Its completions may be sound, and one tenant's bad requests could close every pod. It is only shown as failing. |
+
+The two frontends then served side by side, as proven, and that was wrong. In float32, with the same model and flags (`hermes` and `qwen3`), one greedy or seeded chat got
+other tokens from each, since they disagreed on when its grammar applies. The same tokens also got other text and another count of reasoning tokens. So streams that failed over
+between them ended with `resume_mismatch`, or with `engine_error` where the plugin's grammar refused the other's tokens. The frontend is now a trait, read from `/version`.
+Whether an engine needs a chat's messages would also tell them apart, but it would refuse a Python release without that field, which `trust=1` is meant to allow.

@@ -204,6 +204,7 @@ class FakeVllm:
         self.has_plugin, self.follows_seeds = False, True  # The second is about replies that it continues.
         self.replay_token_s = 0.0  # What its parsers take for each delivered token.
         self.version = ""  # As it shows it.
+        self.has_rust_frontend = False  # It then shows no settings of its cache.
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
         self.times_calls = False  # Its metrics show how long it has spent on each method.
@@ -268,7 +269,8 @@ class FakeVllm:
         if http.path == "/v1/load_lora_adapter":
             return web.Response(status=405 if self.reloads_adapters else 404)
         if http.path == "/version":
-            return web.json_response({"version": self.version}, status=200 if self.version else 404)
+            names = ["version", *["rust_frontend_version"] * self.has_rust_frontend]
+            return web.json_response(dict.fromkeys(names, self.version), status=200 if self.version else 404)
         if http.path == "/v1/completions":
             return web.Response(status=405 if self.generates else 404)
         if http.path == "/collective_rpc":
@@ -428,7 +430,8 @@ class FakeVllm:
         elif (
             is_trial and len(body["prompt"]) > 1 and not any(body["prompt"])
         ):  # To see whether it shows a hit.
-            usage = self._usage_with(self.block_tokens * (body["cache_salt"] in self._trial_salts))
+            hit_tokens = (len(body["prompt"]) - 1) // self.block_tokens * self.block_tokens
+            usage = self._usage_with(hit_tokens * (body["cache_salt"] in self._trial_salts))
             self._trial_salts.add(body["cache_salt"])
             return web.json_response({"choices": [{}], "usage": usage})
         body["max_tokens"] = min(body["max_tokens"], self.max_tokens_cap)

@@ -15,7 +15,7 @@ def metrics_of(engine: "FakeVllm") -> str:
     lines = (
         f"process_start_time_seconds {engine.started_s}" if engine.started_s else "",
         f"http_request_duration_highr_seconds_created {engine.ready_s}" if engine.ready_s else "",
-        f"vllm:cache_config_info{{{engine.cache_config},{config}}} 1.0",
+        f"vllm:cache_config_info{{{engine.cache_config},{config}}} 1.0" * (not engine.has_rust_frontend),
         f"vllm:kv_cache_usage_perc {engine.used}",
         f'vllm:generation_tokens_total{{engine="0"}} {made_tokens:e}' * engine.logs_stats,
         "" if engine.running is None else f'vllm:num_requests_running{{engine="0"}} {engine.running}.0',

@@ -148,7 +148,13 @@ async def usage_of(site, path, text, stream):
 
 @pytest.mark.parametrize("stream", [True, False])
 @pytest.mark.parametrize(
-    ("habits", "written"), [({}, 256), ({"block_tokens": 16}, 288), ({"caches_prefixes": False}, 0)]
+    ("habits", "written"),
+    [
+        ({}, 256),
+        ({"block_tokens": 16}, 288),
+        ({"block_tokens": 16, "has_rust_frontend": True, "reports_misses": False}, 288),
+        ({"caches_prefixes": False}, 0),
+    ],
 )
 async def test_cache_writes_are_what_the_next_request_can_read(lone, stream, habits, written):
     lone.set_all(**habits)

@@ -47,6 +47,13 @@ async def test_of_two_engines_that_treat_text_differently_only_one_serves(rig, w
     assert [why in each for each in await refusals_in(rig)] == [True]
 
 
+async def test_so_does_only_one_of_two_whose_frontends_differ(rig):
+    rig.set_all(version="0.32.0")
+    rig.engines[1].has_rust_frontend = True
+    await rig.start()
+    assert ["its frontend is" in each for each in await refusals_in(rig)] == [True]
+
+
 async def test_a_restart_is_noticed_though_the_engines_metrics_outlast_it(rig):
     del rig.engines[1]
     rig.set_all(started_s=0, times_calls=True)

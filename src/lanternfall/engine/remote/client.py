@@ -148,9 +148,10 @@ class EngineClient(ABC):
         self.caches_prefixes = True
         self.block_tokens = 1
         self.trial = Trial()  # As of its last examination.
-        # An examination learns these two.
+        # An examination learns these three.
         self.chat_route = ChatRoute()
         self.hides_hits = False  # It has a prefix cache, but does not say what a request found there.
+        self.seen_block_tokens = 0  # As its hits showed it, if its metrics do not.
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.open_calls: set[object] = set()  # For completions.
@@ -199,7 +200,7 @@ class EngineClient(ABC):
         return Stats()
 
     async def learn_hits(self, stats: Stats) -> None:
-        """Sets `hides_hits`."""
+        """Sets `hides_hits` and `seen_block_tokens`."""
         return
 
     async def why_mutable(self, *, with_adapters: bool) -> str:

@@ -198,7 +198,8 @@ class RemoteEngine(Engine[RemoteSequence]):
         if not (served := self._identity.served):
             return None
         client = self._client
-        block_tokens = client.block_tokens if client.block_tokens > 1 else BLOCK_TOKENS  # Or it shows none.
+        is_shown = client.block_tokens > 1
+        block_tokens = client.block_tokens if is_shown else client.seen_block_tokens or BLOCK_TOKENS
         return msgspec.structs.replace(
             served,
             needs_messages=client.chat_route.needs_messages,

@@ -251,6 +251,9 @@ class VllmClient(EngineClient):
         if stats.caches_prefixes and not self._shows_misses:
             _, hit = [(await self.post(COMPLETIONS, body, Answer)).cached_tokens for _ in range(2)]
             self.hides_hits, self._omits_misses = hit is None, bool(hit)
+            if hit and stats.block_tokens == 1:  # Of a prompt that is all cached, it computes the last block.
+                shorter = await self.post(COMPLETIONS, body | {"prompt": prompt[:hit]}, Answer)
+                self.seen_block_tokens = hit - (shorter.cached_tokens or 0)
 
     def _hit_of(self, answer: Answer) -> int | None:
         is_miss = self._omits_misses and answer.usage and answer.cached_tokens is None

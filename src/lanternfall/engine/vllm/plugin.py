@@ -1,15 +1,14 @@
 """Asks for the abilities of `lanternfall-vllm`, and finds out by trial whether an engine has them."""
 
 import re
-from contextlib import suppress
 from random import Random
 from typing import TYPE_CHECKING, Any
 
 import msgspec
-from msgspec import Struct
 
 from lanternfall.engine.remote.client import PROBE_SALT, Generation, Trial
-from lanternfall.engine.remote.errors import EngineAway, EngineError
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.vllm.version import version_of
 from lanternfall.engine.vllm.wire import COMPLETIONS, checked_answer
 from lanternfall.protocol.reference import Tokens
 
@@ -26,10 +25,6 @@ DELIVERED, BY_TOKEN, GRAMMAR_FIRST = (
 _KNOWN_VERSION = re.compile(r"0\.32\.0(\+(cpu|cu\d+|rocm\w*))?")
 _WORDS, _REPLY_TOKENS, _CUT_TOKENS = 32, 8, 4
 _TRIES = 6  # In half precision, a continuation that is in step may still round to another token.
-
-
-class _Version(Struct):
-    version: str = ""
 
 
 def fields_for(generation: Generation, *, grammar_first: bool) -> dict[str, Any]:
@@ -59,7 +54,7 @@ def without_logprobs(event: bytes, tokens: int) -> bytes:
 async def try_out(client: "VllmClient", alphabet: Tokens) -> Trial:
     words = sorted({int(token) for token in Random(3).choices(alphabet, k=_WORDS)})
     is_rust = client.chat_route.needs_messages  # That frontend has a schema of its own.
-    ignores_other_fields = not is_rust and bool(_KNOWN_VERSION.fullmatch(await _version_of(client)))
+    ignores_other_fields = not is_rust and bool(_KNOWN_VERSION.fullmatch((await version_of(client)).version))
     # Only the plugin can begin with a token that is not allowed, and only its core would count that one.
     given, allowed = words[0], words[-1]
     forced = await _reply(client, [given], temperature=0, allowed_token_ids=[allowed], max_tokens=2)
@@ -68,17 +63,6 @@ async def try_out(client: "VllmClient", alphabet: Tokens) -> Trial:
     follows_seeds = await _goes_on_as_it_was(client, words, temperature=2, frequency_penalty=-2)
     continues = follows_seeds or await _goes_on_as_it_was(client, words, temperature=0, frequency_penalty=2)
     return Trial(continues, follows_seeds, ignores_other_fields)
-
-
-async def _version_of(client: "VllmClient") -> str:
-    try:
-        with suppress(ValueError):
-            return msgspec.json.decode(await client.get("/version"), type=_Version).version
-    except EngineAway:
-        raise
-    except EngineError:
-        pass
-    return ""
 
 
 async def _goes_on_as_it_was(client: "VllmClient", words: list[int], **sampling: float) -> bool:

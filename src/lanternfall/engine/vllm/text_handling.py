@@ -12,6 +12,7 @@ from lanternfall.engine.remote.client import PROBE_SALT, ChatRoute
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.version import version_of
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer, Tokenized
 
 T = TypeVar("T")
@@ -61,6 +62,8 @@ _NO_PROMPT = "its frontend ignores `return_token_ids`"
 
 async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
     shown = {"tokenizer": await _outcome_of(_tokenized(client))}
+    # Each has parsers of its own. With the same flags, they differ in their text and in when a grammar applies.
+    shown["frontend"] = (await version_of(client)).frontend
     for number, chat in enumerate(_CHATS, 1):
         shown[f"chat template's prompt {number}"] = await _outcome_of(_rendered(client, chat))
     plain, with_tools, as_ids = await asyncio.gather(
