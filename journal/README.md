@@ -631,7 +631,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A client that falsely says its event is its latest can be sent other tokens](bugs/bug-a-false-latest-resume-gets-other-tokens.md) (**given up**)
 - [A flood of long replies keeps the streams that it has begun](bugs/bug-a-flood-keeps-its-streams.md) (**given up, and open for recoveries**)
 - [A retry count that a gateway passed on made our client resume its previous call](bugs/bug-a-forwarded-retry-count-resumes-the-last-call.md)
-- [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up for a backlog that is itself dropped while it arrives**)
+- [A fact that came after its time was dropped was not billed](bugs/bug-a-late-fact-expires.md) (**given up between close neighbours**)
 - [A late resume ends the live stream](bugs/bug-a-late-resume-ends-the-live-stream.md)
 - [A long listing of pods always timed out](bugs/bug-a-long-listing-of-pods-times-out.md)
 - [The end of a billed reply cannot be fetched across a partition](bugs/bug-a-lost-ending-cannot-cross-a-partition.md) (**given up**)

@@ -1,6 +1,6 @@
 # A fact that came after its time was dropped was not billed
 
-**Status:** given up for a backlog that is itself dropped while it arrives, and otherwise fixed
+**Status:** given up between close neighbours, and otherwise fixed
 
 **Found by:** reading.
 
@@ -12,12 +12,21 @@
 each scheduler's requests began, and where that stood at the end of each long silence. A request that began later has had no
 verdict, whatever was dropped.
 
-**What is given up.** A fact can still come after later requests of its own scheduler were shipped, settled and dropped. That
-takes a second long cut in the middle of a backlog, or a backlog that is larger than the archive. Only a list of every settled
-id, kept for good, could tell it from a repeat, and the archive's bound exists because no disk holds that. The lesser bill is
-chosen, and `RecordsCameTooLate` fires.
+**The second fix.** A fact can still come after later requests of its own scheduler were shipped, settled and dropped, since
+fresh facts do not wait for a backlog. We had thought that only a list of every settled id could tell it from a repeat. But its
+time can: a settler keeps each scheduler's eight longest *lulls*, in which no request is known to have begun, and a
+backlog is one long lull that shrinks as it arrives. Numbering each scheduler's requests would be exact, but would change the ids.
 
-**Test.** `test_a_fact_that_comes_after_its_time_was_dropped_is_billed` in `tests/records/test_expiry.py`, for every order of
-a backlog. The test after it is expected to fail.
+A random test of drops, restarts and carried pages broke three drafts:
 
-**Cost.** A checkpoint has a few more numbers for each scheduler.
+- A request ends the lull that let it in, so it expired when its page was loaded again. An open page now keeps a copy of that lull, with the
+  entry up to which it held. That also mends an older loss, of a late request that reopened a page whose first entries were gone.
+- Such a copy is of no use once the page has been carried, so a later request takes a new one.
+- Taking an entry's requests as one span wiped out the lulls between them. Each now counts by itself.
+
+**What is given up.** A request in a gap of under 250 ms, or in a ninth lull, is still not billed. The lesser bill is chosen, and
+`RecordsCameTooLate` fires. A settler of 0.3.1 forgets the lulls, which also only bills less.
+
+**Test.** `tests/records/test_expiry.py`, for backlogs in any order.
+
+**Cost.** A checkpoint has up to 24 more numbers for each scheduler.

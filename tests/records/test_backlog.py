@@ -3,12 +3,14 @@
 import asyncio
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import body_of, pack
-from lanternfall.records.log import PARTITIONS, Kind
+from lanternfall.records.log import PARTITIONS, Kind, Stretch
+from lanternfall.records.memory import MemoryTable
 from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.usage import read_settled
 from lanternfall.records.verdicts import decode_verdicts
@@ -92,7 +94,7 @@ def test_a_backlog_is_settled_under_load_with_one_verdict_for_each_request(far, 
 
 
 def test_totals_that_stand_still_say_so_and_then_catch_up_exactly(far):
-    final_by, counted_s, host = {}, [], far.start_settler()
+    final_by, counted_s, host = {}, {}, far.start_settler()
     for second in range(150):
         if second == 40:
             host.kill()
@@ -101,9 +103,9 @@ def test_totals_that_stand_still_say_so_and_then_catch_up_exactly(far):
         final_by[second] = len(far.verdicts())
         far.serve([second])
         if second % 5 == 4 and (marks_ms := far.for_a_second(read_settled(far.table, 0)).marks_ms):
-            counted_s.append((marks_ms - NOON_MS) // 1000)
-            assert final_by[counted_s[-1]] <= far.billed().total() <= len(far.verdicts())
-    assert counted_s[8] == counted_s[20] < 40
+            counted_s[second] = (marks_ms - NOON_MS) // 1000
+            assert final_by[counted_s[second]] <= far.billed().total() <= len(far.verdicts())
+    assert counted_s[44] == counted_s[119] < 40
     far.clock.run_until(far.clock.now_s + 30)
     assert far.billed() == far.completed
 
@@ -128,3 +130,30 @@ def test_a_settler_that_is_slower_than_its_load_counts_a_final_answer_within_two
     final = len(far.verdicts())
     far.clock.run_until(far.clock.now_s + 120)
     assert far.billed().total() >= final
+
+
+def test_a_slow_table_does_not_slow_the_verdicts_of_a_settler_that_is_behind(far):
+    far.serve(range(60))
+    host, runner = far.new_host(), far.runner(trip=lambda: asyncio.sleep(0.05), round_bytes=100_000)
+    runner._table = MemoryTable(far.store, lambda: asyncio.sleep(1.0))
+    host.enter(host.loop.create_task, runner.run())
+    far.clock.run_until(far.clock.now_s + 30)
+    assert len(far.verdicts()) == far.completed.total()
+    far.clock.run_until(far.clock.now_s + 60)
+    assert far.billed() == far.completed
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_reads_that_overlap_skip_no_entry_and_repeat_none(far, seed):
+    async def read(partition, after):
+        starts.append(after)
+        entries = (await far.log.read(partition, after)).entries[: rng.randint(70, 100)]
+        return Stretch(entries, has_more=len(entries) >= 70, is_full=len(entries) >= 70)
+
+    far.serve(range(5))
+    rng, starts, runner = Random(seed), [], far.runner()
+    runner._log, read_next, rounds = SimpleNamespace(read=read), runner._read_next, []
+    runner._read_next = lambda after: rounds.append(after) or read_next(after)
+    far.for_a_second(runner._read(0))
+    assert runner._unapplied == far.store.partitions[0]
+    assert len(starts) > 1.5 * len(rounds)

@@ -7,8 +7,11 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from functools import partial
 
+import psutil
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.client import connect
 from tests.cluster.live import eventually, fetch, named, small_fleet
@@ -74,3 +77,35 @@ def test_totals_are_the_sum_of_the_final_outcomes_though_every_settler_is_killed
         outcomes
     )
     assert json.loads(command(cluster, "usage", "--json", "--tenant", "nobody")) == []
+
+
+@pytest.mark.parametrize("max_pods", [10, 1000])
+def test_only_a_large_fleet_settles_in_processes_of_their_own_which_come_back(start_cluster, max_pods):
+    fleet = small_fleet(regions=1)
+    cluster = start_cluster(replace(fleet, regions=(replace(fleet.regions[0], max_pods=max_pods),)))
+    url = cluster.nodes("scheduler")[0].url
+
+    def bill_one_more(count):
+        with connect([url], cluster.api_key) as client:
+            client.chat.completions.create(model="lanternfall", messages=MESSAGES, max_tokens=3)
+        usage = partial(fetch, cluster, f"{url}/v1/usage", key=cluster.api_key)
+        eventually(lambda: sum_of_rows(json.loads(usage())["data"])["requests"] == count)
+
+    def settlers():
+        by_node = json.loads(command(cluster, "status", "--json", "--seconds", "0.1"))["settlers"]
+        return (
+            sorted(each["partition"] for some in by_node.values() for each in some) == [0, 1, 2, 3]
+            and by_node
+        )
+
+    bill_one_more(1)
+    hosts = [psutil.Process(named(cluster, name).pid) for name in eventually(settlers)]
+    children = [child for host in hosts for child in host.children()]
+    assert len(children) == (len(hosts) if max_pods == 1000 else 0)
+    if children:
+        for child in children:
+            child.kill()
+        bill_one_more(2)
+        (orphan,) = hosts[0].children()
+        hosts[0].kill()
+        eventually(lambda: not orphan.is_running() or orphan.status() == psutil.STATUS_ZOMBIE)

@@ -152,7 +152,6 @@ async def test_a_fact_that_comes_after_its_time_was_dropped_is_billed(rig, backl
     assert await requests_billed(rig) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a repeat of a dropped fact.")
 async def test_so_is_one_that_comes_after_later_ones_of_its_scheduler_were_dropped(rig):
     await cut_off_for_longer_than_records_are_kept(rig)
     await rig.ship(far_end(2))
@@ -160,6 +159,40 @@ async def test_so_is_one_that_comes_after_later_ones_of_its_scheduler_were_dropp
     rig.drop_released()
     await rig.ship(far_end(1))
     assert await requests_billed(rig) == 4
+
+
+@pytest.mark.parametrize("seed", range(60))
+async def test_a_backlog_that_outlasts_the_archive_is_billed_once_in_any_order(rig, seed):
+    """Its requests share pages, and some are still open when their settler restarts or their page is carried."""
+    rng, runner, shipped = Random(seed), rig.runner(), []
+    ends = [
+        ended(request(n, FAR_PAGE + 4 * (n // 4), NOON_MS + 1000 * n, 10**8), scheduler="far")
+        for n in range(7)
+    ]
+    facts = [*ends, *(opened(each.request, scheduler="far") for each in ends)]
+    await rig.mark(now_ms := DEADLINE_MS)
+    for fact in rng.sample(facts, len(facts)):
+        shipped.append(fact)
+        await rig.ship(fact, *rng.sample(shipped, min(len(shipped), 2)))
+        await rig.mark(now_ms := now_ms + rng.choice((1000, 130_000)))
+        await rig.settle(runner := rng.choice((runner, runner, rig.runner(max_held=rng.choice((3, 999))))))
+        if rng.random() < 0.6:
+            rig.store.wanted_through[0] = rig.store.end(0)
+            rig.drop_released()
+    await rig.ship(*facts)
+    assert await requests_billed(rig) == len(ends)
+
+
+@pytest.mark.parametrize(("apart_ms", "billed"), [(250, 3), (100, 2)])
+async def test_a_late_request_passes_for_a_repeat_only_between_close_neighbours(rig, apart_ms, billed):
+    first, late, last = (
+        ended(request(n, FAR_PAGE, NOON_MS + n * apart_ms), scheduler="far") for n in range(3)
+    )
+    await rig.ship(first, last)
+    await rig.settle()
+    rig.drop_released()
+    await rig.ship(first, late, last)
+    assert await requests_billed(rig) == billed
 
 
 async def test_a_request_that_was_settled_without_its_first_leg_is_not_billed_again_for_that(rig):

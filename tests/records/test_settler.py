@@ -267,15 +267,14 @@ async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(r
     assert [row.requests for row in await rig.usage()] == [40]
 
 
-async def test_a_settler_that_cannot_load_a_page_stops_reading_ahead(rig, monkeypatch):
+async def test_a_settler_that_cannot_load_a_page_stops_reading_ahead(rig):
     async def refuse(*_, **__):
         raise StoreAway
 
-    monkeypatch.setattr("lanternfall.records.settling._ROUND_BYTES", 1000)
     await rig.ship(opened(REF))
     await rig.settle()
     await rig.ship(*(ended(request(n)) for n in range(2000)))
-    rig.log.read_page, runner = refuse, rig.runner()
+    rig.log.read_page, runner = refuse, rig.runner(round_bytes=1000)
     for _ in range(8):
         with pytest.raises(StoreAway):
             await runner.run_round()
@@ -467,5 +466,5 @@ async def test_a_new_settler_knows_how_far_a_silent_trio_is_behind_though_its_pa
     await rig.mark(NOON_MS, from_ms=NOON_MS - 86_400_000)
     await rig.mark(NOON_MS + 400_000, "xyz", "xyz")
     await rig.settle(runner := rig.runner())
-    [lag] = (each for each in SettlerMetrics(runner._progress).collect() if "marks_lag" in each.name)
+    [lag] = (each for each in SettlerMetrics(runner._progress.report).collect() if "marks_lag" in each.name)
     assert [sample.value for sample in lag.samples] == [400]

@@ -14,7 +14,7 @@ from lanternfall.records.memory import MemoryLog
 from lanternfall.records.reach import Reach
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
-from tests.records.recorders import STORE, one_region, running
+from tests.records.recorders import FIRST, STORE, one_region, running
 
 DOZEN = one_region(12, 1)
 (TRIO,) = planned_trios(DOZEN)
@@ -108,3 +108,14 @@ def test_a_full_size_fleet_spreads_its_shipping_and_its_far_copies_over_its_reco
         keepers[holders[-1]] += 1
     assert list(shippers.values()) == list(keepers.values()) == [4] * 10
     assert all(name.startswith("us-central") for name in keepers)
+
+
+def test_the_holders_that_a_late_batch_gains_get_its_receipt():
+    with running() as rig:
+        rig.kill(rig.records[FIRST]._reach.far_recorder)
+        rig.cut_off = {STORE}
+        rig.end(FIRST, end := rig.fact(rig.request(), ending="completed"))
+        rig.wait(3.0)
+        rig.cut_off = set()
+        rig.wait(15.0)
+        assert rig.stored() == [end]

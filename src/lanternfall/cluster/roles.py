@@ -331,7 +331,7 @@ async def _run_scheduler(
     await settings.load_copy()
     async with (
         runtime.running(scheduler),
-        recording(scheduler, connection, records, server.offer, lambda: stopping.within_s),
+        recording(scheduler, site, connection, records, server.offer, lambda: stopping.within_s),
     ):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
@@ -444,7 +444,7 @@ async def _run_behind_admin_server(
     await settings.load_copy()
     async with (
         runtime.running(node, has_recorder=records.has_recorder),
-        recording(node, connection, records, server.offer, lambda: stopping.within_s),
+        recording(node, runtime.site, connection, records, server.offer, lambda: stopping.within_s),
     ):
         if door and not await _unless_stopped(catch_up_on_keys(), stopping):
             return

@@ -4,7 +4,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from lanternfall.records.contests import ContestsState
-from lanternfall.records.horizons import Horizon, SchedulerHorizons
+from lanternfall.records.horizons import Horizon, Lull, SchedulerHorizons
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 
 
@@ -23,6 +23,7 @@ class OpenPage(Struct, array_like=True, gc=False):
     # Only e4f938ee wrote these two. It lowered `whole_since_ms` and `begun_ms`, and kept the true ones here.
     oldest_carried_ms: int = FOREVER_MS
     exact_ms: tuple[int, int] | None = None
+    lulls: tuple[Lull, ...] = ()  # As in `Page`.
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""

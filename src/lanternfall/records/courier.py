@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 
 SHIP_EVERY_S = 0.25
 # Each page of a shipment is an append, which every store node syncs. So a busy recorder ships less often.
-_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.03, 1.0
+_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.06, 1.0
 # For the first that stands in for a batch's shipper. Each further one waits longer.
 AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5
@@ -162,7 +162,7 @@ class Courier:
         ids = [batch.id for batch in batches]
         try:
             facts = [fact for batch in batches for fact in batch.facts]
-            await self._ship(facts, [(batch.id, batch.holders) for batch in batches])
+            await self._ship(facts, ((batch.id, batch.holders) for batch in batches))
             self._on_shipped(ids)
         finally:
             self._on_their_way.difference_update(ids)
@@ -191,7 +191,8 @@ class Courier:
         parcels[0].segment.is_unreadable = True
         return Contents([], [], is_whole=False)
 
-    async def _ship(self, facts: list[PackedFact], batches: list[tuple[int, tuple[str, ...]]]) -> None:
+    async def _ship(self, facts: list[PackedFact], batches: Iterable[tuple[int, tuple[str, ...]]]) -> None:
+        """`batches` has their ids and holders. It is read afterwards, since a late batch gains holders."""
         began_s = self._io.now_s()
         try:
             await self._shipper.ship(facts)

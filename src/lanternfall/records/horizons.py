@@ -4,11 +4,14 @@ A fact that is shipped again after its verdict was dropped must not be billed ag
 So a settler notes how late the requests began that it has read of, at entries that lie further apart as they age.
 A request that began later than that had no record up to such an entry.
 
-It also notes that for each scheduler, whose facts may come long after those of the others.
+It also notes that for each scheduler, whose facts may come long after those of the others. They may come after that
+scheduler's later facts too, as a backlog does. So it keeps the longest *lulls*: the times in which none of a
+scheduler's requests is known to have begun. A request that began in one has never had a verdict.
 """
 
 from bisect import bisect_left
 from collections.abc import Iterable
+from heapq import nlargest
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,6 +22,9 @@ from lanternfall.records.marks import FOREVER_MS
 
 _AGE_PER_ERROR = 16  # Thinning makes a horizon late by at most this fraction of its age.
 _SHORTEST_SILENCE_MS = 5000
+_SHORTEST_LULL_MS = 250  # A shipment that is missing leaves a longer one.
+_MAX_LULLS = 8  # For each scheduler.
+_LULLS_FADE_MS = 60_000
 _MAX_SCHEDULERS = 4096  # A checkpoint holds them all.
 
 
@@ -70,6 +76,15 @@ class _Silence(NamedTuple):
         return self.ended_ms - self.begun_ms
 
 
+class Lull(NamedTuple):
+    after_ms: int
+    before_ms: int
+    through: int = 0  # In a page's copy: the last entry up to which it held.
+
+    def has(self, begun_ms: int) -> bool:
+        return self.after_ms < begun_ms < self.before_ms
+
+
 class SchedulerHorizons(Struct, array_like=True):
     """How late each scheduler's requests began, of those that have a first leg or a verdict in the log.
 
@@ -79,14 +94,19 @@ class SchedulerHorizons(Struct, array_like=True):
     floor_ms: int = FOREVER_MS  # It stands for the entries that were never read.
     begun_ms: dict[int, int] = {}
     silences: dict[int, tuple[_Silence, ...]] = {}  # Each is under half as long as the one before.
+    lulls: dict[int, tuple[Lull, ...]] = {}
 
     def copy(self) -> "SchedulerHorizons":
-        return SchedulerHorizons(self.floor_ms, self.begun_ms.copy(), self.silences.copy())
+        return SchedulerHorizons(self.floor_ms, self.begun_ms.copy(), self.silences.copy(), self.lulls.copy())
 
-    def note(self, page: int, begun_ms: int, through: int, now_ms: int) -> None:
-        """Takes the latest beginning in the entry after `through`."""
+    def note(
+        self, page: int, begun_ms: int, heard_ms: list[tuple[int, int]], through: int, now_ms: int
+    ) -> None:
+        """Takes the latest beginning in the entry after `through`, and the requests that it may be news of."""
         bits = scheduler_bits_in(page)
         last_ms = max(self.floor_ms, self.begun_ms.get(bits, 0))
+        if heard_ms:
+            self._divide_lulls(bits, Lull(last_ms, begun_ms), sorted(heard_ms), now_ms)
         if begun_ms <= last_ms:
             return
         self.begun_ms[bits] = begun_ms
@@ -99,6 +119,32 @@ class SchedulerHorizons(Struct, array_like=True):
             idlest = min(self.begun_ms, key=self.begun_ms.__getitem__)
             self.floor_ms = max(self.floor_ms, self.begun_ms.pop(idlest))
             self.silences.pop(idlest, None)
+            self.lulls.pop(idlest, None)
+
+    def lull_with(self, page: int, begun_ms: int) -> Lull | None:
+        bits = scheduler_bits_in(page)
+        latest = Lull(max(self.floor_ms, self.begun_ms.get(bits, 0)), FOREVER_MS)
+        return next((each for each in (*self.lulls.get(bits, ()), latest) if each.has(begun_ms)), None)
+
+    def _divide_lulls(self, bits: int, latest: Lull, heard_ms: list[tuple[int, int]], now_ms: int) -> None:
+        def worth(lull: Lull) -> float:
+            return (lull.before_ms - lull.after_ms) / (max(now_ms - lull.before_ms, 0) + _LULLS_FADE_MS)
+
+        left: list[Lull] = []
+        for after_ms, before_ms, _ in (*self.lulls.get(bits, ()), latest):
+            for first_ms, last_ms in heard_ms:
+                if first_ms >= before_ms:
+                    break
+                if first_ms - after_ms >= _SHORTEST_LULL_MS:
+                    left.append(Lull(after_ms, first_ms))
+                if last_ms > after_ms:
+                    after_ms = last_ms
+            if before_ms - after_ms >= _SHORTEST_LULL_MS:
+                left.append(Lull(after_ms, before_ms))
+        if left or bits in self.lulls:
+            self.lulls[bits] = tuple(
+                nlargest(_MAX_LULLS, left, key=worth) if len(left) > _MAX_LULLS else left
+            )
 
     def unsettled_since_ms(self, page: int, through: int) -> int:
         """No request of that page which began at the time returned, or later, had a verdict by that entry."""

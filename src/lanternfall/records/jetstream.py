@@ -1,18 +1,19 @@
 """The record log and the usage table in the store.
 
 Each partition is one stream, with one subject for each kind and page. A full stream refuses writes. The store's
-archivers make room in it, and answer for what has left it, so every read goes through `LogReader`.
+archivers make room in it, and answer for what has left it, so every read goes through `LogReader`. Entries are zlib
+streams, which ISA-L writes four times as fast as zlib does.
 """
 
 import asyncio
 import logging
 import math
 import time
-import zlib
 from contextlib import suppress
-from typing import Any
+from typing import Any, cast
 
 import msgspec
+from isal import isal_zlib
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
@@ -38,8 +39,10 @@ MIN_LIVE_BYTES = 128 * 2**20
 _MAX_LIVE_BYTES = 16 * 2**30  # About half an hour of 22,000 requests/s.
 SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _FULL_BATCH_MESSAGES = 256
+_NEARLY = 0.9
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 _NO_STREAM = 10059
+_GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
 
 
 def live_bytes(fleet: Fleet) -> int:
@@ -104,6 +107,7 @@ class StoreLog:
         """Appends are paced to `bytes_per_s`, as compressed."""
         self.pace = WritePace(bytes_per_s)
         self._connection = connection
+        self._read_bytes = read_bytes
         self._partition_bytes = size_bytes // PARTITIONS
         self._readers = [LogReader(connection, stream_name(each), read_bytes) for each in range(PARTITIONS)]
         self._sized_on = [
@@ -115,7 +119,7 @@ class StoreLog:
         partition = partition_of(page)
         if kind is Kind.MARKS:
             await self._prepare_once(partition)
-        message = zlib.compress(body, 1)
+        message = isal_zlib.compress(body, 1)
         await self.pace.await_turn(len(message))
         reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
         if not (error := reply.get("error")):
@@ -136,8 +140,8 @@ class StoreLog:
             last = entries[0].sequence - 1 if entries else batch.through
             entries.insert(0, Entry(last, Kind.GAP, partition, b""))
         size_bytes = sum(len(message.body) for message in batch.messages)
-        is_full = len(batch.messages) >= _FULL_BATCH_MESSAGES or 2 * size_bytes >= BATCH_BYTES
-        return Stretch(entries, has_more=is_full)
+        has_more = len(batch.messages) >= _FULL_BATCH_MESSAGES or 2 * size_bytes >= BATCH_BYTES
+        return Stretch(entries, has_more, is_full=size_bytes >= _NEARLY * self._read_bytes)
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         await self._prepare_once(partition_of(page))
@@ -236,7 +240,7 @@ def _entries_in(batch: Batch, gaps_page: int) -> list[Entry]:
 def _entry_of(message: Message) -> Entry:
     _, kind, page = message.subject.split(".")
     try:
-        return Entry(message.seq, Kind(kind), int(page, 16), zlib.decompress(message.body))
-    except zlib.error:
+        return Entry(message.seq, Kind(kind), int(page, 16), isal_zlib.decompress(message.body))
+    except _GARBLED:
         log.error("a copy of an entry of the record log is garbled", extra={"seq": message.seq})
         raise StoreAway from None

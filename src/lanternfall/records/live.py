@@ -1,10 +1,11 @@
 """Runs a node's part of the records on its real disk and store connection."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from contextlib import asynccontextmanager, suppress
 from math import inf
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 from prometheus_client import REGISTRY
@@ -13,16 +14,26 @@ from prometheus_client.registry import Collector
 
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
+from lanternfall.records.apart import LogAccess, SettlersApart, StoreRoute, is_large
 from lanternfall.records.disk import FolderDisk
 from lanternfall.records.jetstream import StoreLog, UsageTable, live_bytes
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.service import Records
-from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
+from lanternfall.records.settling import (
+    SETTLING_ROLES,
+    Pace,
+    Progress,
+    Report,
+    SettlerStatus,
+    follow_own_share,
+    settle_own_share,
+)
 from lanternfall.records.shared_memory import SharedSlots
 from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.archive import BATCH_BYTES
+from lanternfall.runtime.node import Site
 from lanternfall.runtime.store import RelayedConnection, StoreConnection
 
 FOLDER = "recorder"
@@ -69,6 +80,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: 
 @asynccontextmanager
 async def recording(
     node: Node,
+    site: Site,
     connection: RelayedConnection,
     records: Records,
     offer: Callable[[str, Callable[[], object]], None],
@@ -78,20 +90,17 @@ async def recording(
 
     `offer` adds an operation to the node's admin API. `may_stay_s` bounds the wait for schedulers that drain.
     """
-    progress = Progress()
-    offer(
-        "records",
-        lambda: RecordsStatus(progress.status(), bool(records.recorder and records.recorder.is_disk_failing)),
-    )
+    report: Callable[[], Report] = Report
     jobs = [records.run()]
     REGISTRY.register(RecordsMetrics(records))
     if node.io.me.role in SETTLING_ROLES:
-        fleet = node.config.fleet
-        bytes_per_s = _SETTLERS_PART / PARTITIONS * _quota_bytes_per_s(node)
-        read_bytes = int(min(max(_READ_S * _quota_bytes_per_s(node), BATCH_BYTES), _MAX_READ_BYTES))
-        log = StoreLog(connection, live_bytes(fleet), bytes_per_s, read_bytes)
-        jobs.append(settle_own_share(node, log, UsageTable(connection, log.pace), progress))
-        REGISTRY.register(SettlerMetrics(progress))
+        settling, report = _settling(node, site, connection)
+        jobs.append(settling)
+        REGISTRY.register(SettlerMetrics(report))
+    offer(
+        "records",
+        lambda: RecordsStatus(report().status(), bool(records.recorder and records.recorder.is_disk_failing)),
+    )
     async with connection.kept(), asyncio.TaskGroup() as group:
         tasks = [group.create_task(job) for job in jobs]
         yield
@@ -100,6 +109,22 @@ async def recording(
         await records.drain(_DRAIN_S)
         for task in tasks:
             task.cancel()
+
+
+def _settling(
+    node: Node, site: Site, connection: RelayedConnection
+) -> tuple[Coroutine[Any, Any, None], Callable[[], Report]]:
+    """Returns the job that runs the node's settlers, and what reports on them."""
+    fleet, quota_bytes_per_s = node.config.fleet, _quota_bytes_per_s(node)
+    read_bytes = int(min(max(_READ_S * quota_bytes_per_s, BATCH_BYTES), _MAX_READ_BYTES))
+    access = LogAccess(live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes)
+    if is_large(fleet):
+        tls_directory = site.tls.directory if site.tls else None
+        route = StoreRoute(site.stores, node.config.secret, fleet.stores, tls_directory, site.relays)
+        apart = SettlersApart(route, access)
+        return follow_own_share(node, UsageTable(connection), apart.keep_settling, Pace()), apart.report
+    progress = Progress()
+    return settle_own_share(node, *access.open(connection), progress), progress.report
 
 
 def _quota_bytes_per_s(node: Node) -> float:

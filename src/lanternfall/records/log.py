@@ -38,6 +38,7 @@ class Entry(NamedTuple):
 class Stretch(NamedTuple):
     entries: list[Entry]
     has_more: bool  # More are probably waiting, so the reader should not pause.
+    is_full: bool = False  # It is as large as a read may be.
 
 
 class History(NamedTuple):

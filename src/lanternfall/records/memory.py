@@ -55,7 +55,7 @@ class MemoryLog:
         first = bisect_right(entries, after, key=attrgetter("sequence"))
         batch = entries[first : first + _BATCH]
         await self._trip()
-        return Stretch(batch, has_more=len(batch) == _BATCH)
+        return Stretch(batch, has_more=len(batch) == _BATCH, is_full=len(batch) == _BATCH)
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         await self._trip()

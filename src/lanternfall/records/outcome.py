@@ -148,7 +148,7 @@ def outcome(
     return Outcome(
         status=status,
         completion_tokens=tokens,
-        cached_tokens=_cache_hit(deciding, recorded),
+        cached_tokens=cache_hit(deciding, recorded),
         is_in_doubt=is_in_doubt,
         bill=_bill(deciding, recorded),
         call=next((leg.call for leg in recorded if leg.call), b""),
@@ -178,7 +178,7 @@ def _bill(last: Fact, legs: tuple[Fact, ...]) -> Bill:
     return Bill.FROM_CREDIT if last.reason in _PROVOKED or is_bystander else Bill.NOTHING
 
 
-def _cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
+def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:
     """Returns the hit of the attempt that made the first token."""
     if deciding.cached_tokens is not None:
         return deciding.cached_tokens

@@ -8,8 +8,11 @@ from msgspec import Struct
 
 from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef
+from lanternfall.records.horizons import Lull
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.outcome import is_receipt
+
+ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
 
 
 class _FactHead(Struct, array_like=True, gc=False, tag=1):
@@ -34,7 +37,9 @@ class Pending:
     has_completion: bool = False  # Even one with no receipt.
     has_first_leg: bool = False
     may_be_counted: bool = False  # Entries that may have had its verdict were counted, and then lost.
-    is_lone_open: bool = False  # Its only facts are of the first leg, which has not ended.
+    # While all its facts are of the first leg, `facts` has only the last, and this is its step, plus `ENDED`.
+    order: int | None = None
+    is_plain: bool = False
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
 
@@ -60,6 +65,7 @@ class Pending:
 
 @dataclass(slots=True)
 class Page:
+    number: int
     first_sequence: int
     whole_since_ms: int
     used_ms: int
@@ -74,6 +80,13 @@ class Page:
     accepted_ms: int = (
         0  # The latest beginning of a first leg or a verdict, of those applied since it was loaded.
     )
+    # The arrival and the beginning of each request that the entry being applied may be news of.
+    heard_ms: list[tuple[int, int]] = field(default_factory=list)
+    lulls: tuple[Lull, ...] = ()  # Those in which its late requests began, while it is open.
+    copied_through: int = (
+        0  # It may have been carried then, so an earlier lull may not outlast the next load.
+    )
+    is_kept_whole: bool = False  # It has been open since it was begun, so the log has dropped none of it.
     size: int = 0
     settled: set[str] = field(default_factory=set)
     unfinished: set[str] = field(default_factory=set)  # Those of them that were not found completed.

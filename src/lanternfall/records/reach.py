@@ -1,5 +1,6 @@
 """Which recorders a scheduler writes to, given which of them have been answering."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from lanternfall.protocol.node import Node
@@ -52,10 +53,12 @@ class Reach:
 
     def trio_of_each_region(self) -> tuple[str, ...]:
         """Returns their recorders. To send every late batch to every trio would add to an overload."""
-        by_region: dict[str, Trio] = {}
+        by_region: defaultdict[str, list[Trio]] = defaultdict(list)
         for trio in sorted(self._trios, key=lambda trio: not self._answers(trio)):
-            by_region.setdefault(trio.region, trio)
-        return tuple(name for trio in by_region.values() for name in reversed(trio.recorders))
+            by_region[trio.region].append(trio)
+        able = ([*filter(self._answers, trios)] or trios for trios in by_region.values())
+        chosen = (trios[0] if trios[0] is self._trio else trios[self._place % len(trios)] for trios in able)
+        return tuple(name for trio in chosen for name in self._in_turn([trio]))
 
     def needs_store_for_far_copy(self) -> bool:
         """The store stands in while no far recorder answers. If it is silent too, it is tried now and then."""

@@ -178,6 +178,7 @@ class Recorder:
     def _on_save(self, sender: str, save: SaveFacts) -> None:
         spool = self._spool
         if spool and (known := spool.batches.get(save.batch)):
+            known.holders = max(known.holders, save.holders, key=len)
             if known.segment:
                 self._acknowledge([known])
             return

@@ -22,12 +22,20 @@ from msgspec.structs import replace
 
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim, Contests
-from lanternfall.records.facts import Fact, decode_facts, pack
+from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
-from lanternfall.records.pending import Page, Pending
+from lanternfall.records.pending import ENDED, Page, Pending
+from lanternfall.records.plain import (
+    decode_fact,
+    decode_outline,
+    decode_outlines,
+    is_plain,
+    plain_covered_ms,
+    plain_verdict,
+)
 from lanternfall.records.retirements import Retirement, may_be_resumed_unseen, retirements_in
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
@@ -52,7 +60,6 @@ _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request wit
 
 
 _split = msgspec.msgpack.Decoder(list[Raw]).decode
-_decode_fact = msgspec.msgpack.Decoder(Fact).decode
 
 
 class Settler:
@@ -162,7 +169,10 @@ class Settler:
                 continue
             if not page and number not in self.open_pages:
                 from_ms = self._unheld_until_ms + 1
-                page = Page(self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms)
+                page = Page(
+                    number, self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms
+                )
+                page.is_kept_whole = True
             if page and page.knows_requests_in(entry):
                 self._pages[number] = page
             else:
@@ -176,10 +186,14 @@ class Settler:
         self._unread_pages.discard(number)
         unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
-        page = self._pages[number] = Page(self.through + 1, since_ms, self.now_ms)
+        page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms)
         if known := self.open_pages.get(number):
             page.whole_since_ms = known.admits_since_ms(since_ms, history.dropped_through)
             page.undecidable_before = known.written_through
+            dropped = history.dropped_through or (self.through if history.whole_since_ms else 0)
+            gone_through = max([dropped, *(last for _, last in history.lost)])
+            page.lulls = tuple(each for each in known.lulls if each.through >= gone_through)
+            page.copied_through = self.through
         if known and page.whole_since_ms:
             for fact in (
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
@@ -204,6 +218,7 @@ class Settler:
                     pending.may_be_counted = True
         # All of these were noted when their entries were first read.
         self.expired_facts, self.contradicted, page.accepted_ms = expired_facts, contradicted, 0
+        page.heard_ms.clear()
         if known and known.carried_ms:
             page.first_sequence, page.begun_ms, page.carried_ms = (
                 known.first_sequence,
@@ -237,13 +252,17 @@ class Settler:
                 for verdict in self._file_verdicts(page, entry.body):
                     self.uncounted.append((entry.sequence, verdict))
                     self._waivers.count(verdict)
-            self._schedulers.note(entry.page, page.accepted_ms, self.through, self.now_ms)
+            self._schedulers.note(entry.page, page.accepted_ms, page.heard_ms, self.through, self.now_ms)
+            page.heard_ms.clear()
             self._note_change(entry.page, page)
         self.through = entry.sequence
 
     def _pass_gap(self, last: int) -> None:
         counted = self._counted
         self.coverage.void()
+        self._schedulers.lulls.clear()
+        for held in self._pages.values():
+            held.lulls = ()
         if counted.through <= self.through:
             self._skipped.append((self.through + 1, last))
         else:
@@ -297,10 +316,13 @@ class Settler:
             return []
         page = self._pages[number]
         requests, is_contested = page.pending.values(), self._waivers.contests.is_open
+        covered_ms, past_ms = self.covered_ms, self.now_ms if self._is_past(0) else -1
         verdicts = [
             verdict
             for request_id, each in page.pending.items()
-            if self._is_due(each) and not is_contested(request_id) and (verdict := self._judge(page, each))
+            if (each.covered_ms <= covered_ms or each.latest_ms <= past_ms)
+            and not is_contested(request_id)
+            and (verdict := self._judge_plain(each) or self._judge(page, each))
         ]
         self.note_decided(number, verdicts)
         if not page.decided:  # Otherwise it stays due, since a successor may have to write those verdicts.
@@ -310,12 +332,13 @@ class Settler:
 
     def note_decided(self, number: int, verdicts: Iterable[Verdict]) -> None:
         """A page that is loaded again must be told of the verdicts that are still to be appended."""
-        page = self._pages[number]
+        page, freed = self._pages[number], 0
         for verdict in verdicts:
             if pending := page.pending.pop(verdict.id, None):
                 page.decided[verdict.id] = pending
-                self._resize(page, 1 - _FACT_SIZE * len(pending.facts))
-                pending.facts = []
+                freed += _FACT_SIZE * len(pending.facts) - 1
+                pending.facts.clear()
+        self._resize(page, -freed)
 
     def note_written(self, number: int, sequence: int) -> None:
         if opened := self.open_pages.get(number):
@@ -337,7 +360,8 @@ class Settler:
         """Returns none while a verdict is on its way, since a successor may need the facts to write it again."""
         page = self._pages[number]
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
-        legs = [leg for each in requests for leg in legs_of(map(_decode_fact, each.facts))]
+        page.copied_through, page.is_kept_whole = self.through, False
+        legs = [leg for each in requests for leg in legs_of(map(decode_fact, each.facts))]
         return [replace(leg, carried_through=self.through) for leg in legs]
 
     def note_carried(self, number: int, sequence: int) -> None:
@@ -404,58 +428,96 @@ class Settler:
                 begun_ms=page.begun_ms,
                 carried_ms=page.carried_ms,
                 reopened_ms=known.reopened_ms if known else self._horizons[-1].begun_ms + 1,
+                lulls=page.lulls,
             )
         else:
+            page.lulls, page.is_kept_whole = (), False
             self.open_pages.pop(number, None)
 
     def _file_facts(self, page: Page, body: bytes, *, needs_receipt: bool = True) -> list[CallClaim]:
+        """This runs four times for each request, so a fact that only replaces its leg's last takes a short way."""
         claims: list[CallClaim] = []
-        filed = 0
-        for packed in _split(body):
-            fact = _decode_fact(packed)
-            request = fact.request
-            if request.arrived_ms > page.last_arrival_ms:
-                page.last_arrival_ms = request.arrived_ms
-            self.begun_ms = max(
-                self.begun_ms, fact.opened_ms + _CLOCK_ERROR_MS if fact.leg else fact.begun_ms
-            )
-            if not fact.leg:
-                page.accepted_ms = max(page.accepted_ms, fact.begun_ms)
-            if request.id in page.settled:
-                if request.id in page.unfinished and is_receipt(fact):
-                    page.unfinished.remove(request.id)
-                    self.contradicted.append(request.id)
+        completions: list[tuple[str, Pending]] = []
+        for fact, packed in zip(decode_outlines(body), _split(body), strict=True):
+            pending = page.pending.get(request_id := fact.request.id)
+            if not pending or pending.order is None or fact.leg:
+                pending = self._admit(page, fact, claims)
+            if not pending:
                 continue
-            if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
-                if claim := page.decided[request.id].note(fact):
+            if pending.order is None:
+                pending.facts.append(bytes(packed))
+                pending.covered_ms = 0
+                self._resize(page, _FACT_SIZE)
+            elif not fact.ending:
+                if fact.step >= pending.order:
+                    pending.order, pending.facts[0] = fact.step, bytes(packed)
+            elif ENDED + fact.step >= pending.order:
+                pending.order, pending.facts[0] = ENDED + fact.step, bytes(packed)
+                pending.is_plain = is_plain(fact)
+                pending.covered_ms = plain_covered_ms(fact) if pending.is_plain else 0
+                if pending.is_plain:
+                    pending.latest_ms = pending.covered_ms + MAX_DOUBT_MS
+            if fact.ending or fact.call != pending.call:
+                if claim := pending.note(fact, needs_receipt=needs_receipt):
                     claims.append(claim)
-                continue
-            if request.id not in page.pending and fact.begun_ms < page.whole_since_ms:
-                self.expired_facts += 1
-                continue
-            if pending := page.pending.get(request.id):
-                if pending.is_lone_open and fact.ending and not fact.leg:  # A leg's end stands alone.
-                    filed -= len(pending.facts)
-                    pending.facts.clear()
-                if fact.ending or fact.leg or not pending.is_lone_open:
-                    pending.is_lone_open = False
-                    pending.covered_ms = 0
-            else:
-                pending = page.pending[request.id] = Pending()
-                pending.may_be_counted = fact.begun_ms <= max(page.doubted_until_ms, self._doubted_until_ms)
-                if not fact.ending:  # Nothing can come of a lone open before its deadline.
-                    pending.is_lone_open = not fact.leg
-                    pending.covered_ms = request.deadline_ms
-                    pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
-            pending.facts.append(bytes(packed))
-            pending.has_first_leg |= not fact.leg
-            filed += 1
-            if claim := pending.note(fact, needs_receipt=needs_receipt):
-                claims.append(claim)
-            elif pending.has_completion and pending.call:
-                self._waivers.expect_claim(request.id, pending.call)
-        self._resize(page, _FACT_SIZE * filed)
+                elif pending.has_completion and pending.call:
+                    completions.append((request_id, pending))
+        for request_id, pending in completions:
+            if not pending.has_claimed:
+                pending.covered_ms = 0  # If it was withdrawn, the next look at it ends that expectation.
+                self._waivers.expect_claim(request_id, pending.call)
         return claims
+
+    def _admit(self, page: Page, fact: Fact, claims: list[CallClaim]) -> Pending | None:
+        """Returns the request of that fact, unless it has a verdict or may have had one."""
+        request, begun_ms = fact.request, fact.begun_ms
+        if request.arrived_ms > page.last_arrival_ms:
+            page.last_arrival_ms = request.arrived_ms
+        if fact.leg:
+            self.begun_ms = max(self.begun_ms, fact.opened_ms + _CLOCK_ERROR_MS)
+        elif begun_ms > page.accepted_ms:
+            page.accepted_ms, self.begun_ms = begun_ms, max(self.begun_ms, begun_ms)
+        if request.id in page.settled:
+            if request.id in page.unfinished and is_receipt(fact):
+                page.unfinished.remove(request.id)
+                self.contradicted.append(request.id)
+            return None
+        if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
+            if claim := page.decided[request.id].note(fact):
+                claims.append(claim)
+            return None
+        if pending := page.pending.get(request.id):
+            pending.order, pending.is_plain = None, False
+        elif not self._is_new(page, begun_ms):
+            self.expired_facts += 1
+            return None
+        else:
+            pending = page.pending[request.id] = Pending()
+            pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
+            if not fact.leg:  # Nothing can come of an open first leg before its deadline.
+                pending.order, pending.facts = -1, [b""]
+                pending.covered_ms, pending.latest_ms = request.deadline_ms, request.arrived_ms + MAX_DOUBT_MS
+                self._resize(page, _FACT_SIZE)
+        if not fact.leg:
+            pending.has_first_leg = True
+        page.heard_ms.append((request.arrived_ms, begun_ms))
+        return pending
+
+    def _is_new(self, page: Page, begun_ms: int) -> bool:
+        """Whether a request that the page does not know can have had no verdict that has been dropped.
+
+        A late one is about to end its lull, so the page keeps a copy of that, by which to load it again.
+        """
+        is_whole = begun_ms >= page.whole_since_ms
+        if is_whole and (page.is_kept_whole or begun_ms > self._horizons[-1].begun_ms):
+            return True
+        kept = [each for each in page.lulls if each.has(begun_ms)]
+        if not any(each.through >= page.copied_through for each in kept) and (
+            lull := self._schedulers.lull_with(page.number, begun_ms)
+        ):
+            page.lulls += (lull._replace(through=self.through),)
+            return True
+        return is_whole or bool(kept)
 
     def _file_verdicts(self, page: Page, body: bytes) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
@@ -475,6 +537,7 @@ class Settler:
                     self.begun_ms = max(self.begun_ms, verdict.arrived_ms)
                 if not (pending and pending.has_first_leg):
                     page.accepted_ms = self.begun_ms
+                    page.heard_ms.append((verdict.arrived_ms, self.begun_ms))
                 if verdict.status != "completed" and not any(map(is_receipt, decode_facts(verdict.legs))):
                     page.unfinished.add(verdict.id)
         self._resize(page, len(firsts) - freed)
@@ -484,15 +547,25 @@ class Settler:
         page.size += change
         self._held += change
 
-    def _is_due(self, waiting: OpenPage | Pending) -> bool:
+    def _is_due(self, waiting: OpenPage) -> bool:
         return waiting.covered_ms <= self.covered_ms or self._is_past(waiting.latest_ms)
 
     def _is_past(self, latest_ms: int) -> bool:
         return max(latest_ms, self._patient_until_ms) <= self.now_ms
 
+    def _judge_plain(self, pending: Pending) -> Verdict | None:
+        """Returns what `_judge` would, if the request is plain and nothing is amiss."""
+        if not pending.is_plain or pending.may_be_counted or self._retirements:
+            return None
+        receipt = decode_outline(packed := pending.facts[0])
+        request, covered_ms = receipt.request, plain_covered_ms(receipt)
+        if covered_ms and not self._covers(request, covered_ms):
+            return None
+        return plain_verdict(receipt, packed, self._waivers.is_granted(request.id, pending.has_claimed))
+
     def _judge(self, page: Page, pending: Pending) -> Verdict | None:
         """Returns the request's verdict, or notes when to look at it again."""
-        found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
+        found = outcome(map(decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
@@ -500,13 +573,14 @@ class Settler:
             if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
                 pending.covered_ms = covered_ms
                 return None
-        is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
+        request = found.deciding.request
+        is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(request, covered_ms))
         if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
             is_unseen = self._retirements and may_be_resumed_unseen(found.legs, covered_ms, self._retirements)
             if not is_sure or is_unseen:
-                is_covered = self._covers(found, covered_ms) and not is_unseen
+                is_covered = self._covers(request, covered_ms) and not is_unseen
                 found = outcome(
                     found.legs, self.coverage.starts_ms, has_every_leg=is_covered, is_overdue=True
                 )
@@ -529,9 +603,9 @@ class Settler:
             return False
         return self.coverage.has_lasting_gap(found.deciding.request.arrived_ms, through_ms)
 
-    def _covers(self, found: Outcome, through_ms: int) -> bool:
+    def _covers(self, request: RequestRef, through_ms: int) -> bool:
         """Asks first from the start of the request's second, since one answer then serves thousands of requests."""
-        arrived_ms = found.deciding.request.arrived_ms
+        arrived_ms = request.arrived_ms
         second_ms = arrived_ms - arrived_ms % 1000
         if second_ms not in self._covered_from:
             self._covered_from[second_ms] = self.coverage.covered_through_ms(second_ms)

@@ -17,6 +17,7 @@ from traceback import clear_frames
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.protocol.records import PackedFact
@@ -42,9 +43,8 @@ _AFTER_BUG_S = 10.0
 _STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the owner is back.
 _LAST_TURN = 3  # Stand-ins begin in turn, so that one is usually enough, but all within two minutes.
 # A round's writes take seconds in a store that spans the world, so a round must be able to take in more than that.
-# These are about ten seconds of 22,000 requests/s.
 _MAX_READS = 32
-_ROUND_BYTES = 64 * 2**20
+_READS_OVERLAP = 0.15  # A second read begins this much before the first is likely to end.
 _BUSY_BYTES = 4 * 2**20  # A smaller round writes its verdicts at once, which makes answers final sooner.
 _MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be counted.
 _LOADS_AT_ONCE = 32
@@ -73,6 +73,7 @@ class Pace:
     idle_s: float = 30.0  # And while there are none.
     choose_s: float = 1.0  # Between looks at the membership.
     max_held: int = MAX_HELD
+    round_bytes: int = 64 * 2**20  # Four seconds of 22,000 requests/s.
 
 
 class SettlerStatus(Struct, frozen=True):
@@ -80,6 +81,25 @@ class SettlerStatus(Struct, frozen=True):
     pending_requests: int  # In its memory.
     checkpoint_age_s: float
     lagging_trios: list[str]  # Those whose marks hold verdicts back.
+    marks_ms: int = 0  # The newest that it has read.
+    marks_lag_ms: int = 0
+
+
+@dataclass(frozen=True)
+class Report:
+    """A copy of the figures in `Progress`, which may be of another process."""
+
+    settlers: list[SettlerStatus] = field(default_factory=list)
+    ages_s: dict[int, float] = field(
+        default_factory=dict
+    )  # Of checkpoints, even of settlers that cannot start.
+    verdicts: Counter[tuple[str, bool]] = field(default_factory=Counter)
+    waived: int = 0
+    expired_facts: int = 0
+    contradicted: int = 0
+
+    def status(self) -> list[SettlerStatus]:
+        return [replace(each, checkpoint_age_s=self.ages_s[each.partition]) for each in self.settlers]
 
 
 @dataclass
@@ -97,14 +117,20 @@ class Progress:
         self.verdicts.update((each.status, each.is_in_doubt) for each in verdicts)
         self.waived += sum(each.is_waived for each in verdicts)
 
-    def status(self) -> list[SettlerStatus]:
+    def report(self) -> Report:
         now_s = asyncio.get_running_loop().time()
-        return [
+        settlers = [
             SettlerStatus(
-                number, settler.pending_requests, now_s - self.saved_s[number], settler.lagging_trios()
+                number, each.pending_requests, 0, each.lagging_trios(), each.now_ms, each.marks_lag_ms
             )
-            for number, settler in self.settlers.items()
+            for number, each in self.settlers.items()
         ]
+        ages_s = dict.fromkeys(self.settlers, 0.0) | {
+            number: now_s - at_s for number, at_s in self.saved_s.items()
+        }
+        return Report(
+            settlers, ages_s, self.verdicts.copy(), self.waived, self.expired_facts, self.contradicted
+        )
 
 
 def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
@@ -151,8 +177,17 @@ async def settle_own_share(
     node: Node, records: Log, table: Table, progress: Progress, pace: Pace | None = None
 ) -> None:
     """Settles the partitions that the membership gives this node, and stands by for some others."""
-    beside_store = set(store_regions(node.config.fleet))
     pace = pace or Pace()
+    await follow_own_share(
+        node, table, lambda share: keep_settling(records, table, share, progress, pace), pace
+    )
+
+
+async def follow_own_share(
+    node: Node, table: Table, settle: Callable[[Callable[[], set[int]]], Awaitable[None]], pace: Pace
+) -> None:
+    """Runs `settle`, and gives it a function that returns the partitions which are now this node's."""
+    beside_store = set(store_regions(node.config.fleet))
     adopted: set[int] = set()
 
     def share() -> set[int]:
@@ -182,7 +217,7 @@ async def settle_own_share(
     async with asyncio.TaskGroup() as group:
         for partition in range(PARTITIONS):
             group.create_task(stand_by(partition))
-        await keep_settling(records, table, lambda: share() | adopted, progress, pace)
+        await settle(lambda: share() | adopted)
 
 
 async def keep_settling(
@@ -219,7 +254,7 @@ class PartitionRunner:
     """Reads one partition into a `Settler`, appends its verdicts, and saves its usage and checkpoints.
 
     Most of its time goes in waiting for the store. So while it is busy or behind, each round also reads the next
-    round's entries and writes the last round's results.
+    round's entries and writes the last round's verdicts, and no round waits for the totals to be saved.
     """
 
     def __init__(self, records: Log, table: Table, partition: int, progress: Progress, pace: Pace) -> None:
@@ -241,6 +276,8 @@ class PartitionRunner:
         self._loads_at_once = _LOADS_AT_ONCE
         self._gaps: set[int] = set()
         self._carry_at_s = 0.0
+        self._saving: asyncio.Task[None] | None = None
+        self._full_read = 0  # How many entries the last read had, if it had no room for more.
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -260,6 +297,8 @@ class PartitionRunner:
                     pause_s = _AFTER_BUG_S
                 await rest(pause_s)
         finally:
+            if self._saving:
+                self._saving.cancel()
             self._progress.settlers.pop(self._partition, None)
             self._progress.saved_s.pop(self._partition, None)
 
@@ -277,6 +316,8 @@ class PartitionRunner:
             return False
 
     async def _advance(self, settler: Settler) -> bool:
+        if len(settler.uncounted) > _MAX_VERDICTS or (self._saving and self._saving.done()):
+            await self._finish_saving()
         if len(settler.uncounted) > _MAX_VERDICTS:
             await self._save(settler)
         await self._carry_if_wanted(settler)
@@ -284,9 +325,11 @@ class PartitionRunner:
             await self._read(settler.through)
         entries = self._unapplied.copy()
         if (entries and self._has_more) or _bytes_in(entries) > _BUSY_BYTES:
+            self._saving = self._saving or asyncio.create_task(self._save_if_due(settler, self._pace.usage_s))
             jobs = asyncio.create_task(self._catch_up(settler, entries))
             await finish_all(jobs, self._read(entries[-1].sequence, during=jobs))
             return False
+        await self._finish_saving()
         await self._apply(settler, entries)
         every_s = self._pace.usage_s if settler.uncounted else self._pace.idle_s
         await finish_all(self._save_if_due(settler, every_s), self._decide_and_append(settler))
@@ -311,9 +354,12 @@ class PartitionRunner:
             await self._apply(settler, entries)
             await self._decide(settler)
 
-        await finish_all(
-            self._append(settler), self._save_if_due(settler, self._pace.usage_s), apply_and_decide()
-        )
+        await finish_all(self._append(settler), apply_and_decide())
+
+    async def _finish_saving(self) -> None:
+        saving, self._saving = self._saving, None
+        if saving:
+            await saving
 
     async def _decide_and_append(self, settler: Settler) -> None:
         with suppress(StoreAway):  # A page that cannot be read stays due, and must not hold back the others.
@@ -369,6 +415,8 @@ class PartitionRunner:
         self._counted_through = checkpoint.through
 
     async def _restore(self) -> Settler:
+        with suppress(StoreAway, _Restored):
+            await self._finish_saving()
         start, _ = await read_checkpoint(self._table, self._partition)
         numbers = range(*start.call_chunks)
         entries = await map_concurrently(self._table.get, map(self._chunk_key, numbers))
@@ -397,18 +445,36 @@ class PartitionRunner:
 
     async def _read(self, after: int, during: asyncio.Task[None] | None = None) -> None:
         """Reads to the end of the log, and follows it `during` that task, unless a round's worth comes first."""
-        room_bytes = min(2 * _ROUND_BYTES - _bytes_in(self._unapplied), _ROUND_BYTES)
+        pace, loop = self._pace, asyncio.get_running_loop()
+        room_bytes = min(2 * pace.round_bytes - _bytes_in(self._unapplied), pace.round_bytes)
+        until_s = loop.time() + pace.longest_round_s
         for _ in range(_MAX_READS):
             if room_bytes <= 0:
                 return
-            entries, self._has_more = await self._log.read(self._partition, after)
+            entries = await self._read_next(after)
             self._unapplied += entries
             after = entries[-1].sequence if entries else after
             room_bytes -= _bytes_in(entries)
             if during and not self._has_more:
                 await asyncio.wait([during], timeout=self._pace.round_s)
-            if not self._has_more and (not during or during.done()):
+            if (not self._has_more or loop.time() > until_s) and (not during or during.done()):
                 return
+
+    async def _read_next(self, after: int) -> list[Entry]:
+        """After a full read it makes two at once, since a far replica's link is idle for much of each."""
+        ahead = int(self._full_read * (1 - _READS_OVERLAP))
+        starts = [after, after + ahead] if ahead else [after]
+        last, *others = await map_concurrently(partial(self._log.read, self._partition), starts)
+        entries = last.entries
+        for other in others:
+            follows = entries and entries[-1].sequence >= starts[-1]
+            if follows and not any(each.kind is Kind.GAP for each in (*entries, *other.entries)):
+                entries, last = (
+                    entries + [each for each in other.entries if each.sequence > entries[-1].sequence],
+                    other,
+                )
+        self._has_more, self._full_read = last.has_more, len(last.entries) if last.is_full else 0
+        return entries
 
     async def _apply(self, settler: Settler, entries: list[Entry]) -> None:
         if gaps := {each.sequence for each in entries if each.kind is Kind.GAP} - self._gaps:

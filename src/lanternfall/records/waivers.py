@@ -138,13 +138,15 @@ class Waivers:
             self.credits.spend(repeat.tenant, repeat.tokens)
             self.repeats.add(repeat.request_id)
 
+    def is_granted(self, request_id: str, has_claimed: bool) -> bool:
+        """Returns what `grant` would for a completion with a receipt, to which it promises nothing new."""
+        return request_id in (self.repeats if has_claimed else self._promises)
+
     def grant(self, found: Outcome, has_claimed: bool) -> bool:
         """Returns whether credit pays for a request that is being settled."""
         request_id, tenant = found.deciding.request.id, found.deciding.tenant
-        if has_claimed:
-            return request_id in self.repeats
-        if request_id in self._promises:
-            return True
+        if has_claimed or request_id in self._promises:
+            return self.is_granted(request_id, has_claimed)
         is_repeat = bool(found.call) and self._is_claimed(found.call, request_id)
         if found.call and found.lacks_receipt and not is_repeat:
             self._claiming[request_id] = found.call

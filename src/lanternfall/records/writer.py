@@ -256,11 +256,11 @@ class Writer:
         return sent
 
     def _widen(self, sent: _Sent, holders: tuple[str, ...]) -> None:
-        """Sends the batch to those of the holders that have not had it."""
+        """Sends the batch to those of the holders that have not had it, and tells its shipper of them."""
         old = sent.message
         if added := tuple(name for name in holders if name not in old.holders):
             sent.message = SaveFacts(old.batch, old.stamp_ms, old.holders + added, old.facts)
-            self._io.broadcast(added, sent.message)
+            self._io.broadcast(old.holders[:1] + added, sent.message)
 
     def _on_late(self, sent: _Sent) -> None:
         """Tries a trio of every region, and the store."""

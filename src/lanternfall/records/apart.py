@@ -1,0 +1,163 @@
+"""Runs a node's settlers in a child process, where they have a core to themselves.
+
+In a large fleet a settler takes most of a core, and its node also owns links or sizes pools. The node still works
+out which partitions are its own, and writes them to the child's input. The child answers with reports and log
+records. It has no name, port or disk. It runs only while its node has a partition, and ends when its input closes.
+"""
+
+import asyncio
+import logging
+import os
+import pickle
+import sys
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from logging.handlers import QueueHandler
+from pathlib import Path
+from queue import SimpleQueue
+from time import monotonic
+
+import uvloop
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.records.jetstream import StoreLog, UsageTable
+from lanternfall.records.settler import MAX_HELD
+from lanternfall.records.settling import Pace, Progress, Report, keep_settling
+from lanternfall.runtime.process import rest, tune_garbage_collector
+from lanternfall.runtime.relays import Relays
+from lanternfall.runtime.store import RelayedConnection, StoreConnection
+from lanternfall.runtime.store_connection import PROBE_S
+from lanternfall.runtime.tls import Tls
+
+log = logging.getLogger(__name__)
+
+_LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundredths of a core.
+_EVERY_S = 1.0
+_LENGTH_BYTES = 4
+# On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
+LARGE_PACE = Pace(max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
+
+
+def is_large(fleet: Fleet) -> bool:
+    return sum(region.planned_pods for region in fleet.regions) >= _LARGE_FLEET_PODS
+
+
+@dataclass(frozen=True)
+class LogAccess:
+    """How a node's settlers use the log. The fields are `StoreLog`'s."""
+
+    size_bytes: int
+    bytes_per_s: float
+    read_bytes: int
+
+    def open(self, connection: StoreConnection) -> tuple[StoreLog, UsageTable]:
+        records = StoreLog(connection, self.size_bytes, self.bytes_per_s, self.read_bytes)
+        return records, UsageTable(connection, records.pace)
+
+
+@dataclass(frozen=True)
+class StoreRoute:
+    """All that the child needs to reach the store as its node does."""
+
+    addresses: Sequence[str]
+    secret: bytes
+    replicas: int
+    tls_directory: Path | None
+    relays: Relays
+
+    def connections(self) -> tuple[StoreConnection, RelayedConnection]:
+        tls = Tls(self.tls_directory) if self.tls_directory else None
+        main = StoreConnection(self.addresses, self.secret, self.replicas, tls, PROBE_S, relays=self.relays)
+        return main, RelayedConnection(main, self.secret, tls)
+
+
+class SettlersApart:
+    def __init__(self, route: StoreRoute, access: LogAccess) -> None:
+        self._orders = route, access
+        self._report, self._reported_s = Report(), 0.0
+
+    def report(self) -> Report:
+        """A child that is stuck reports nothing, and its checkpoints go on growing older."""
+        silent_s, last = monotonic() - self._reported_s, self._report
+        return replace(last, ages_s={number: age_s + silent_s for number, age_s in last.ages_s.items()})
+
+    async def keep_settling(self, share: Callable[[], set[int]]) -> None:
+        while True:
+            if share():
+                try:
+                    await self._run_child(share)
+                except (OSError, EOFError) as error:
+                    log.error("the settlers' process has failed, and starts again: %r", error)
+            if not share():
+                self._report = Report()
+            await rest(_EVERY_S)
+
+    async def _run_child(self, share: Callable[[], set[int]]) -> None:
+        pipe = asyncio.subprocess.PIPE
+        # In a session of its own, it gets no signal that is meant for its node.
+        child = await asyncio.create_subprocess_exec(
+            sys.executable, "-P", "-m", __name__, stdin=pipe, stdout=pipe, start_new_session=True
+        )
+        assert child.stdin and child.stdout
+        hearing = asyncio.create_task(self._hear(child.stdout))
+        try:
+            child.stdin.write(pickle.dumps(self._orders))
+            told: set[int] = set()
+            while not hearing.done() and (wanted := share()):
+                if wanted != told:
+                    child.stdin.write(pickle.dumps(told := wanted))
+                await asyncio.wait([hearing], timeout=_EVERY_S)
+            if hearing.done():
+                hearing.result()
+        finally:
+            hearing.cancel()
+            child.stdin.close()
+            with suppress(ProcessLookupError):
+                child.kill()  # A settler has nothing to save.
+            await child.wait()
+
+    async def _hear(self, output: asyncio.StreamReader) -> None:
+        while True:
+            size_bytes = int.from_bytes(await output.readexactly(_LENGTH_BYTES))
+            said = pickle.loads(await output.readexactly(size_bytes))
+            if isinstance(said, Report):
+                self._report, self._reported_s = said, monotonic()
+            else:
+                logging.getLogger(said.name).handle(said)
+
+
+def _tell_node(said: Report | logging.LogRecord) -> None:
+    body = pickle.dumps(said)
+    sys.stdout.buffer.write(len(body).to_bytes(_LENGTH_BYTES) + body)
+    sys.stdout.buffer.flush()
+
+
+class _NodesLog(QueueHandler):
+    def enqueue(self, record: logging.LogRecord) -> None:
+        _tell_node(record)
+
+
+async def _settle(route: StoreRoute, access: LogAccess) -> None:
+    shares: list[set[int]] = [set()]
+
+    def follow_node() -> None:
+        with suppress(EOFError):
+            while True:
+                shares[0] = pickle.load(sys.stdin.buffer)
+        os._exit(0)
+
+    threading.Thread(target=follow_node, daemon=True).start()
+    tune_garbage_collector()
+    (main, connection), progress = route.connections(), Progress()
+    async with main.kept(), connection.kept(), asyncio.TaskGroup() as group:
+        group.create_task(keep_settling(*access.open(connection), lambda: shares[0], progress, LARGE_PACE))
+        while True:
+            _tell_node(progress.report())
+            await rest(_EVERY_S)
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(message)s", handlers=[_NodesLog(SimpleQueue())])
+    uvloop.run(_settle(*pickle.load(sys.stdin.buffer)))
