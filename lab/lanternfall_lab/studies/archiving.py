@@ -38,7 +38,8 @@ from lanternfall.records.log import PARTITIONS, Kind, partition_of
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.runtime.archive import LogReader
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
-from lanternfall_lab.studies.settling import SHIP_S, START_MS, Traffic, store_address
+from lanternfall_lab.studies.captured import START_MS, Traffic, by_page, scheduler_names
+from lanternfall_lab.studies.settling import SCHEDULERS, SHIP_S, store_address
 
 T = TypeVar("T")
 
@@ -106,13 +107,13 @@ class Written:
 
         for partition in range(PARTITIONS):  # A writer of marks gives the streams their size.
             await patiently(partial(log.append, Kind.MARKS, partition, b""))
-        traffic = Traffic(Resumes.SAME_REPLY)
-        for step, done in enumerate(range(0, records // 2, STEP_REQUESTS)):
-            at_ms = START_MS + int(1000 * SHIP_S * step)
-            by_page: defaultdict[int, list[Fact]] = defaultdict(list)
-            for fact in traffic.opens(min(STEP_REQUESTS, records // 2 - done), step * SHIP_S, at_ms):
-                by_page[fact.request.page] += fact, traffic.end_of(fact, at_ms)
-            await map_concurrently(lambda each: append(*each), by_page.items(), 128)
+        traffic, step = Traffic(Resumes.SAME_REPLY, scheduler_names(SCHEDULERS)), 0
+        while records > 0:
+            step += 1
+            traffic.begin(STEP_REQUESTS, at_ms := START_MS + int(1000 * SHIP_S * step))
+            facts = traffic.due(at_ms)[:records]
+            records -= len(facts)
+            await map_concurrently(lambda each: append(*each), by_page(facts).items(), 128)
 
     async def check(self, connection: StoreConnection) -> None:
         """Reads every partition through, and then a sample of pages as a look-up would."""

@@ -2,8 +2,8 @@
 
     python -m lanternfall_lab.studies.recorder_cost 100 700 3700 15000
 
-One process writes an open and an end for each request, at each of those rates. Three others are its trio. The log
-only compresses what it is given, so the store's own work is left out.
+One process plays captured facts at each of those rates, which is part of its cost. Three others are its trio. The
+log only compresses what it is given, so the store's own work is left out.
 """
 
 import asyncio
@@ -12,9 +12,8 @@ import socket
 import sys
 import tempfile
 import time
-import zlib
-from collections import deque
 from contextlib import ExitStack
+from functools import partial
 from multiprocessing.queues import Queue
 from pathlib import Path
 from statistics import quantiles
@@ -22,73 +21,40 @@ from typing import Any
 
 import numpy as np
 import uvloop
+from isal import isal_zlib
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_nodes
-from lanternfall.protocol.placement import Alternative, Placement
 from lanternfall.records.disk import FolderDisk
-from lanternfall.records.facts import Fact, Plan, RequestRef, Resumes
-from lanternfall.records.log import Kind, Pages
+from lanternfall.records.facts import Resumes
+from lanternfall.records.log import Kind
 from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
+from lanternfall_lab.studies.captured import Traffic, captured_stories, scheduler_names, write
 
-_WARM_UP_S, _MEASURED_S = 2.0, 8.0
-_STREAM_S = 0.5  # From a request's open to its end.
-_LOSER = Alternative("us-east-pod-117", "us-east-pod-208", "ship", 0.412, 0.0021)
-_PLACEMENT = Placement(
-    None,
-    "us-east-pod-12",
-    "us-east-pod-340",
-    "stream",
-    4096,
-    0,
-    6200,
-    0,
-    0.31,
-    0.0017,
-    "cheapest",
-    1,
-    (_LOSER,) * 3,
-)
+_WARM_UP_S, _MEASURED_S = 30.0, 10.0
 
 
 class _CompressingLog(MemoryLog):
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
-        zlib.compress(body, 1)
+        isal_zlib.compress(body, 1)
         return await super().append(kind, page, body) if kind is Kind.MARKS else 0
 
 
 async def _write(records: Records, rate: float, held_s: list[float]) -> None:
-    pages, began_s, count = Pages(), time.monotonic(), 0
-    due: deque[Fact] = deque()
+    traffic, began_s, count = Traffic(Resumes.SAME_REPLY, scheduler_names(1)), time.monotonic(), 0
 
-    def end(opened: Fact) -> None:
-        since_s = time.monotonic()
-        fact = replace(opened, step=1, ending="completed", position=350, reason="stop")
-        records.writer.end(fact, lambda: held_s.append(time.monotonic() - since_s))
+    def note_held(since_s: float) -> None:
+        held_s.append(time.monotonic() - since_s)
 
     while True:
         await asyncio.sleep(max(1 / rate, 0.01))
-        while count < (time.monotonic() - began_s) * rate:
-            count += 1
-            now_ms = records.clock.now_ms()
-            request = RequestRef(f"req-{count:048}", pages.next(b"", now_ms / 1000), now_ms, now_ms + 600_000)
-            opened = Fact(
-                request=request,
-                tenant="default",
-                model="lanternfall",
-                resumes=Resumes.SAME_REPLY,
-                scheduler="us-east-scheduler-2",
-                at_ms=now_ms,
-                plans=(Plan.of(_PLACEMENT, now_ms),),
-            )
-            records.writer.record(opened)
-            due.append(opened)
-            if len(due) > rate * _STREAM_S:
-                end(due.popleft())
+        before, count = count, int((time.monotonic() - began_s) * rate)
+        traffic.begin(count - before, now_ms := records.clock.now_ms())
+        write(records.writer, traffic.due(now_ms), partial(note_held, time.monotonic()))
 
 
 async def _run_node(
@@ -153,5 +119,6 @@ def measure(rate: float) -> list[str]:
 
 
 if __name__ == "__main__":
+    captured_stories()
     for each in sys.argv[1:]:
         print(f"{each} requests/s", *measure(float(each)), sep="\n  ")

@@ -15,105 +15,34 @@ import subprocess
 import sys
 import tempfile
 import time
-from base64 import urlsafe_b64encode
-from collections import Counter, defaultdict, deque
 from contextlib import ExitStack, suppress
-from itertools import accumulate
 from pathlib import Path
-from random import Random
 
 import psutil
 import uvloop
-from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import FreePorts, read_secret
-from lanternfall.records.facts import Fact, LosingPlan, Plan, RequestRef, Resumes, pack
+from lanternfall.records.facts import Fact, Resumes, pack
 from lanternfall.records.jetstream import StoreLog, UsageTable
-from lanternfall.records.log import PARTITIONS, Kind, Pages, Table
+from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.settling import Progress, keep_settling
 from lanternfall.records.tasks import map_concurrently
-from lanternfall.records.usage import Query, export_usage, read_time_s
+from lanternfall.records.usage import Query, export_usage
 from lanternfall.runtime.process import tune_garbage_collector
 from lanternfall.runtime.store import StoreAway, StoreConnection
+from lanternfall_lab.studies.captured import (
+    ALLOWED_MS,
+    START_MS,
+    Traffic,
+    by_page,
+    captured_stories,
+    exported_tokens,
+    scheduler_names,
+)
 
 SHIP_S = 0.5
-REPLY_S = 17.0  # 350 tokens, at 50 ms each.
 SCHEDULERS = 100
-TENANTS = 10_000
-MODELS = 12
-START_MS = 1_799_366_400_000  # A midnight.
-
-
-class Traffic:
-    def __init__(
-        self, resumes: Resumes, seed: int = 1, schedulers: int = SCHEDULERS, partition: int | None = None
-    ) -> None:
-        self.tokens = Counter[str]()  # By tenant.
-        self._resumes = resumes
-        self._call_prefix = b"" if partition is None else bytes([partition])
-        self._rng = Random(seed)
-        self._pages = [Pages(self._rng.randbytes) for _ in range(schedulers)]
-        self._tenants = [f"tenant-{n}" for n in range(TENANTS)]
-        self._weights = list(accumulate((n + 1) ** -1.35 for n in range(TENANTS)))
-
-    def opens(self, count: int, now_s: float, at_ms: int) -> list[Fact]:
-        tenants = self._rng.choices(self._tenants, cum_weights=self._weights, k=count)
-        return [self._open(tenant, now_s, at_ms) for tenant in tenants]
-
-    def end_of(self, opened: Fact, at_ms: int) -> Fact:
-        position = 1 + self._rng.getrandbits(9)
-        self.tokens[opened.tenant] += opened.prompt_tokens + position
-        digest = self._rng.getrandbits(63)
-        return replace(
-            opened,
-            step=1,
-            at_ms=at_ms,
-            position=position,
-            digest=digest,
-            cached_tokens=0,
-            ending="completed",
-            reason="stop",
-        )
-
-    def _open(self, tenant: str, now_s: float, at_ms: int) -> Fact:
-        rng = self._rng
-        scheduler = rng.randrange(len(self._pages))
-        call, prompt_tokens = (self._call_prefix + rng.randbytes(16))[:16], 1 + rng.getrandbits(13)
-        pods = [f"us-east-pod-{rng.getrandbits(10)}" for _ in range(4)]
-        losers = tuple(LosingPlan(pod, pods[1], "ship", rng.random(), rng.random()) for pod in pods[2:])
-        why = "cheapest of 3 plans: it has the prefix"
-        plan = Plan(
-            at_ms,
-            pods[0],
-            pods[1],
-            "ship",
-            why,
-            None,
-            0,
-            0,
-            prompt_tokens,
-            0,
-            rng.random(),
-            rng.random(),
-            1,
-            losers,
-            0,
-        )
-        name = f"req-{urlsafe_b64encode(rng.randbytes(36)).decode()}"
-        return Fact(
-            request=RequestRef(name, self._pages[scheduler].next(call, now_s), at_ms, at_ms + 600_000),
-            tenant=tenant,
-            model=f"model-{int(MODELS * rng.random() ** 3)}",
-            resumes=self._resumes,
-            call=call,
-            prompt_tokens=prompt_tokens,
-            scheduler=f"us-east-scheduler-{scheduler}",
-            opened_ms=at_ms,
-            at_ms=at_ms,
-            branch=0,
-            plans=(plan,),
-        )
 
 
 async def ship(log: StoreLog, facts: list[Fact], marked_ms: int) -> None:
@@ -124,10 +53,9 @@ async def ship(log: StoreLog, facts: list[Fact], marked_ms: int) -> None:
                 return
             await asyncio.sleep(0.2)
 
-    by_page: defaultdict[int, list[Fact]] = defaultdict(list)
-    for fact in facts:
-        by_page[fact.request.page].append(fact)
-    await map_concurrently(append, [(Kind.FACTS, page, pack(some)) for page, some in by_page.items()], 128)
+    await map_concurrently(
+        append, [(Kind.FACTS, page, pack(some)) for page, some in by_page(facts).items()], 128
+    )
     mark = encode_mark(Mark("only", "only", 0, 0, 0, marked_ms))
     await map_concurrently(append, [(Kind.MARKS, partition, mark) for partition in range(PARTITIONS)])
 
@@ -135,28 +63,16 @@ async def ship(log: StoreLog, facts: list[Fact], marked_ms: int) -> None:
 async def feed(log: StoreLog, traffic: Traffic, options: argparse.Namespace) -> None:
     steps = round(options.requests / options.rate / SHIP_S)
     step_ms = 3600_000 * options.hours / steps if options.hours else 1000 * SHIP_S
-    running: deque[list[Fact]] = deque([[]] * round(REPLY_S / SHIP_S))
     await ship(log, [], START_MS - 1)
     began_s = time.monotonic()
-    for step in range(steps + len(running)):
+    for step in range(steps):
         at_ms = START_MS + int(step * step_ms)
         count = options.requests * (step + 1) // steps - options.requests * step // steps
-        running.append(traffic.opens(count, step * SHIP_S, at_ms) if step < steps else [])
-        await ship(log, [*running[-1], *(traffic.end_of(each, at_ms) for each in running.popleft())], at_ms)
+        traffic.begin(count, at_ms, now_s=step * SHIP_S)
+        await ship(log, traffic.due(at_ms), at_ms)
         await asyncio.sleep(began_s + (step + 1) * SHIP_S - time.monotonic())
-    await ship(log, [], at_ms + 60_000)
-    print(f"Shipped at {options.requests / (time.monotonic() - began_s - REPLY_S):,.0f} requests/s")
-
-
-async def exported_tokens(table: Table) -> Counter[str]:
-    tokens, query = Counter[str](), Query()
-    while True:
-        page = await export_usage(table, query)
-        for row in page.data:
-            tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
-        if not page.next_from:
-            return tokens
-        query = Query(from_s=read_time_s(page.next_from, "next_from"))
+    print(f"Shipped at {options.requests / (time.monotonic() - began_s):,.0f} requests/s")
+    await ship(log, traffic.due(at_ms + ALLOWED_MS), at_ms + ALLOWED_MS)
 
 
 def settle(addresses: list[str], secret: bytes, partition: int) -> None:
@@ -174,7 +90,7 @@ async def measure(
 ) -> None:
     connection = StoreConnection(addresses, secret, len(addresses))
     tune_garbage_collector()
-    table, traffic = UsageTable(connection), Traffic(Resumes[options.resumes])
+    table, traffic = UsageTable(connection), Traffic(Resumes[options.resumes], scheduler_names(SCHEDULERS))
     async with connection.kept():
         await feed(StoreLog(connection, options.log_mib * 2**20), traffic, options)
         shipped_s = time.monotonic()
@@ -213,6 +129,7 @@ def main() -> None:
     )
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     options = parser.parse_args()
+    captured_stories()
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         secret_file = Path(folder, "secret")
         secret_file.touch(0o600)

@@ -1,182 +1,302 @@
-"""Feeds a full-size fleet's records to the settlers of a small cluster in six regions, and checks every total.
+"""Plays a full-size fleet's requests through real writers, recorders, store and settlers, and checks each total.
 
-    python -m lanternfall_lab.studies.settling_afar --rate 7300 --seconds 180
+    python -m lanternfall_lab.studies.settling_afar --rate 50000 --seconds 600
+    python -m lanternfall_lab.studies.settling_afar --rate 25000 --seconds 690 --outage 300
+    python -m lanternfall_lab.studies.settling_afar --rate 25000 --seconds 390 --kill
 
-The five store nodes, the settlers' hosts and the links' delays and quotas are those of 8,640 servers. One process
-for each region stands in for the recorders of its 40 schedulers. One request in 200 stays unfinished.
+The store and the settlers are those of a cluster in six emulated regions, which has few nodes but the quotas of
+8,640 servers. Beside it, each recorder runs in a process with some schedulers' writers, which play captured
+facts. All keep to their quotas. Those processes reach each other and their nearest store node with no delay.
+
+A fault comes after a minute. The study fails unless usage is at most 60 s behind, but for the fault and five
+minutes after it, and is exact in the end. Each of the five store nodes takes about 0.9 KB of disk for a request.
 """
 
 import argparse
 import asyncio
-import os
+import multiprocessing
 import signal
+import socket
+import tempfile
 import time
-from collections import Counter, defaultdict, deque
-from concurrent.futures import Future, ProcessPoolExecutor
-from contextlib import suppress
+from collections import Counter
+from contextlib import ExitStack, suppress
+from multiprocessing.queues import Queue
+from pathlib import Path
+from typing import Any
 
+import numpy as np
+import psutil
 import uvloop
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import read_secret
 from lanternfall.cluster.manifest import StoreAccess, read_manifest
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.quotas import LinkQuotas
-from lanternfall.records.facts import Fact, Resumes, pack
-from lanternfall.records.jetstream import StoreLog, UsageTable, live_bytes, stream_name
-from lanternfall.records.log import PARTITIONS, Kind
-from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
-from lanternfall.records.marks import Mark
-from lanternfall.records.settling import SETTLING_ROLES
-from lanternfall.records.shipping import Shipper
-from lanternfall.records.tasks import map_concurrently
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_nodes, store_regions
+from lanternfall.records.facts import Resumes
+from lanternfall.records.jetstream import UsageTable, stream_name
+from lanternfall.records.live import live_records
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.service import Records
+from lanternfall.records.trios import Trio, planned_trios
 from lanternfall.records.usage import Query, export_usage
-from lanternfall.runtime.process import tune_garbage_collector
-from lanternfall.runtime.store import StoreAway
+from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
+from lanternfall.runtime.rpc import SocketIO
+from lanternfall.runtime.store import StoreAway, StoreConnection
 from lanternfall_lab.emulation.live_cluster import Cluster
-from lanternfall_lab.studies.node_census import fleet_of
-from lanternfall_lab.studies.settling import REPLY_S, Traffic
+from lanternfall_lab.studies.captured import (
+    ALLOWED_MS,
+    TICK_MS,
+    Traffic,
+    captured_stories,
+    exported_tokens,
+    write,
+)
 
-FULL_SIZE = fleet_of(8640, 6, "servers-tiered")
-_TRIOS = 4  # In each region.
-_UNFINISHED = 200
-_REPORT_S = 15.0
-
-
-def small_fleet() -> Fleet:
-    """Its links' shares are cut until the store has the quota that it has at full size."""
-
-    def quota(fleet: Fleet) -> float:
-        return LinkQuotas(fleet, fleet.links[0]).sender_quota("store").bytes_per_s
-
-    fleet = fleet_of(12, 6, "servers-tiered")
-    regions = tuple(replace(each, decode_pods=1, min_decode_pods=1) for each in fleet.regions)
-    fleet = replace(fleet, regions=regions)
-    while quota(fleet) > quota(FULL_SIZE):
-        links = tuple(replace(each, reserved_gbps=0.99 * each.reserved_gbps) for each in fleet.links)
-        fleet = replace(fleet, links=links)
-    return fleet
+FULL_SIZE = load_fleet("servers-tiered")
+_SHARES = (0.25, 0.2, 0.2, 0.15, 0.1, 0.1)  # Of the requests, by region.
+_PLAYED = "played-"  # Before a region's name, so that no node of the cluster has a played node's name.
+_REPORT_S, _FAULT_AT_S, _CATCH_UP_S, _MAX_LAG_S = 15.0, 60.0, 300.0, 60.0
+_START_S = 120.0
+_NO_STORE: Any = None  # Played nodes have no leases or membership.
 
 
-async def record(log: StoreLog, trio: int, options: argparse.Namespace) -> Counter[str]:
-    """Stands in for one trio. Returns the tokens of the requests that it completed, by tenant."""
-    traffic = Traffic(Resumes[options.resumes], 1000 * options.seed + trio, schedulers=10)
-    rate = options.rate / _TRIOS / len(FULL_SIZE.regions)
-    began_s = shipped_s = time.time()
-
-    async def append(entry: tuple[int, list[Fact]]) -> None:
-        while True:
-            with suppress(StoreAway):
-                await log.append(Kind.FACTS, entry[0], pack(entry[1]))
-                return
-            await asyncio.sleep(0.25)
-
-    async def keep_marking(name: str) -> None:
-        while True:
-            with suppress(StoreAway):
-                await Shipper(log).mark(Mark(name, name, 0, 0, 0, int(1000 * shipped_s) - TRAIL_MS))
-            await asyncio.sleep(MARK_EVERY_S)
-
-    marking = [asyncio.create_task(keep_marking(f"recorder-{trio}-{n}")) for n in range(3)]
-    running: deque[Fact] = deque()
-    begun = ended = 0
-    while time.time() < began_s + options.seconds + REPLY_S + options.linger or running:
-        now_s = time.time()
-        due = int(rate * min(now_s - began_s, options.seconds))
-        facts = traffic.opens(due - begun, now_s, int(1000 * now_s))
-        begun = due
-        running += facts
-        while running and running[0].at_ms < 1000 * (now_s - REPLY_S):
-            opened, ended = running.popleft(), ended + 1
-            if ended % _UNFINISHED:
-                facts.append(traffic.end_of(opened, int(1000 * now_s)))
-        by_page: defaultdict[int, list[Fact]] = defaultdict(list)
-        for fact in facts:
-            by_page[fact.request.page].append(fact)
-        await map_concurrently(append, by_page.items())
-        shipped_s = now_s
-        await asyncio.sleep(1)
-    for task in marking:
-        task.cancel()
-    return traffic.tokens
+def hosting_fleet() -> Fleet:
+    regions = tuple(
+        replace(
+            each, schedulers=1, prefill_pods=0, decode_pods=1, min_decode_pods=1, max_pods=each.quota_pods
+        )
+        for each in FULL_SIZE.regions
+    )
+    return replace(FULL_SIZE, name="records", regions=regions)
 
 
-def record_region(access: StoreAccess, region: int, options: argparse.Namespace) -> Counter[str]:
-    async def run() -> Counter[str]:
-        tune_garbage_collector()
-        connection = access.connection(FULL_SIZE.stores)
-        async with connection.kept():
-            log = StoreLog(connection, live_bytes(FULL_SIZE))
-            trios = (record(log, region * _TRIOS + n, options) for n in range(_TRIOS))
-            return sum(await asyncio.gather(*trios), Counter[str]())
+def played_fleet(schedulers: int) -> Fleet:
+    regions = tuple(
+        replace(each, name=_PLAYED + each.name, schedulers=schedulers) for each in FULL_SIZE.regions
+    )
+    links = tuple(
+        replace(each, source=_PLAYED + each.source, target=_PLAYED + each.target) for each in FULL_SIZE.links
+    )
+    return replace(FULL_SIZE, regions=regions, links=links, controllers=0, store_regions=())
 
-    return uvloop.run(run())
+
+def _groups_of(trio: Trio) -> list[list[str]]:
+    """Returns the nodes of three processes: a recorder each, and a third of the schedulers."""
+    others = [name for name in trio.schedulers if name not in trio.recorders]
+    return [[name, *others[n::3]] for n, name in enumerate(reversed(trio.recorders))]
+
+
+class Players:
+    """The processes that play, and what they share with the one that watches."""
+
+    def __init__(self, cluster: Cluster, disks: Path, options: argparse.Namespace) -> None:
+        self._options, self._disks = options, disks
+        self._stores, self._secret = read_manifest(cluster.path).stores, read_secret(cluster.state / "secret")
+        self._fleet = played_fleet(options.schedulers)
+        self._groups = [group for trio in planned_trios(self._fleet) for group in _groups_of(trio)]
+        names = {name for group in self._groups for name in group}
+        with ExitStack() as stack:
+            self._members = [
+                Member(*node, 1, f"127.0.0.1:{held.getsockname()[1]}")
+                for node in starting_nodes(self._fleet)
+                if node[0] in names and (held := stack.enter_context(socket.create_server(("127.0.0.1", 0))))
+            ]
+        count = len(self._groups)
+        self.began_s = multiprocessing.Value("d", 0.0)
+        self.is_ready, self.completed, self.unshipped_bytes = (
+            multiprocessing.RawArray("q", count) for _ in range(3)
+        )
+        self.tokens: Queue[Counter[str]] = (
+            multiprocessing.Queue()
+        )  # Each puts its own, once it has played all.
+        self.processes = [
+            multiprocessing.Process(target=self._run, args=(n,), daemon=True) for n in range(count)
+        ]
+
+    def _run(self, number: int) -> None:
+        uvloop.run(self._play(number, [each for each in self._members if each.name in self._groups[number]]))
+
+    async def _play(self, number: int, members: list[Member]) -> None:
+        region = members[0].region.removeprefix(_PLAYED)
+        by_distance = sorted(
+            zip(store_regions(FULL_SIZE), self._stores, strict=True),
+            key=lambda each: FULL_SIZE.rtt_s(region, each[0]),
+        )
+        connection = StoreAccess([by_distance[0][1]], self._secret, None).connection(FULL_SIZE.stores)
+        config = ClusterConfig(self._fleet, self._secret, np.arange(1, dtype=np.uint32))
+        nodes: dict[str, Records] = {}
+        async with connection.kept(), asyncio.TaskGroup() as group:
+            for me in members:
+                node = Node(io := SocketIO(me, config, _NO_STORE, self._members), config)
+                nodes[me.name] = live_records(node, connection, self._disks / me.name)
+                await io.open(node, "127.0.0.1")
+                group.create_task(nodes[me.name].run())
+            tune_garbage_collector()
+            recorders = [each.recorder for each in nodes.values() if each.recorder]
+            while not self.began_s.value:
+                self.is_ready[number] = all(each.is_caught_up for each in recorders)
+                await asyncio.sleep(0.1)
+            group.create_task(
+                self._write(
+                    number,
+                    {each.name: nodes[each.name] for each in members if each.role == "scheduler"},
+                    region,
+                )
+            )
+            while True:
+                self.unshipped_bytes[number] = max(each.unshipped_bytes for each in recorders)
+                await asyncio.sleep(1)
+
+    async def _write(self, number: int, schedulers: dict[str, Records], region: str) -> None:
+        options, begun = self._options, 0
+        rate = options.rate * _SHARES[list(FULL_SIZE.region_named).index(region)] / options.schedulers
+        traffics = [
+            (records, Traffic(Resumes[options.resumes], [name], 10_000 * options.seed + 100 * number + place))
+            for place, (name, records) in enumerate(schedulers.items())
+        ]
+        while (at_s := time.monotonic() - self.began_s.value) < options.seconds or any(
+            traffic.has_open_requests for _, traffic in traffics
+        ):
+            before, begun = begun, int(rate * min(at_s, options.seconds))
+            # Hang-ups are billed at their deadlines, which come early enough for the study to end.
+            allowed_ms = min(ALLOWED_MS, int(1000 * (options.seconds - at_s)) + 60_000)
+            for records, traffic in traffics:
+                traffic.begin(begun - before, now_ms := records.clock.now_ms(), allowed_ms)
+                write(records.writer, traffic.due(now_ms), lambda: None)
+            self.completed[number] = sum(traffic.completed for _, traffic in traffics)
+            await asyncio.sleep(TICK_MS / 1000)
+        self.tokens.put(sum((traffic.tokens for _, traffic in traffics), Counter[str]()))
+
+
+def _families(cluster: Cluster, *roles: str) -> list[psutil.Process]:
+    """Returns those nodes' processes, with their children."""
+    found: list[psutil.Process] = []
+    for node in (each for role in roles for each in cluster.nodes(role) if not each.is_link_emulator):
+        with suppress(psutil.Error):
+            process = psutil.Process(node.pid)
+            found += [process, *process.children(recursive=True)]
+    return found
+
+
+class Meter:
+    """Tells what a kind of process has used since it was last asked."""
+
+    def __init__(self) -> None:
+        self._cpu_s: dict[int, float] = {}
+
+    def read(self, processes: list[psutil.Process]) -> str:
+        cores, sizes = [0.0], [0]
+        for process in processes:
+            with suppress(psutil.Error):
+                before_s, self._cpu_s[process.pid] = (
+                    self._cpu_s.get(process.pid),
+                    sum(process.cpu_times()[:2]),
+                )
+                cores.append(0 if before_s is None else (self._cpu_s[process.pid] - before_s) / _REPORT_S)
+                sizes.append(process.memory_info().rss)
+        return f"{sum(cores):.1f} cores (at most {max(cores):.2f} and {max(sizes) / 1e6:,.0f} MB)"
+
+
+async def _make_fault(cluster: Cluster, options: argparse.Namespace) -> None:
+    await asyncio.sleep(_FAULT_AT_S)
+    for process in _families(cluster, "link", "controller") if options.kill else ():
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
+    with ExitStack() as stack:
+        for process in _families(cluster, "store") if options.outage else ():
+            process.send_signal(signal.SIGSTOP)
+            stack.callback(process.send_signal, signal.SIGCONT)
+        await asyncio.sleep(options.outage)
+
+
+async def _billed(table: UsageTable) -> int:
+    return sum(row.requests for row in (await export_usage(table, Query())).data)
 
 
 async def watch(
-    cluster: Cluster, access: StoreAccess, regions: list[Future[Counter[str]]], options: argparse.Namespace
+    cluster: Cluster, connection: StoreConnection, players: Players, options: argparse.Namespace
 ) -> bool:
-    """Prints how usage grows. Returns whether it became exact."""
-    connection = access.connection(FULL_SIZE.stores)
-    began_s, kills_s = time.monotonic(), sorted(options.kill_at)
-    hosts = [node.name for node in cluster.nodes() if node.role in SETTLING_ROLES]
-    is_exact = False
-    async with connection.kept():
-        while (at_s := time.monotonic() - began_s) < options.seconds + options.patience:
-            await asyncio.sleep(_REPORT_S - at_s % _REPORT_S)
-            at_s = time.monotonic() - began_s
-            if kills_s and at_s >= kills_s[0]:
-                del kills_s[0]
-                for node in cluster.nodes("link") + cluster.nodes("controller"):
-                    os.kill(node.pid, signal.SIGKILL)
-            with suppress(StoreAway):
-                rows = (await export_usage(UsageTable(connection), Query())).data
-                completed = (
-                    options.rate * min(max(at_s - REPLY_S, 0), options.seconds) * (1 - 1 / _UNFINISHED)
-                )
-                sizes = cluster.rss_bytes()
-                print(
-                    f"{at_s:.0f} s: {sum(row.requests for row in rows):,} billed of about {completed:,.0f};",
-                    f"the largest host has {max(sizes.get(name, 0) for name in hosts) / 1e6:.0f} MB",
-                    flush=True,
-                )
-                tokens = Counter[str]()
-                for row in rows:
-                    tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
-                if tokens == sum((each.result() for each in regions if each.done()), Counter[str]()) and rows:
-                    is_exact = True
-                    break
-        for partition in range(PARTITIONS):
-            info = await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(partition)}", b"")
-            size_bytes = info["state"]["bytes"] * PARTITIONS / (options.rate * options.seconds)
-            print(
-                f"Partition {partition}, led by {info['cluster']['leader']}: {size_bytes:.0f} bytes a request"
-            )
-    return is_exact
+    """Prints how usage grows. Returns whether it kept up, and became exact."""
+    table, meter, played = UsageTable(connection), Meter(), list[Counter[str]]()
+    async with asyncio.timeout(_START_S):
+        while not all(players.is_ready):
+            await asyncio.sleep(0.5)
+    players.began_s.value = began_s = time.monotonic()
+    fault = asyncio.create_task(_make_fault(cluster, options))
+    excused_until_s = _FAULT_AT_S + options.outage + _CATCH_UP_S if options.outage or options.kill else 0
+    own = [psutil.Process(each.pid) for each in players.processes]
+    billed, worst_s, is_exact = 0, 0.0, False
+    while not is_exact and (at_s := time.monotonic() - began_s) < options.seconds + options.patience:
+        await asyncio.sleep(_REPORT_S - at_s % _REPORT_S)
+        at_s, completed = time.monotonic() - began_s, sum(players.completed)
+        while not players.tokens.empty():
+            played.append(players.tokens.get())
+        with suppress(StoreAway):
+            billed = await _billed(table)
+            is_exact = len(played) == len(own) and await exported_tokens(table) == sum(played, Counter[str]())
+        machine = psutil.cpu_times_percent()
+        lag_s = max(completed - billed, 0) / options.rate
+        if not _FAULT_AT_S < at_s < excused_until_s:
+            worst_s = max(worst_s, lag_s)
+        print(
+            f"{at_s:.0f} s: {billed:,} billed of {completed:,}, {lag_s:.0f} s behind.",
+            f"A recorder holds {max(players.unshipped_bytes) / 1e6:.0f} MB. Players: {meter.read(own)}.",
+            f"Store: {meter.read(_families(cluster, 'store'))}.",
+            f"Settlers and their nodes: {meter.read(_families(cluster, 'link', 'controller'))}.",
+            f"Idle: {machine.idle:.0f}%, stolen: {getattr(machine, 'steal', 0):.0f}%.",
+            flush=True,
+        )
+    fault.cancel()
+    for partition in range(PARTITIONS):
+        info = await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(partition)}", b"")
+        size_bytes = info["state"]["bytes"] * PARTITIONS / (options.rate * options.seconds)
+        print(
+            f"Partition {partition}, led by {info['cluster']['leader']}, holds {size_bytes:.0f} bytes a request."
+        )
+    violations = cluster.violations()
+    print(f"Usage was at worst {worst_s:.0f} s behind, and links exceeded their shares {violations} times.")
+    print("Every tenant's total is exact." if is_exact else "The totals are behind, or wrong.")
+    return is_exact and worst_s <= _MAX_LAG_S and not violations
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--rate", type=float, default=7300)
-    parser.add_argument("--seconds", type=float, default=180)
+    parser.add_argument("--rate", type=float, default=50_000)
+    parser.add_argument("--seconds", type=float, default=600)
+    parser.add_argument(
+        "--schedulers", type=int, default=40, help="In each region. Fewer suit a small machine."
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
-    parser.add_argument("--kill-at", type=float, nargs="*", default=[], help="Kills every settler's host.")
-    parser.add_argument("--patience", type=float, default=120, help="Seconds to wait after the load.")
+    parser.add_argument(
+        "--outage", type=float, default=0, help="Freezes every store node for so many seconds."
+    )
+    parser.add_argument("--kill", action="store_true", help="Kills every settler, with its node.")
+    parser.add_argument("--patience", type=float, default=300, help="Seconds to wait after the load.")
+    parser.add_argument("--state", type=Path, help="Keeps the cluster's disks and logs there.")
+    parser.add_argument(
+        "--recorder-disks", type=Path, help="A folder for them. An outage takes 9 KB a request."
+    )
     options = parser.parse_args()
-    options.linger = 45 if options.resumes == "ANY_REPLY" else 0  # Those verdicts wait for later marks.
-    with Cluster.start(small_fleet()) as cluster, ProcessPoolExecutor(len(FULL_SIZE.regions)) as pool:
-        stores, secret = read_manifest(cluster.path).stores, read_secret(cluster.state / "secret")
-        before_s = cluster.cpu_s()
-        regions = [
-            pool.submit(record_region, StoreAccess([stores[n % len(stores)]], secret, None), n, options)
-            for n in range(len(FULL_SIZE.regions))
-        ]
-        is_exact = uvloop.run(watch(cluster, StoreAccess(stores, secret, None), regions, options))
-        spent_s = Counter(cluster.cpu_s()) - Counter(before_s)
-        print("CPU seconds:", ", ".join(f"{name} {each:.0f}" for name, each in spent_s.most_common(30)))
-    print("Every tenant's total is exact." if is_exact else "The totals are behind, or wrong.")
-    raise SystemExit(not is_exact)
+    allow_many_files()
+    captured_stories()
+
+    async def run(cluster: Cluster, players: Players) -> bool:
+        access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)
+        async with (connection := access.connection(FULL_SIZE.stores)).kept():
+            return await watch(cluster, connection, players, options)
+
+    with Cluster.start(hosting_fleet(), options.state) as cluster, ExitStack() as stack:
+        disks = stack.enter_context(tempfile.TemporaryDirectory(dir=options.recorder_disks))
+        players = Players(cluster, Path(disks), options)
+        for process in players.processes:
+            process.start()
+            stack.callback(process.join)
+            stack.callback(process.kill)
+        raise SystemExit(not uvloop.run(run(cluster, players)))
 
 
 if __name__ == "__main__":

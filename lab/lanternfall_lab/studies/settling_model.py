@@ -2,28 +2,35 @@
 
     python -m lanternfall_lab.studies.settling_model --rate 22000 --seconds 360 --outage 60
 
-Its CPU time is real, and passes on its clock. The store's delays are those that `settling_afar` showed in Asia.
+Its CPU time is real, and passes on its clock. The store's delays are those that a live study showed in Asia.
 """
 
 import argparse
 import asyncio
 import selectors
 import time
-import zlib
 from bisect import bisect_left
-from collections import defaultdict, deque
+from collections import defaultdict
 from itertools import accumulate
 from typing import Any
 
-from msgspec.structs import replace
+from isal import isal_zlib
 
-from lanternfall.records.facts import Fact, Resumes, pack
+from lanternfall.records.apart import LARGE_PACE
+from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
-from lanternfall.records.settling import Pace, PartitionRunner, Progress
+from lanternfall.records.settling import PartitionRunner, Progress
 from lanternfall.runtime.process import tune_garbage_collector
-from lanternfall_lab.studies.settling import REPLY_S, START_MS, Traffic, exported_tokens
+from lanternfall_lab.studies.captured import (
+    START_MS,
+    Traffic,
+    by_page,
+    captured_stories,
+    exported_tokens,
+    scheduler_names,
+)
 
 _READ_S, _WRITE_S, _PAGE_S = 0.2, 0.4, 1.1
 _READ_BYTES_PER_S = 14e6
@@ -52,7 +59,7 @@ class FarLog(MemoryLog):
         await asyncio.sleep(self._free_at_s[bytes_per_s] - now_s + delay_s)
 
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
-        body = zlib.compress(body, 1)
+        body = isal_zlib.compress(body, 1)
         await self.carry(len(body), self._options.write_bytes_per_s, _WRITE_S)
         return await super().append(kind, page, body)
 
@@ -60,8 +67,8 @@ class FarLog(MemoryLog):
         entries = self._store.partitions[partition][after : after + 1024 * self._options.read_mib]
         sizes = list(accumulate(len(each.body) for each in entries))
         has_more = len(entries) >= 256 or sizes[-1:] >= [2**19]
-        entries = entries[: bisect_left(sizes, self._options.read_mib * 2**20) + 1]
-        return Stretch(await self._fetch(entries, _READ_S), has_more)
+        count = bisect_left(sizes, self._options.read_mib * 2**20) + 1
+        return Stretch(await self._fetch(entries[:count], _READ_S), has_more, is_full=count <= len(entries))
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         entries = await self._fetch((await super().read_page(kind, page)).entries, _PAGE_S)
@@ -69,7 +76,7 @@ class FarLog(MemoryLog):
 
     async def _fetch(self, entries: list[Entry], delay_s: float) -> list[Entry]:
         await self.carry(sum(len(each.body) for each in entries), _READ_BYTES_PER_S, delay_s)
-        return [each._replace(body=zlib.decompress(each.body)) for each in entries]
+        return [each._replace(body=isal_zlib.decompress(each.body)) for each in entries]
 
 
 class FarTable(MemoryTable):
@@ -85,41 +92,34 @@ class FarTable(MemoryTable):
 async def measure(clock: Skipping, options: argparse.Namespace) -> None:
     tune_garbage_collector()
     store, progress, rate = MemoryStore(), Progress(), options.rate // PARTITIONS
-    traffic = Traffic(Resumes[options.resumes], options.seed, schedulers=240, partition=0)
+    traffic = Traffic(Resumes[options.resumes], scheduler_names(240), options.seed, partition=0)
     near, far = MemoryLog(store), FarLog(store, options)
-    runner = PartitionRunner(far, FarTable(store, far, options.write_bytes_per_s), 0, progress, Pace())
-    running: deque[list[Fact]] = deque([[]] * round(REPLY_S))
-    completed, cpu_s = 0, 0.0
+    runner = PartitionRunner(far, FarTable(store, far, options.write_bytes_per_s), 0, progress, LARGE_PACE)
+    cpu_s = 0.0
     for second in range(options.seconds + options.patience):
         began_s, at_ms = time.thread_time(), START_MS + 1000 * second
-        running.append(traffic.opens(rate, second, at_ms) if second < options.seconds else [])
-        ending = running.popleft()
-        left = [
-            replace(each, step=1, ending="cancelled", reason="client_disconnected")
-            for each in ending[: rate // 200]
-        ]
-        ends = [traffic.end_of(each, at_ms) for each in ending[rate // 200 :]]
-        completed += len(ends)
-        for fact in left:  # These are billed at their deadlines.
-            traffic.tokens[fact.tenant] += fact.prompt_tokens
-        by_page: defaultdict[int, list[Fact]] = defaultdict(list)
-        for fact in [*running[-1], *left, *ends]:
-            by_page[fact.request.page].append(fact)
-        for page, facts in by_page.items():
-            await near.append(Kind.FACTS, page, zlib.compress(pack(facts), 1))
-        await near.append(Kind.MARKS, 0, zlib.compress(encode_mark(Mark("only", "only", 0, 0, 0, at_ms))))
+        traffic.begin(rate if second < options.seconds else 0, at_ms)
+        for page, facts in by_page(traffic.due(at_ms)).items():
+            await near.append(Kind.FACTS, page, isal_zlib.compress(pack(facts), 1))
+        await near.append(
+            Kind.MARKS, 0, isal_zlib.compress(encode_mark(Mark("only", "only", 0, 0, 0, at_ms)))
+        )
         if second == options.outage:
             settling = asyncio.create_task(runner.run())
         fed_s = time.thread_time()
         clock.skipped_s -= fed_s - began_s
         await asyncio.sleep(second + 1 - clock.time())
         cpu_s += time.thread_time() - fed_s
-        if second % 30 == 0 and second <= options.seconds:
+        if second % 15 == 0 and second <= options.seconds:
             print(
-                f"{second} s: usage is {(completed - progress.verdicts.total()) / rate:.0f} s behind",
+                f"{second} s: usage is {(traffic.completed - progress.verdicts.total()) / rate:.0f} s behind",
                 flush=True,
             )
     settling.cancel()
+    for kind in Kind.FACTS, Kind.VERDICTS:
+        size_bytes = sum(len(each.body) for each in store.partitions[0] if each.kind is kind)
+        count = rate * options.seconds if kind is Kind.FACTS else progress.verdicts.total()
+        print(f"{kind.name.capitalize()} took about {size_bytes / max(count, 1):.0f} bytes a request")
     is_exact = await exported_tokens(MemoryTable(store)) == traffic.tokens
     print(
         f"{'Exact' if is_exact else 'NOT exact'}; {progress.verdicts.total() / cpu_s:,.0f} requests a CPU-second"
@@ -135,8 +135,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     parser.add_argument("--read-mib", type=int, default=4)
-    parser.add_argument("--write-bytes-per-s", type=float, default=2.98e6)
+    parser.add_argument("--write-bytes-per-s", type=float, default=4.67e6)
     options, clock = parser.parse_args(), Skipping()
+    captured_stories()
     loop = asyncio.SelectorEventLoop(clock)
     loop.time = clock.time  # type: ignore[method-assign]
     clock.skipped_s = -time.thread_time()

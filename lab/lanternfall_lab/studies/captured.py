@@ -1,0 +1,200 @@
+"""The traffic of the records' studies: facts that a live scheduler wrote, played again under new ids.
+
+The first study to need them runs `lanternfall bench` for two minutes, and keeps the log's facts in `.tools/`. They
+are captured again whenever `Fact` gains a field.
+"""
+
+import asyncio
+import subprocess
+import sys
+from base64 import urlsafe_b64encode
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
+from heapq import heappop, heappush
+from itertools import accumulate
+from pathlib import Path
+from random import Random
+
+import msgspec
+import uvloop
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import read_secret
+from lanternfall.cluster.manifest import StoreAccess, read_manifest
+from lanternfall.config.loader import load_fleet
+from lanternfall.records.facts import Fact, Plan, RequestRef, Resumes, decode_facts, pack
+from lanternfall.records.jetstream import StoreLog
+from lanternfall.records.log import PARTITIONS, Kind, Pages, Table
+from lanternfall.records.outcome import is_receipt
+from lanternfall.records.usage import Query, export_usage, read_time_s
+from lanternfall.records.writer import Writer
+from lanternfall.runtime.process import write_atomically
+from lanternfall_lab.emulation.live_cluster import Cluster
+
+TENANTS = 10_000
+START_MS = 1_799_366_400_000  # A midnight.
+ALLOWED_MS = 600_000
+TICK_MS = 25
+_MODELS = 12
+_PODS = 1440  # In a region. The captured scheduler has a few, whose names would compress too well.
+_HANG_UPS = 200  # One request in so many.
+_KEPT = Path(".tools", f"captured-facts-{len(Fact.__struct_fields__)}-{len(Plan.__struct_fields__)}.msgpack")
+_TENANT_NAMES = [f"tenant-{n}" for n in range(TENANTS)]
+_TENANT_WEIGHTS = list(accumulate((n + 1) ** -1.35 for n in range(TENANTS)))
+
+Story = list[Fact]  # All that was written of one request, in order.
+
+
+@cache
+def captured_stories() -> list[Story]:
+    if not _KEPT.exists():
+        print("Capturing a live scheduler's facts.", flush=True)
+        _KEPT.parent.mkdir(exist_ok=True)
+        write_atomically(_KEPT, pack(_capture()))
+    rng = Random(0)
+    stories = msgspec.msgpack.decode(_KEPT.read_bytes(), type=list[Story])
+    return [_on_other_pods(story, rng) for story in stories]
+
+
+def _capture() -> list[Story]:
+    async def read(cluster: Cluster) -> set[Fact]:
+        access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)
+        connection, facts = access.connection(), set[Fact]()
+        async with connection.kept():
+            await asyncio.sleep(3)
+            log = StoreLog(connection)
+            for partition in range(PARTITIONS):
+                after = 0
+                while entries := (await log.read(partition, after)).entries:
+                    after = entries[-1].sequence
+                    facts.update(*(decode_facts(each.body) for each in entries if each.kind is Kind.FACTS))
+        return facts
+
+    laptop = load_fleet("laptop")
+    region = replace(laptop.regions[0], schedulers=1)
+    with Cluster.start(replace(laptop, regions=(region,), links=(), stores=1, store_regions=())) as cluster:
+        bench = ["bench", "--cluster", str(cluster.path), "--seconds", "60"]
+        subprocess.run([sys.executable, "-m", "lanternfall", *bench], stdout=subprocess.DEVNULL, check=False)
+        facts = uvloop.run(read(cluster))
+    stories: defaultdict[str, Story] = defaultdict(list)
+    for fact in sorted(facts, key=lambda fact: (fact.request.arrived_ms, fact.step)):
+        stories[fact.request.id].append(fact)
+    whole = [each for each in stories.values() if is_receipt(each[-1]) and not any(f.leg for f in each)]
+    if not whole:
+        raise SystemExit("no request completed, so there is nothing to play")
+    return whole
+
+
+def _on_other_pods(story: Story, rng: Random) -> Story:
+    names = defaultdict[str, str](lambda: f"us-east-pod-{rng.randrange(_PODS)}")
+
+    def moved(plan: Plan) -> Plan:
+        losers = tuple(
+            replace(each, prefill_pod=names[each.prefill_pod], decode_pod=names[each.decode_pod])
+            for each in plan.alternatives
+        )
+        pods = {"prefill_pod": names[plan.prefill_pod], "decode_pod": names[plan.decode_pod]}
+        return replace(plan, alternatives=losers, **pods)
+
+    return [replace(fact, plans=tuple(map(moved, fact.plans))) for fact in story]
+
+
+class Traffic:
+    """Requests of some schedulers, from tenants that are as uneven as the target's."""
+
+    def __init__(
+        self, resumes: Resumes, schedulers: Sequence[str], seed: int = 1, partition: int | None = None
+    ) -> None:
+        self.tokens = Counter[str]()  # By tenant, of the requests that have begun.
+        self.completed = 0  # Of those whose receipts have come due.
+        self._stories = captured_stories()
+        self._resumes = resumes
+        self._call_prefix = b"" if partition is None else bytes([partition])
+        self._rng = Random(seed)
+        self._schedulers = [(name, Pages(self._rng.randbytes, name)) for name in schedulers]
+        self._facts: dict[int, list[Fact]] = {}  # By tick.
+        self._ticks: list[int] = []  # A heap.
+
+    @property
+    def has_open_requests(self) -> bool:
+        return bool(self._ticks)
+
+    def begin(self, count: int, at_ms: int, allowed_ms: int = ALLOWED_MS, now_s: float | None = None) -> None:
+        """A request that is hung up on is billed at its deadline. Pages age by `now_s`, or else by `at_ms`."""
+        now_s = at_ms / 1000 if now_s is None else now_s
+        for tenant in self._rng.choices(_TENANT_NAMES, cum_weights=_TENANT_WEIGHTS, k=count):
+            facts = self._retold(self._rng.choice(self._stories), tenant, at_ms, allowed_ms, now_s)
+            self.tokens[tenant] += facts[-1].prompt_tokens + facts[-1].position
+            for fact in facts:
+                if (tick := fact.at_ms // TICK_MS) not in self._facts:
+                    self._facts[tick] = []
+                    heappush(self._ticks, tick)
+                self._facts[tick].append(fact)
+
+    def due(self, at_ms: int) -> list[Fact]:
+        """Returns the facts that are written by then. It returns each once."""
+        facts: list[Fact] = []
+        while self._ticks and self._ticks[0] <= at_ms // TICK_MS:
+            facts += self._facts.pop(heappop(self._ticks))
+        self.completed += sum(map(is_receipt, facts))
+        return facts
+
+    def _retold(self, story: Story, tenant: str, at_ms: int, allowed_ms: int, now_s: float) -> Story:
+        rng, first = self._rng, story[0]
+        scheduler, pages = rng.choice(self._schedulers)
+        call, later_ms = (self._call_prefix + rng.randbytes(16))[:16], at_ms - first.request.arrived_ms
+        name = f"req-{urlsafe_b64encode(rng.randbytes(36)).decode()}"
+        request = RequestRef(name, pages.next(call, now_s), at_ms, at_ms + allowed_ms)
+        model = f"model-{int(_MODELS * rng.random() ** 3)}"
+        if not rng.randrange(_HANG_UPS):
+            story = [*story[:-2], replace(story[-1], ending="cancelled", reason="client_disconnected")]
+        return [
+            replace(
+                fact,
+                request=request,
+                tenant=tenant,
+                model=model,
+                resumes=self._resumes,
+                call=call,
+                scheduler=scheduler,
+                opened_ms=fact.opened_ms + later_ms,
+                at_ms=fact.at_ms + later_ms,
+                first_token_ms=fact.first_token_ms and fact.first_token_ms + later_ms,
+                plans=tuple([replace(plan, at_ms=plan.at_ms + later_ms) for plan in fact.plans]),
+            )
+            for fact in story
+        ]
+
+
+def write(writer: Writer, facts: Iterable[Fact], on_ending: Callable[[], None]) -> None:
+    """Gives each fact to the writer as a scheduler would."""
+    for fact in facts:
+        if not fact.step:
+            writer.open(fact, lambda: None)
+        elif fact.is_unsent:
+            writer.end(fact, on_ending, may_linger=True)
+        else:
+            writer.record(fact)
+
+
+def scheduler_names(count: int) -> list[str]:
+    return [f"us-east-scheduler-{n}" for n in range(count)]
+
+
+def by_page(facts: Iterable[Fact]) -> dict[int, list[Fact]]:
+    pages: defaultdict[int, list[Fact]] = defaultdict(list)
+    for fact in facts:
+        pages[fact.request.page].append(fact)
+    return pages
+
+
+async def exported_tokens(table: Table) -> Counter[str]:
+    tokens, query = Counter[str](), Query()
+    while True:
+        page = await export_usage(table, query)
+        for row in page.data:
+            tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
+        if not page.next_from:
+            return tokens
+        query = Query(from_s=read_time_s(page.next_from, "next_from"))
