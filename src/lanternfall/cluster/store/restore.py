@@ -151,7 +151,7 @@ class Merge:
                 metadata[ORIGIN] = str(origin_of(config))
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
         if USAGE_TABLE in self._torn_tables:
-            self._mend_usage({result.stream for result in results if result.left})
+            self._mend_usage({each.stream: origin_of(logs[each.stream]) for each in results if each.left})
         prefix = f"{USAGE_TABLE}."
         for key in missing_days(
             [each.removeprefix(prefix) for each in self._keys if each.startswith(prefix)]
@@ -162,8 +162,8 @@ class Merge:
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 
-    def _mend_usage(self, partly_restored: set[str]) -> None:
-        """Each total knows which verdicts it has, so none counts twice."""
+    def _mend_usage(self, partly_restored: dict[str, int]) -> None:
+        """Takes the origin of each such log. Each total knows which verdicts it has, so none counts twice."""
         self._warn("usage will be counted again from the records")
         prefix = f"{USAGE_TABLE}."
         for partition in range(PARTITIONS):
@@ -175,7 +175,10 @@ class Merge:
                     for name, key in self._keys.items()
                     if name.startswith(prefix)
                 }
-                for key, value in recount(self._sources, partition, checkpoint, usage, self._warn).items():
+                origin = partly_restored[stream]
+                for key, value in recount(
+                    self._sources, partition, origin, checkpoint, usage, self._warn
+                ).items():
                     self._keys[prefix + key] = Message(0, 0, prefix + key, b"", value)
                 continue
             if stream in partly_restored:

@@ -25,6 +25,7 @@ bucket, disk = test_restoring_a_bucket.bucket, test_restoring_a_bucket.disk
 
 LOG, LAST, COUNTED = "records-0", 40, 35
 REPEATS = {12: 3, 31: 4}  # Two entries repeat earlier verdicts.
+APART_MS = 80_000  # Between entries. All lie in one hour.
 FIRSTS = [n for n in range(1, COUNTED + 1) if n not in REPEATS]
 
 
@@ -32,7 +33,18 @@ def verdict(n):
     n = REPEATS.get(n, n)
     tenant = "ada" if n % 2 else "bob"
     usage = {"prompt_tokens": n, "cached_tokens": 0, "completion_tokens": 1}
-    return Verdict(id=f"req-{n}", arrived_ms=n, tenant=tenant, model="m", status="completed", **usage)
+    return Verdict(
+        id=f"req-{n}", arrived_ms=n * APART_MS, tenant=tenant, model="m", status="completed", **usage
+    )
+
+
+def log_file(first, last, garbled=0):
+    messages = []
+    for n in range(first, last + 1):
+        body = zlib.compress(pack([verdict(n)]))
+        body = body[:-1] if n == garbled else body
+        messages.append(Message(n, n * APART_MS * 10**6, f"{LOG}.{Kind.VERDICTS}.0", b"", body))
+    return {f"id/{LOG}/{Span(first, last).name}": parquet.encode(messages, CONFIGS[LOG])}
 
 
 def totals_of(numbers):
@@ -56,11 +68,7 @@ def fill(bucket, surviving, checkpoint=True):
             messages, CONFIGS[table], []
         )
     for first, last in ((1, 10), (1, 15), (11, 20), (21, 30), (31, 40)):
-        messages = [
-            Message(n, n, f"{LOG}.{Kind.VERDICTS}.0", b"", zlib.compress(pack([verdict(n)])))
-            for n in range(first, last + 1)
-        ]
-        bucket.objects[f"id/{LOG}/{Span(first, last).name}"] = parquet.encode(messages, CONFIGS[LOG])
+        bucket.objects.update(log_file(first, last))
     expected = {name: holdings.Expected(CONFIGS[name], last) for name, last in lasts.items()}
     bucket.objects["id/manifest"] = holdings.pack(expected)
 
@@ -102,12 +110,37 @@ def test_a_repeat_that_is_too_late_to_recognise_is_not_counted(bucket, disk, mon
     assert billed(disk) == owed(FIRSTS)
 
 
-def test_verdicts_that_cannot_be_read_are_reported(bucket, disk):
+@pytest.mark.parametrize("fate", ["denied", "deleted"])
+def test_verdicts_that_cannot_be_read_are_reported(bucket, disk, fate):
     fill(bucket, ADAS)
-    bucket.statuses[f"id/{LOG}/{Span(21, 30).name}"] = 403
+    if fate == "denied":
+        bucket.statuses[f"id/{LOG}/{Span(21, 30).name}"] = 403
+    else:
+        del bucket.objects[f"id/{LOG}/{Span(21, 30).name}"]
     disk.resize(1000)
-    assert "may lack the requests of 1 files" in disk.restore()
+    assert "may lack the requests that were settled in numbers 21 to 30 " in disk.restore()
     assert billed(disk) == owed([n for n in FIRSTS if n % 2 or not 21 <= n <= 30])
+
+
+@pytest.mark.parametrize("fate", ["denied", "garbled"])
+def test_another_nodes_file_makes_up_for_a_bad_one(bucket, disk, fate):
+    fill(bucket, ADAS)
+    if fate == "denied":
+        bucket.statuses[f"id/{LOG}/{Span(1, 10).name}"] = 403
+    else:
+        bucket.objects.update(log_file(1, 10, garbled=6) | log_file(1, 15, garbled=8))
+    disk.resize(1000)
+    assert "lack" not in disk.restore()
+    assert billed(disk) == owed(FIRSTS)
+
+
+def test_a_repeat_of_a_verdict_that_no_source_has_is_not_added_to_a_total_that_has_it(bucket, disk):
+    fill(bucket, FIRSTS[:11])
+    for last in (10, 15):
+        del bucket.objects[f"id/{LOG}/{Span(1, last).name}"]
+    disk.resize(1000)
+    disk.restore()
+    assert billed(disk) == owed(FIRSTS)
 
 
 def test_without_a_checkpoint_the_operator_is_told_how_to_count_them(bucket, disk):
