@@ -8,7 +8,8 @@ from bisect import bisect_left
 from collections import Counter
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from itertools import accumulate
-from unittest.mock import Mock
+from random import Random
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -24,7 +25,7 @@ from lanternfall.protocol.node import StoreEntry, paced_regions, store_regions
 from lanternfall.runtime import relays
 from lanternfall.runtime.store import RelayedConnection, StoreConnection, Table
 from tests.link.rig import two_regions
-from tests.runtime.test_rpc import until
+from tests.runtime.test_rpc import on_uvloop, until
 
 NARROW = two_regions(20, 0.15, 40)
 QUOTA_BYTES_PER_S = 400_000
@@ -86,10 +87,37 @@ async def pair(tmp_path, quota_bytes_per_s, greet, tls_folders=(None, None)):
         yield ports[0][0], ports[1][1]
 
 
+@on_uvloop
 async def test_it_relays_on_a_python_that_does_not_name_the_option_for_unsent_bytes(tmp_path, monkeypatch):
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
     async with pair(tmp_path, math.inf, echo) as (port, _):
         assert await is_relayed(port)
+
+
+@on_uvloop
+async def test_a_small_message_that_need_not_wait_wakes_no_task(tmp_path, monkeypatch):
+    monkeypatch.setattr(pacer.Pace, "wait_to_send", waits := AsyncMock())
+    async with pair(tmp_path, 1e9, echo) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        for _ in range(200):
+            writer.write(b"PING")
+            assert await reader.readexactly(4) == b"PING"
+        writer.close()
+    assert waits.await_count <= 2  # Those that came while the relays were connecting.
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+@on_uvloop
+async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, has_tls):
+    folder, rng = has_tls and tls_from(tmp_path / "tls", ["127.0.0.1"]).directory, Random(1)
+    pieces = [rng.randbytes(rng.choice([1, 50, 3000, 300_000])) for _ in range(60)]
+    async with pair(tmp_path, 20e6, echo, [folder, folder]) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        for piece in pieces:
+            writer.write(piece)
+            await asyncio.sleep(rng.choice([0, 0.002]))
+        assert await asyncio.wait_for(reader.readexactly(sum(map(len, pieces))), 60) == b"".join(pieces)
+        writer.close()
 
 
 async def echo(reader, writer):
@@ -112,13 +140,14 @@ async def is_relayed(port):
 
 @pytest.mark.parametrize("sender", ["dialled", "answered"])
 @pytest.mark.parametrize("told_by", ["its options", "a publication"])
+@on_uvloop
 async def test_no_second_holds_more_than_the_quota_over_all_connections(
     tmp_path, monkeypatch, sender, told_by
 ):
-    content, sent, real_wait = bytes(range(256)) * 1500, {}, pacer.Pace.wait_to_send
+    content, sent, real_charge = bytes(range(256)) * 1500, {}, pacer.Pace.charge
 
-    async def wait_to_send(pace, size_bytes):
-        await real_wait(pace, size_bytes)
+    def charge(pace, size_bytes):
+        real_charge(pace, size_bytes)
         if pace.quota_bytes_per_s < math.inf:
             sent[time.monotonic()] = size_bytes
 
@@ -139,7 +168,7 @@ async def test_no_second_holds_more_than_the_quota_over_all_connections(
         )
 
     heard, given, limit = asyncio.Queue(), QUOTA_BYTES_PER_S, QUOTA_BYTES_PER_S
-    monkeypatch.setattr(pacer.Pace, "wait_to_send", wait_to_send)
+    monkeypatch.setattr(pacer.Pace, "charge", charge)
     if told_by == "a publication":
         given, limit = math.inf, quota.least_in(NARROW)
         monkeypatch.setattr(Table, "get_newer", get_newer)
@@ -156,6 +185,7 @@ async def test_no_second_holds_more_than_the_quota_over_all_connections(
     assert max(totals[bisect_left(times_s, at_s + 1)] - totals[n] for n, at_s in enumerate(times_s)) <= limit
 
 
+@on_uvloop
 async def test_a_far_store_node_answers_at_its_pace_and_nothing_waits_behind_records(tmp_path, monkeypatch):
     async def greet(reader, writer):
         callers.append(writer)
@@ -163,11 +193,11 @@ async def test_a_far_store_node_answers_at_its_pace_and_nothing_waits_behind_rec
         await reader.readline()
         writer.write(b"PONG\r\n")
 
-    async def wait_to_send(pace, size_bytes):
+    def charge(pace, size_bytes):
         paced[pace.quota_bytes_per_s] += size_bytes
 
     info, callers, paced = b'INFO {"max_payload": 1000}\r\n', [], Counter()
-    monkeypatch.setattr(pacer.Pace, "wait_to_send", wait_to_send)
+    monkeypatch.setattr(pacer.Pace, "charge", charge)
     async with (
         pair(tmp_path, QUOTA_BYTES_PER_S, greet) as (_, route_port),
         await asyncio.start_server(greet, "127.0.0.1", 0) as server,
@@ -187,6 +217,7 @@ async def test_a_far_store_node_answers_at_its_pace_and_nothing_waits_behind_rec
     assert paced[QUOTA_BYTES_PER_S] >= 2 * len(info)
 
 
+@on_uvloop
 async def test_only_a_few_strangers_may_stay_and_none_reaches_the_server_or_keeps_a_peer_out(tmp_path):
     async def greet(reader, writer):
         reached.append(writer)
@@ -207,6 +238,7 @@ async def test_only_a_few_strangers_may_stay_and_none_reaches_the_server_or_keep
 
 
 @pytest.mark.parametrize("other", ["ours", "theirs"])
+@on_uvloop
 async def test_under_tls_a_peer_needs_a_certificate_of_the_same_authority(tmp_path, other):
     folders = [tls_from(tmp_path / name, ["127.0.0.1"]).directory for name in ("ours", other)]
     async with pair(tmp_path, math.inf, echo, folders) as (port, _):

@@ -4,16 +4,20 @@ import asyncio
 import socket
 
 from lanternfall.cluster.store import pacer
+from tests.runtime.test_rpc import on_uvloop
 
 
+@on_uvloop
 async def test_a_relay_ends_when_its_reader_takes_nothing(monkeypatch):
     monkeypatch.setattr(pacer, "_STALLED_S", 0.1)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        inner, outer = [await asyncio.open_connection(*listener.getsockname()) for _ in range(2)]
+        inner, outer = pacer.RelayEnd([pacer.Pace(1e12)]), pacer.RelayEnd([])
+        for end in (inner, outer):
+            await asyncio.get_running_loop().create_connection(lambda end=end: end, *listener.getsockname())
         _, server = await asyncio.open_connection(sock=listener.accept()[0])
         server.write(bytes(2**25))
         try:
-            await asyncio.wait_for(pacer._join(inner, outer, [pacer.Pace(1e12)]), 20)
+            await asyncio.wait_for(pacer._join(inner, outer), 20)
         finally:
             server.transport.abort()
-    assert inner[1].is_closing() and outer[1].is_closing()
+    assert inner.transport.is_closing() and outer.transport.is_closing()

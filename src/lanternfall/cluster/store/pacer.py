@@ -20,9 +20,12 @@ import socket
 import ssl
 import sys
 import time
+from collections import deque
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
+
+import uvloop
 
 MAX_STRANGERS = 256
 _MAX_DIALS = 16  # To one peer. The server needs one, and a few more while the peer does not answer.
@@ -37,7 +40,8 @@ _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's P
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
 _ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
 
-Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+_BROKEN = OSError, RuntimeError  # uvloop raises the second for any use of a transport that has closed.
+_BUFFER = memoryview(bytearray(_CHUNK_BYTES))  # Every read goes here, and is copied out at once.
 
 
 class Plan(NamedTuple):
@@ -67,19 +71,100 @@ class Pace:
         chunk_s = min(_CHUNK_S, _ROUND_S / (self._waiting + 1))
         return max(1, int(min(_CHUNK_BYTES, self.quota_bytes_per_s * chunk_s)))
 
+    @property
+    def is_free(self) -> bool:
+        return not self._waiting and self._paid_until_s <= time.monotonic()
+
+    def charge(self, size_bytes: int) -> None:
+        start_s = max(self._paid_until_s, time.monotonic() - _SAVED_S)
+        self._paid_until_s = start_s + size_bytes / (_STEADY_FRACTION * self.quota_bytes_per_s)
+
     async def wait_to_send(self, size_bytes: int) -> None:
         self._waiting += 1
         try:
-            await self._pay(size_bytes)
+            async with self._turn:
+                if (early_s := self._paid_until_s - time.monotonic()) > 0:
+                    await asyncio.sleep(early_s)
+                self.charge(size_bytes)
         finally:
             self._waiting -= 1
 
-    async def _pay(self, size_bytes: int) -> None:
-        async with self._turn:
-            if (early_s := self._paid_until_s - time.monotonic()) > 0:
-                await asyncio.sleep(early_s)
-            start_s = max(self._paid_until_s, time.monotonic() - _SAVED_S)
-            self._paid_until_s = start_s + size_bytes / (_STEADY_FRACTION * self.quota_bytes_per_s)
+
+class RelayEnd(asyncio.BufferedProtocol):
+    """One of the two connections of a relay. What it reads takes `paces` on its way to the other.
+
+    Nearly every chunk is a small message that need not wait, and is written from the callback that read it. Waking
+    a task for each would cost several times as much. `copy_to` deals with the rest.
+    """
+
+    transport: asyncio.Transport
+
+    def __init__(self, paces: list[Pace]) -> None:
+        self._paces = paces
+        self._sink: RelayEnd | None = None  # Set only while no earlier chunk waits.
+        self._chunks = deque[bytes]()
+        self._has_ended = False
+        self._has_news, self._is_drained = asyncio.Event(), asyncio.Event()
+        self._is_drained.set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _BUFFER[: min([pace.chunk_bytes for pace in self._paces])] if self._paces else _BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        chunk, sink = bytes(_BUFFER[:nbytes]), self._sink
+        if sink and sink._takes_more() and all([pace.is_free for pace in self._paces]):
+            for pace in self._paces:
+                pace.charge(nbytes)
+            sink.transport.write(chunk)
+        else:
+            self._sink = None
+            self._chunks.append(chunk)
+            self._has_news.set()
+
+    def eof_received(self) -> bool:
+        self._has_ended = True
+        self._has_news.set()
+        return not self.transport.get_extra_info("sslcontext")  # Only plain TCP can stay half open.
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._has_ended = True
+        self._has_news.set()
+        self._is_drained.set()
+
+    def pause_writing(self) -> None:
+        self._is_drained.clear()
+
+    def resume_writing(self) -> None:
+        self._is_drained.set()
+
+    def _takes_more(self) -> bool:
+        return self._is_drained.is_set() and not self.transport.is_closing()
+
+    def close(self) -> None:
+        self.transport.abort()
+
+    async def copy_to(self, sink: "RelayEnd") -> None:
+        """Returns once all is written and this connection has ended, or the other has failed or stalled."""
+        with suppress(*_BROKEN):
+            while True:
+                if not self.transport.is_closing():
+                    self.transport.pause_reading()
+                async with asyncio.timeout(_STALLED_S):
+                    await sink._is_drained.wait()
+                if sink.transport.is_closing() or (self._has_ended and not self._chunks):
+                    return
+                if self._chunks:
+                    for pace in self._paces:
+                        await pace.wait_to_send(len(self._chunks[0]))
+                    sink.transport.write(self._chunks.popleft())
+                else:
+                    self._sink = sink
+                    self._has_news.clear()
+                    self.transport.resume_reading()
+                    await self._has_news.wait()
 
 
 class Pacer:
@@ -88,7 +173,7 @@ class Pacer:
         self._paces = [Pace(quota) for quota in plan.quotas_bytes_per_s]
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
         self._tasks = asyncio.TaskGroup()
-        self._routes: set[asyncio.StreamWriter] = set()
+        self._routes: set[RelayEnd] = set()
         self._cut_off_until_s = -math.inf
 
     def cut_off(self) -> None:
@@ -96,14 +181,14 @@ class Pacer:
             print("This store node's disk is far behind, so it leaves its peers for a while", file=sys.stderr)
         self._cut_off_until_s = time.monotonic() + _CUT_OFF_S
         for route in self._routes:
-            route.transport.abort()
+            route.close()
 
-    async def _carry_route(self, inner: Connection, outer: Connection, paces: list[Pace]) -> None:
-        self._routes.add(outer[1])
+    async def _carry_route(self, inner: RelayEnd, outer: RelayEnd) -> None:
+        self._routes.add(outer)
         try:
-            await _join(inner, outer, paces)
+            await _join(inner, outer)
         finally:
-            self._routes.remove(outer[1])
+            self._routes.remove(outer)
 
     def _require_routes(self) -> None:
         if time.monotonic() < self._cut_off_until_s:
@@ -149,26 +234,30 @@ class Pacer:
             )  # A peer's key has usually come already, so it is read before the next caller.
 
     async def _dial(self, own: socket.socket, rank: int) -> None:
-        plan = self._plan
+        plan, loop = self._plan, asyncio.get_running_loop()
         host, _, port = plan.route_addresses[rank].rpartition(":")
-        with own, suppress(OSError, UnicodeError):
+        with own, suppress(*_BROKEN, UnicodeError):
             self._require_routes()
             async with asyncio.timeout(_CONNECT_S):
-                outer = await asyncio.open_connection(host, port)
-            with closing(outer[1]):
-                outer[1].write(plan.key.encode() + bytes([plan.rank]))
+                plain, outer = await loop.create_connection(lambda: RelayEnd([]), host, int(port))
+            with closing(outer):
+                plain.write(plan.key.encode() + bytes([plan.rank]))
                 if context := self._tls_context(ssl.PROTOCOL_TLS_CLIENT):
                     try:
-                        await outer[1].start_tls(
-                            context, server_hostname=host, ssl_handshake_timeout=_CONNECT_S
+                        secured = await loop.start_tls(
+                            plain, outer, context, server_hostname=host, ssl_handshake_timeout=_CONNECT_S
                         )
                     except ssl.SSLError as error:
                         print(f"TLS with the store node at {host}:{port} failed: {error}", file=sys.stderr)
                         raise
-                await self._carry_route(await asyncio.open_connection(sock=own), outer, [self._paces[rank]])
+                    if not secured:  # The peer hung up as the handshake ended.
+                        return
+                    outer.transport = secured
+                _, inner = await loop.create_connection(lambda: RelayEnd([self._paces[rank]]), sock=own)
+                await self._carry_route(inner, outer)
 
     async def _answer(self, caller: socket.socket) -> None:
-        with caller, suppress(OSError):
+        with caller, suppress(*_BROKEN):
             try:
                 async with asyncio.timeout(_CONNECT_S):
                     rank = await self._read_rank(caller)
@@ -179,16 +268,16 @@ class Pacer:
                 self._require_routes()
             address = self._plan.client_address if is_client else f"127.0.0.1:{self._plan.inner_port}"
             host, _, port = address.rpartition(":")
-            inner = await asyncio.open_connection(host, port)
-            with closing(inner[1]):
-                loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
-                transport, protocol = await loop.connect_accepted_socket(
-                    lambda: asyncio.StreamReaderProtocol(reader),
+            loop = asyncio.get_running_loop()
+            _, inner = await loop.create_connection(lambda: RelayEnd(self._paces_of(rank)), host, int(port))
+            with closing(inner):
+                outer = RelayEnd([])  # Under TLS, uvloop would return its own protocol.
+                await loop.connect_accepted_socket(
+                    lambda: outer,
                     caller,
                     ssl=None if is_client else self._tls_context(ssl.PROTOCOL_TLS_SERVER),
                 )
-                outer = reader, asyncio.StreamWriter(transport, protocol, reader, loop)
-                await (_join if is_client else self._carry_route)(inner, outer, self._paces_of(rank))
+                await (_join if is_client else self._carry_route)(inner, outer)
 
     def _paces_of(self, rank: int) -> list[Pace]:
         number = rank % FIRST_CLIENT_RANK
@@ -228,33 +317,21 @@ async def _accept(listener: socket.socket) -> socket.socket:
             return caller
 
 
-async def _join(inner: Connection, outer: Connection, paces: list[Pace]) -> None:
+async def _join(inner: RelayEnd, outer: RelayEnd) -> None:
     """Relays both ways until either side ends."""
-    # What piled up in the kernel while the link stalled would enter the link all at once.
-    outer[1].get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
-    outer[1].transport.set_write_buffer_limits(1)
-    copies = [
-        asyncio.create_task(_copy(inner[0], outer[1], paces)),
-        asyncio.create_task(_copy(outer[0], inner[1], [Pace(math.inf)])),
-    ]
+    copies = [asyncio.create_task(inner.copy_to(outer)), asyncio.create_task(outer.copy_to(inner))]
     try:
+        # What piled up in the kernel while the link stalled would enter the link all at once.
+        if sock := outer.transport.get_extra_info("socket"):
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+            outer.transport.set_write_buffer_limits(1)
         await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
     finally:
         for copy in copies:
             copy.cancel()
-        for _, writer in (inner, outer):
-            writer.transport.abort()
+        inner.close()
+        outer.close()
         await asyncio.sleep(0)  # The transports let go of their sockets before the caller closes those.
-
-
-async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, paces: list[Pace]) -> None:
-    with suppress(OSError):
-        while chunk := await reader.read(min(pace.chunk_bytes for pace in paces)):
-            for pace in paces:
-                await pace.wait_to_send(len(chunk))
-            writer.write(chunk)
-            async with asyncio.timeout(_STALLED_S):
-                await writer.drain()
 
 
 if __name__ == "__main__":
@@ -264,4 +341,4 @@ if __name__ == "__main__":
         signal.SIGHUP,
     ):  # If it ended first, it would kill the server.
         signal.signal(number, signal.SIG_IGN)
-    asyncio.run(Pacer(Plan(*json.load(sys.stdin))).serve())
+    uvloop.run(Pacer(Plan(*json.load(sys.stdin))).serve())

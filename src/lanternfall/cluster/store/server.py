@@ -163,7 +163,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
         )
         with lifelines() as ends:  # Or the node would run on, cut off from its peers.
             process = subprocess.Popen(
-                [sys.executable, "-I", "-S", pacer.__file__],
+                [sys.executable, "-P", pacer.__file__],
                 stdin=subprocess.PIPE,
                 pass_fds=[*ends, plan.outer_fd, *plan.dialling_fds, *ports.in_use().held],
                 preexec_fn=partial(die_with, os.getpid()),
