@@ -134,6 +134,20 @@ async def test_silence_counts_through_a_long_election_of_one_table_if_the_other_
     assert records.state_of(POD) == state
 
 
+async def test_a_detector_writes_only_while_a_heartbeat_is_late(run_for):
+    records, proof = Records(), AsyncMock()
+    neighbour, detector = records.follower(NEIGHBOUR), records.follower(ME)
+    await records.list(NEIGHBOUR)
+    beating = asyncio.create_task(neighbour.beat())
+    detecting = asyncio.create_task(detector.detect_failures(proof))
+    await run_for(60)
+    assert proof.put.await_count <= 1 and records.state_of(NEIGHBOUR) == "joined"
+    beating.cancel()
+    await run_for(13)
+    detecting.cancel()
+    assert proof.put.await_count >= 4 and records.state_of(NEIGHBOUR) == "expired"
+
+
 async def test_a_node_that_loses_only_the_store_stays_listed_for_as_long_as_a_scheduler_hears_it(run_for):
     records, heard = Records(), [NEIGHBOUR]
     scheduler = records.follower(ME, [NEIGHBOUR], heard)

@@ -8,6 +8,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from math import inf
 from random import random
 from time import monotonic
 
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 _POLL_S = 1.0
 _EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldom the only one.
 _BEAT_S = 2.0
+_LATE_S = 1.25 * _BEAT_S  # Since a member's last heartbeat.
 _SILENCE_S = 10.0  # With `SUSPECT_S`, a member is gone some 15 s after its last heartbeat.
 _REREAD_S = 600.0  # Well within the time that departures are kept.
 # Every node rereads every record, so beyond this many they do it less often. At worst, the dead stay listed longer.
@@ -258,7 +260,10 @@ class Membership:
         self._joined_revision = 0
 
     async def detect_failures(self, proof: Table) -> None:
-        """Expires silent members. Silence counts only while this node's own writes reach a majority."""
+        """Expires silent members. Silence counts only while this node's own writes reach a majority.
+
+        While every heartbeat is on time there is no silence to count, so it writes nothing.
+        """
         heard_at_s: dict[str, float] = {}
         listening_on, proven_at_s, is_other_table = 0, 0.0, False
 
@@ -281,7 +286,8 @@ class Membership:
                     await self._connection.client.subscribe(_BEATS, cb=on_beat, pending_msgs_limit=10_000)
                     listening_on = count
                     heard_at_s.clear()
-                await prove()
+                if any(heard_at_s.get(name, -inf) < monotonic() - _LATE_S for name in self._listed):
+                    await prove()
                 now_s = monotonic()
                 if now_s - proven_at_s > _BEAT_S + TIMEOUT_S:  # The store, or this process, was away.
                     heard_at_s.clear()
