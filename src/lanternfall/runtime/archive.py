@@ -225,10 +225,13 @@ class LogReader:
         self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
         self._silent_until_s: dict[int | str, float] = {}  # By rank.
 
-    async def read(self, after: int, subject: str | None = None, through: int = NO_LIMIT) -> Batch:
+    async def read(
+        self, after: int, subject: str | None = None, through: int = NO_LIMIT, *, confirms_end: bool = True
+    ) -> Batch:
         """Returns the next messages, in order. `subject` may have wildcards.
 
-        With `is_at_end`, nothing is left that was confirmed before this call, or nothing up to `through`.
+        With `is_at_end`, nothing is left that was confirmed before this call, or nothing up to `through`. To be
+        sure of that costs the store a write. A caller that keeps polling the whole log can do without `confirms_end`.
         """
         state = self._state or await self._refresh()
         after = max(after, state.origin - 1)
@@ -239,7 +242,7 @@ class LogReader:
         elif subject:
             batch = await self._read_live_subject(after, subject)
         else:
-            batch = await self._read_live(after)
+            batch = await self._read_live(after, confirms_end)
         if batch.through >= through:
             batch.messages = [message for message in batch.messages if message.seq <= through]
             batch.through, batch.is_at_end = through, True
@@ -265,10 +268,12 @@ class LogReader:
         self._state = await self._live.state()
         return self._state
 
-    async def _read_live(self, after: int) -> Batch:
+    async def _read_live(self, after: int, confirms_end: bool) -> Batch:
         messages = consecutive((await self._live.read(after))[0], after)
         if messages:
             return Batch(messages[-1].seq, messages)
+        if not confirms_end and (await self._live.unconfirmed_state()).last == after:
+            return Batch(after)
         state = await self._refresh()
         if state.whole_from <= after + 1 <= state.last:  # That replica is behind, or cannot read the message.
             found = await self._live.from_leader(after + 1)

@@ -3,13 +3,14 @@
 import asyncio
 import shutil
 import stat
+from unittest.mock import AsyncMock
 
 import pyarrow.parquet as pq
 import pytest
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Kind
-from lanternfall.runtime.archive import LiveLog, LogReader, Message, release, release_wanted_through
+from lanternfall.runtime.archive import Batch, LiveLog, LogReader, Message, release, release_wanted_through
 from lanternfall.runtime.store import StoreAway, Table, table_config
 
 pytestmark = pytest.mark.live
@@ -34,6 +35,19 @@ async def test_the_archive_and_the_live_log_read_as_one(rig):
         assert await rig.read(pattern) == {n: each for n, each in rig.written.items() if each[0] in matches}
     some = await LogReader(rig.connection, "log").read_all(after=1004, through=1009)
     assert [each.seq for each in some.messages] == [1005, 1006, 1007, 1008, 1009]
+
+
+@pytest.mark.parametrize(("confirms_end", "commits"), [(True, 1), (False, 0)])
+async def test_a_reader_that_only_polls_costs_the_store_no_write(rig, monkeypatch, confirms_end, commits):
+    await rig.overflow()
+    reader, found, batch = LogReader(rig.connection, "log"), [], Batch(0)
+    while len(found) < len(rig.written):
+        batch = await reader.read(batch.through, confirms_end=confirms_end)
+        found += (each.seq for each in batch.messages)
+    monkeypatch.setattr(rig.connection, "confirm_leader", confirm := AsyncMock())
+    at_end = await reader.read(batch.through, confirms_end=confirms_end)
+    assert found == sorted(rig.written) and at_end == Batch(batch.through, is_at_end=confirms_end)
+    assert confirm.await_count == commits
 
 
 async def test_a_reader_keeps_its_place_while_the_log_is_trimmed(rig):
