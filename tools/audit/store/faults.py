@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -12,12 +14,15 @@ from typing import NamedTuple
 import psutil
 
 from lanternfall.cluster.manifest import read_manifest
+from lanternfall.cluster.store.disk import leftovers
+from lanternfall.cluster.store.peers import ask_status
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.harm import HARMS, step_clock
 from tools.audit.store.history import History
 
 _DAY_S = 86_400
+_RESTORE_S = 15.0  # For so long the operator keeps the nodes stopped.
 
 
 class Step(NamedTuple):
@@ -30,7 +35,8 @@ class Step(NamedTuple):
 # An `outage` is a kill that seems to have lasted a day. `restore` puts back a copy of the files, and `rollback`
 # a snapshot of the volume, both as if a day old. `learning` is no fault: it waits until a blank node has begun
 # to catch up. `damage` spoils any one file of a node that is stopped, and `rot` a file of messages under one that
-# runs. `clock` puts a running node's clock days ahead or behind, for a while.
+# runs. `clock` puts a running node's clock days ahead or behind, for a while. `operator` is no fault either: if a
+# node says that the given one may have the last copy of a write, it does what `docs/operations.md` then asks for.
 _HARMLESS, _DESTRUCTIVE = ["kill", "pause", "partition"], ["wipe", "wipe", "restore", "rollback"]
 _ACTS = {
     "plain": _HARMLESS,
@@ -52,6 +58,9 @@ STORIES = {
         Step("kill", 0, 4),
         Step("wipe", 1, 3),
         Step("wipe", 2, 3),
+        Step(
+            "operator", 0, 60
+        ),  # No disk is whole, and the store never restores itself from such disks alone.
     ],
     "teacher-rolled-back": [
         Step("wipe", 0, 2),
@@ -135,6 +144,10 @@ class Faults:
         if act == "learning":
             await self._until_learning(node, for_s)
             return
+        if act == "operator":
+            if await self._is_said_to_have_last_copy(node, for_s):
+                self._restore_from_all_disks()
+            return
         if act == "partition" and len(self._cluster.fleet.regions) > 1:
             one_way = round(for_s * 1000) % 3 == 0
             self._cluster.apply(Partition(regions=(self._stores[node].region,), for_s=for_s, one_way=one_way))
@@ -157,6 +170,38 @@ class Faults:
         give_up_at_s = time.monotonic() + within_s
         while not self._history.held_in(self.disks[node] / "jetstream") and time.monotonic() < give_up_at_s:
             await asyncio.sleep(0.02)
+
+    async def _is_said_to_have_last_copy(self, node: int, within_s: float) -> bool:
+        """False once every node is open, as they soon are if that one had finished its copy."""
+        await asyncio.sleep(self.healed_at_s - time.monotonic())
+        give_up_at_s, addresses = time.monotonic() + within_s, read_manifest(self._cluster.path).stores
+        while time.monotonic() < give_up_at_s:
+            statuses = await asyncio.gather(*map(ask_status, addresses))
+            if all(each and each.server_name for each in statuses):
+                break
+            plea = f"{self._stores[node].name} may have the last copy of a write"
+            if any(each and plea in each.explanation for each in statuses):
+                return True
+            await asyncio.sleep(0.2)
+        return False
+
+    def _restore_from_all_disks(self) -> None:
+        """It excuses no write, so the new store owes all that any of the disks had."""
+        self._history.faults.append((time.time(), "store restore", 0, _RESTORE_S))
+        print("the operator restores the store from its disks", flush=True)
+        sources = self._cluster.state / "moved-away"
+        shutil.rmtree(sources, ignore_errors=True)
+        sources.mkdir()
+        for node, disk in enumerate(self.disks):
+            self._kill(node, _RESTORE_S)
+            disk.rename(sources / disk.name)
+            disk.mkdir()
+        self.healed_at_s = time.monotonic() + _RESTORE_S
+        folders = [
+            each for disk in sources.iterdir() for each in (disk, *map(disk.joinpath, leftovers(disk)))
+        ]
+        command = [sys.executable, "-m", "lanternfall", "store", "restore", f"--state={self.disks[0]}"]
+        subprocess.run([*command, "--from", *folders], check=True, stdout=subprocess.DEVNULL)
 
     def _spoil_a_file(self, node: int, act: str, for_s: float) -> None:
         random, data = Random(f"{for_s} {len(self._history.faults)}"), self.disks[node] / "jetstream"
