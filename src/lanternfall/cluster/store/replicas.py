@@ -26,6 +26,7 @@ from lanternfall.cluster.store import disk
 from lanternfall.runtime.process import read_if_present
 
 MAX_MESSAGE_BYTES = 8 * 2**20
+_BLOCK_BYTES = 8 * 2**20  # NATS begins another file before one would pass this.
 _RUN_MESSAGES = 1024
 _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
@@ -227,10 +228,12 @@ class _Block:
     def is_spoiled(self) -> bool:
         return self.was_altered or self.size_bytes < self.version[0]
 
-    def read(self, path: Path, is_table: bool, verifies: bool) -> None:
+    def read(self, path: Path, buffer: bytearray, is_table: bool, verifies: bool) -> None:
+        """`buffer` is reused, since fresh memory for a whole file costs more than to read it and check it."""
         with path.open("rb") as file:
             status = os.fstat(file.fileno())
-            content = memoryview(file.read(status.st_size))
+            room = buffer if status.st_size <= len(buffer) else bytearray(status.st_size)
+            content = memoryview(room)[: file.readinto(memoryview(room)[: status.st_size])]
         if zlib.crc32(content[: self.size_bytes]) != self.crc:
             self.was_altered = status.st_ino == self.inode and len(content) >= self.size_bytes
             self.size_bytes, self.crc, self.held, self.has_bad_checksum = 0, 0, Replica(), False
@@ -264,6 +267,7 @@ class Reader:
     def __init__(self, root: Path) -> None:
         self._root, self._blocks, self._turn = root, dict[Path, _Block](), 0
         self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
+        self._buffer = bytearray(_BLOCK_BYTES)
         self._sizes: dict[str, tuple[int, float]] = {}  # By stream: `max_bytes`, and when it was last that.
         self._has_read = False  # NATS has just verified the checksums of what is there at first.
         self._floors: dict[str, int] = {}  # If they are lost, nothing is known to have gone rightly.
@@ -343,7 +347,7 @@ class Reader:
             try:
                 status = path.stat()
                 if (status.st_ino, (status.st_size, status.st_mtime_ns)) != (block.inode, block.version):
-                    block.read(path, replica.limits.is_table, verifies=self._has_read)
+                    block.read(path, self._buffer, replica.limits.is_table, verifies=self._has_read)
             except OSError:  # Compacted away just now, or as good as lost.
                 continue
             self._blocks[path], held = block, block.held
