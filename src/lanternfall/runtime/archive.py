@@ -231,7 +231,7 @@ class LogReader:
         """Returns the next messages, in order. `subject` may have wildcards.
 
         With `is_at_end`, nothing is left that was confirmed before this call, or nothing up to `through`. To be
-        sure of that costs the store a write. A caller that keeps polling the whole log can do without `confirms_end`.
+        sure of that costs the store a write. A caller that polls the whole log can do without `confirms_end`.
         """
         state = self._state or await self._refresh()
         after = max(after, state.origin - 1)

@@ -14,7 +14,8 @@ from typing import NamedTuple
 import psutil
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store.disk import leftovers
+from lanternfall.cluster.store.archive.shelf import FOLDER
+from lanternfall.cluster.store.disk import data_folders
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -197,9 +198,7 @@ class Faults:
             disk.rename(sources / disk.name)
             disk.mkdir()
         self.healed_at_s = time.monotonic() + _RESTORE_S
-        folders = [
-            each for disk in sources.iterdir() for each in (disk, *map(disk.joinpath, leftovers(disk)))
-        ]
+        folders = [each for disk in sources.iterdir() for each in (*data_folders(disk), *disk.glob(FOLDER))]
         command = [sys.executable, "-m", "lanternfall", "store", "restore", f"--state={self.disks[0]}"]
         subprocess.run([*command, "--from", *folders], check=True, stdout=subprocess.DEVNULL)
 

@@ -115,7 +115,7 @@ class RelayEnd(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         chunk, sink = bytes(_BUFFER[:nbytes]), self._sink
-        if sink and sink._takes_more() and all([pace.is_free for pace in self._paces]):
+        if sink and sink._takes_more() and all(pace.is_free for pace in self._paces):
             for pace in self._paces:
                 pace.charge(nbytes)
             sink.transport.write(chunk)
