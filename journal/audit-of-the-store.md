@@ -71,3 +71,13 @@ In its last 555 good rounds the store was whole again, and checked, a median of 
 
 A first run, of 37 rounds, is left out. Two of its three failures were findings 1 and 3. The other was the audit's own: it asked NATS whether a far replica was `current`, which
 under load it seldom is. It now allows 30 entries in flight, and searches the replica's files as before.
+
+## Later: a plan that could no longer pass
+
+`last-copy-on-a-learner` wipes all three disks, so that only a half-made copy is left. Since `store restore` replaced giving back, the store
+is meant to wait for an operator then, and the plan was stuck in 2 of 2 clusters. It now ends with the operator's part: if a node says that the
+learner may have the last copy, the audit stops the nodes and restores from their disks. It excuses no more writes than before, and a store that
+waits in any other plan, or names another node, is still stuck.
+
+That at once found a fault in the product. A node copies its streams in no particular order, and the restore refused a copy that had not reached
+`control`, or had a folder that NATS was still making. So the manual's way to keep everything did not work. Both are now accepted, from a half-made copy only.

@@ -62,4 +62,6 @@ So the restore now counts those verdicts itself, up to each partition's checkpoi
 
 Two options lost, by reasoning. A warning alone leaves the operator to find a disk as large as the bucket. Counting to the log's end and dropping the checkpoint would make settlers doubt the requests that were still open.
 
+A second reader found three faults in it, and each has a test. A verdict that one node's file had garbled was passed over, although the next file had it. A file that was deleted, and not only unreadable, left the totals short with no warning. And if a request's first verdict lay in such a file, its repeat was added to a total that already had it. The count now merges all copies, and names the numbers that none has. It leaves out a verdict that could repeat one in those numbers, if a surviving total reaches that far.
+
 Totals that cannot be made up still show no hole, since settlers replace the recent holes with those that their marks show.

@@ -28,7 +28,7 @@ from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.recount import recount
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
-from lanternfall.cluster.store.sources import Config, Source
+from lanternfall.cluster.store.sources import Config, DiskSource, Source
 from lanternfall.config.errors import InputError
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_name
@@ -37,6 +37,7 @@ from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.records.usage import missing_days
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
+from lanternfall.runtime.store import table_config
 
 _EXPECTED_REVISION = re.compile(rb"\r\nNats-Expected-Last-Subject-Sequence: (\d+)\r")
 _COPIES_OF_A_KEY = 3  # In the seed, in its table, and in the archive.
@@ -129,7 +130,12 @@ class Merge:
         streams = sorted(set().union(*(source.streams() for source in self._sources)))
         configs = {stream: self._config(stream) for stream in streams}
         if CONTROL_TABLE not in configs:
-            raise InputError(f"no source has the table `{CONTROL_TABLE}`, which holds the fleet and its keys")
+            lack = f"no source has the table `{CONTROL_TABLE}`, which holds the fleet and its keys"
+            if not any(isinstance(each, DiskSource) and each.is_half_made for each in self._sources):
+                raise InputError(lack)
+            self._warn(f"{lack}, so it begins empty")  # A node copies its streams in no particular order.
+            configs[CONTROL_TABLE] = table_config(CONTROL_TABLE)
+            streams.append(CONTROL_TABLE)
         results = [self._merge_table(name, configs[name]) for name in streams if is_table(configs[name])]
         logs = {name: config for name, config in configs.items() if not is_table(config)}
         room_bytes = min(

@@ -233,10 +233,18 @@ class DiskSource:
     def __init__(self, url: str, data: Path) -> None:
         self.url, self.label, self._data = url, str(data), data
         self._folders = {folder.name: folder for folder in disk.streams_in(data.parent, data.name)}
+        self.is_half_made = disk.is_half_learned(data.parent) or data.name.startswith("half-learned-")
         self.store_id = store_id_in(founding) if (founding := self.config(FOUNDING_TABLE)) else ""
 
     def streams(self) -> set[str]:
-        return set(self._folders)
+        """A half-made copy may have a folder with neither a configuration nor a message, which is left out."""
+        if not self.is_half_made:
+            return set(self._folders)
+        return {
+            name
+            for name in self._folders
+            if self.unchecked_config(name) or next(self.messages(name), None) or self.unapplied(name, 0)
+        }
 
     def config(self, stream: str) -> Config | None:
         is_sound = stream in self._folders and disk.read_config(self._folders[stream])

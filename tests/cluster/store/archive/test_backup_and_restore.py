@@ -90,6 +90,25 @@ async def test_a_killed_nodes_disk_adds_what_no_archive_had(rig, start_rig):
     assert (await Table(new.connection, "control").get("settings")).value == b"new"
 
 
+@pytest.mark.parametrize("lacks", ["a configuration", "the control table"])
+async def test_a_half_made_copy_restores_whichever_streams_it_had_reached(rig, start_rig, lacks):
+    await rig.create(table_config("members"))
+    await rig.append(7)
+    rig.server.kill()
+    rig.server.wait()
+    streams = rig.disk / "jetstream/$G/streams"
+    if lacks == "a configuration":  # The node was killed as it made that stream.
+        (streams / "members/meta.inf").rename(streams / "members/meta.inf.tmp")
+    else:
+        shutil.rmtree(streams / "control")
+        with pytest.raises(InputError, match="no source has the table"):
+            merge(rig.folder / "refused", rig.disk)
+    (rig.disk / "sealed").write_bytes(b"learning")
+    new = await restored(start_rig, rig.disk)
+    await check_log(new, rig.written)
+    assert await Table(new.connection, "control").put("settings", b"new")
+
+
 async def test_data_that_was_set_aside_is_read_only_if_it_is_named(rig, tmp_path):
     await rig.append(5)
     await Table(rig.connection, "control").put("settings", b"value")
