@@ -14,13 +14,14 @@ from typing import NamedTuple
 import psutil
 
 from lanternfall.cluster.manifest import read_manifest
+from lanternfall.cluster.store.archive.parquet import read_messages
 from lanternfall.cluster.store.archive.shelf import FOLDER
 from lanternfall.cluster.store.disk import data_folders
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.harm import HARMS, step_clock
-from tools.audit.store.history import History
+from tools.audit.store.history import History, marks_in
 
 _DAY_S = 86_400
 _RESTORE_S = 15.0  # For so long the operator keeps the nodes stopped.
@@ -119,6 +120,7 @@ class Faults:
         self.disks = [cluster.state / "disks" / store.name for store in self._stores]
         self._backups = [cluster.state / f"backup-{store.name}" for store in self._stores]
         self.healed_at_s = 0.0
+        self._restored: set[int] = set()  # The writes that were owed at the operator's last restore.
         self._may_alarm: set[int] = set()  # The nodes whose files or clocks have been tampered with.
 
     def false_alarms(self) -> list[str]:
@@ -189,6 +191,7 @@ class Faults:
     def _restore_from_all_disks(self) -> None:
         """It excuses no write, so the new store owes all that any of the disks had."""
         self._history.faults.append((time.time(), "store restore", 0, _RESTORE_S))
+        self._restored = self._history.owed()
         print("the operator restores the store from its disks", flush=True)
         sources = self._cluster.state / "moved-away"
         shutil.rmtree(sources, ignore_errors=True)
@@ -256,9 +259,17 @@ class Faults:
         self._kill(node, for_s)
         discarded = disk.rename(self._cluster.state / "discarded")
         spare.rename(disk)
-        was_there = history.held_in(discarded / "jetstream")
-        history.destroyed |= was_there - history.held_in(*(each / "jetstream" for each in self.disks))
+        history.destroyed |= self._held_on(discarded) - self._held_on(*self.disks)
         shutil.rmtree(discarded)
+
+    def _held_on(self, *disks: Path) -> set[int]:
+        """The records that a restore has brought back are only in archives."""
+        found = self._history.held_in(*(disk / "jetstream" for disk in disks))
+        for disk in disks if self._restored else ():
+            for path in disk.glob(f"{FOLDER}/*/records-*/*.parquet"):
+                marks = (marks_in(each.subject.encode()) for each in read_messages(path))
+                found |= self._restored & set().union(*marks)
+        return found
 
     def _processes(self, node: int) -> list[psutil.Process]:
         entry = self._cluster.nodes("store")[node]
