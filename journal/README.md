@@ -98,6 +98,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
 - [a-helm-chart](a-helm-chart.md): who owns a rented pod, discovery by label, and when to publish.
 - [two-agents-on-one-engine](two-agents-on-one-engine.md): how a discovered engine changes hands without being overbooked.
+- [real-notices-and-prices](real-notices-and-prices.md): how a real cloud's notices and prices reach pods and the controller.
 - [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.
 
 ## Serving

@@ -35,6 +35,14 @@ pods:
   handOff: false # Whether `engine.args` give vLLM a KV connector.
   spotNodes: {} # Node selectors.
   onDemandNodes: {}
+  # The taints that mean that a Node is being taken back. By default Karpenter's, GKE's and those of AWS's node
+  # termination handler. With [] no Node is read, and the release needs no ClusterRole.
+  noticeTaints: null
+  noticeSeconds: null # How long such a Node's pods have. By default 30. AWS gives 120, and GKE 15.
+  # Gain: each agent reads its own machine's notice, with no taint. Why off: pods may be barred from the metadata
+  # service. Turn on: where nothing taints a Node, as on AKS. See journal/real-notices-and-prices.md.
+  notices: "" # aws, gcp or azure.
+  noticesUrl: "" # By default that cloud's usual address.
   resources: # The agent's.
     requests: { cpu: 500m, memory: 512Mi }
     limits: { memory: 2Gi }

@@ -254,6 +254,25 @@ def test_a_deposed_leader_drains_no_pod(term, is_open):
     assert stage.cluster.hosts["here-pod-0"].node.open == is_open
 
 
+def test_a_notice_that_only_the_provider_has_reaches_the_pod_with_its_deadline():
+    stage = Stage(Fleet(name="pair", regions=(HERE,), controllers=1), Cores(), 0)
+    stage.run_for(30)
+    hosts = stage.cluster.hosts
+    leader, pod = hosts["controller-0"].node._leader, hosts["here-pod-1"].node
+    gone_s, on_listing = pod.io.now_s() + 120, leader.on_listing
+
+    def with_notice(listing):
+        told = [replace(i, state="noticed") if i.order.name == "here-pod-1" else i for i in listing.instances]
+        on_listing(replace(listing, instances=told, notices={"here-pod-1": gone_s - pod.io.now_s()}))
+
+    leader.on_listing = with_notice
+    stage.run_for(3)
+    pod.stop_within(300)  # As on the SIGTERM that its deletion brings.
+    stage.run_for(2)
+    assert pod.gone_s == pytest.approx(gone_s, abs=0.5) and not pod.open
+    assert hosts["here-pod-0"].node.gone_s == float("inf")
+
+
 def test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot():
     """With commands, a pod is booting until the controller reaches it."""
     rig = one_region(decode_pods=1, min_decode_pods=1, max_pods=2)

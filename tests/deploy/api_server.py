@@ -20,7 +20,14 @@ from tests.deploy.manifests import OLDEST_KUBERNETES, manifest
 
 PODS, TEMPLATES = (kmock.resource("", "v1", kind) for kind in ("pods", "podtemplates"))
 NAMESPACE = "lanternfall"
-_VERBS = {"list": "list", "fetch": "get", "create": "create", "update": "patch", "delete": "delete"}
+_VERBS = {
+    "list": "list",
+    "watch": "watch",
+    "fetch": "get",
+    "create": "create",
+    "update": "patch",
+    "delete": "delete",
+}
 _versions = count(1)
 
 
@@ -32,6 +39,7 @@ class ApiServer(kmock.KubernetesEmulator):
     # The next such call waits for the event.
     held: dict[tuple[str, str], asyncio.Event] = attrs.Factory(dict)
     forbidden: list[str] = attrs.Factory(list)
+    nodes: dict[str, dict] = attrs.Factory(dict)
 
     def pods(self) -> dict[str, dict]:
         return {key[2]: pod.raw for key, pod in self.objects.items() if key[0] == PODS and not pod.deleted}
@@ -45,6 +53,11 @@ class ApiServer(kmock.KubernetesEmulator):
     def evict(self, name: str) -> None:
         deletion = {"deletionTimestamp": "2027-01-01T00:00:00Z", "deletionGracePeriodSeconds": 310}
         self.objects[PODS, NAMESPACE, name].patch(metadata=deletion)
+
+    def place(self, name: str, node: str, *taints: str, labels: dict | None = None) -> None:
+        self.objects[PODS, NAMESPACE, name].patch(spec={"nodeName": node})
+        spec = {"taints": [{"key": key, "effect": "NoSchedule"} for key in taints]}
+        self.nodes[node] = {"metadata": {"name": node, "labels": labels or {}}, "spec": spec}
 
     def remove(self, name: str) -> None:
         self.objects[PODS, NAMESPACE, name].delete()
@@ -64,9 +77,11 @@ class ApiServer(kmock.KubernetesEmulator):
         match verb, kind:
             case "list", "pods":
                 label = request.params["labelSelector"]
-                return web.json_response(
-                    {"items": [p for p in self.pods().values() if label in p["metadata"]["labels"]]}
-                )
+                return _list([p for p in self.pods().values() if label in p["metadata"]["labels"]])
+            case "list", "nodes":
+                return _list(list(self.nodes.values()))
+            case "watch", "nodes":  # Every watch is too old, so each change comes by a new list.
+                return _failure(410, "too old resource version")
             case "delete", "pods" if request.name in self.pods():
                 self.evict(request.name)
                 return web.json_response(self.pods()[request.name])
@@ -84,10 +99,15 @@ class ApiServer(kmock.KubernetesEmulator):
 
     def _may(self, verb: str, kind: str, name: str | None) -> bool:
         rules = manifest(self.region, "Role", "controller")["rules"]
+        rules = [*rules, *manifest(self.region, "ClusterRole", "lanternfall-nodes")["rules"]]
         return any(
             verb in rule["verbs"] and kind in rule["resources"] and name in rule.get("resourceNames", [name])
             for rule in rules
         )
+
+
+def _list(items: list[dict]) -> web.Response:
+    return web.json_response({"metadata": {"resourceVersion": str(next(_versions))}, "items": items})
 
 
 def _failure(status: int, message: str) -> web.Response:

@@ -96,6 +96,35 @@ async def test_an_eviction_is_a_notice_and_then_a_preemption(rig):
     assert not rig.east.pods()
 
 
+@pytest.mark.parametrize(
+    ("taint", "market", "is_notice"),
+    [
+        ("karpenter.sh/disrupted", "spot", True),
+        ("karpenter.sh/disrupted", "on-demand", False),
+        ("aws-node-termination-handler/spot-itn", "spot", True),
+        ("aws-node-termination-handler/rebalance-recommendation", "spot", False),
+        ("cloud.google.com/impending-node-termination", "on-demand", True),
+        ("node.kubernetes.io/unschedulable", "spot", False),
+    ],
+)
+async def test_a_nodes_taint_puts_its_pods_under_notice_with_a_deadline_that_stands(
+    rig, taint, market, is_notice
+):
+    leader, going, staying = await rig.lead(1), "us-east-pod-0", "us-east-pod-1"
+    await leader.settle(order(0), order(1))
+    rig.east.place(going, "a", taint, labels={"karpenter.sh/capacity-type": market})
+    rig.east.place(staying, "b")
+    for _ in range(2):
+        await eventually(leader.provider._pools["us-east"].reclaimed_nodes._following.done)
+        await leader.settle()
+    assert leader.states == {going: "noticed" if is_notice else "booting", staying: "booting"}
+    assert ("deletionTimestamp" in rig.east.pods()[going]["metadata"]) == is_notice
+    leader.now_s += 10
+    left_s = FLEET.region_named["us-east"].preemption_notice_s - 12
+    listing = await leader.settle()
+    assert (listing.notices, listing.troubles) == ({going: left_s} if is_notice else {}, ())
+
+
 async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
     leader, rig.west.quota_pods = await rig.lead(1), 0
     await leader.settle(order(0), order(1), order(2), order(3, "eu-west"))

@@ -9,6 +9,7 @@
 {{- $pods := .Values.pods -}}
 {{- $region := dict "name" .Values.region "cloud" "kubernetes" "schedulers" .Values.scheduler.replicas
   "prefill_pods" 0 "decode_pods" $pods.min "min_decode_pods" $pods.min "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
+{{- with $pods.noticeSeconds }}{{ $_ := set $region "preemption_notice_s" . }}{{ end -}}
 {{- $fleet := dict "name" .Release.Name "models" $models "regions" (list $region) "stores" .Values.store.replicas -}}
 {{- $discovers := not (empty .Values.discovery.selector) -}}
 {{- $_ := set $fleet (ternary "discovers_engines" "rents_engines" $discovers) true -}}
@@ -40,8 +41,10 @@ pod-{{ regexReplaceAll "[^a-z0-9]+" (lower .name) "-" | trunc 40 }}-{{ sha256sum
 {{- $templates := dict -}}
 {{- range .Values.models }}{{ $_ := set $templates .name (include "templateName" .) }}{{ end -}}
 {{- $pods := .Values.pods -}}
-{{- dict .Values.region (dict "namespace" .Release.Namespace "templates" $templates
-  "spot_nodes" $pods.spotNodes "on_demand_nodes" $pods.onDemandNodes "max_unavailable" $pods.maxUnavailable) | toJson -}}
+{{- $place := dict "namespace" .Release.Namespace "templates" $templates
+  "spot_nodes" $pods.spotNodes "on_demand_nodes" $pods.onDemandNodes "max_unavailable" $pods.maxUnavailable -}}
+{{- if kindIs "slice" $pods.noticeTaints }}{{ $_ := set $place "notice_taints" $pods.noticeTaints }}{{ end -}}
+{{- dict .Values.region $place | toJson -}}
 {{- end }}
 
 {{/* Every store node's address. Takes the root, and the index of the node to put first. */}}

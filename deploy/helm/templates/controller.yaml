@@ -63,4 +63,22 @@ metadata:
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: controller }
 subjects:
   - { kind: ServiceAccount, name: controller }
+{{- if ne (toJson .Values.pods.noticeTaints) "[]" }}
+---
+# To see the taints by which a cloud's notice reaches a Node.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: lanternfall-nodes-{{ .Release.Namespace }}
+rules:
+  - { apiGroups: [""], resources: [nodes], verbs: [list, watch] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: lanternfall-nodes-{{ .Release.Namespace }}
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: lanternfall-nodes-{{ .Release.Namespace }} }
+subjects:
+  - { kind: ServiceAccount, name: controller, namespace: {{ .Release.Namespace | quote }} }
+{{- end }}
 {{- end }}

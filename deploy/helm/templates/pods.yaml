@@ -86,6 +86,10 @@ template:
       - name: node
         {{- include "container" $ | nindent 8 }}
           - { name: LANTERNFALL_DRAIN_SECONDS, value: {{ quote $.Values.pods.drainSeconds }} }
+          {{- with $.Values.pods.notices }}
+          - { name: LANTERNFALL_NOTICES, value: {{ quote . }} }
+          - { name: LANTERNFALL_NOTICES_URL, value: {{ $.Values.pods.noticesUrl | default "" | quote }} }
+          {{- end }}
         args:
           - node
           - decode

@@ -65,3 +65,19 @@ metadata:
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: controller }
 subjects:
   - { kind: ServiceAccount, name: controller }
+---
+# To see the taints by which a cloud's notice reaches a Node.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: lanternfall-nodes
+rules:
+  - { apiGroups: [""], resources: [nodes], verbs: [list, watch] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: lanternfall-nodes
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: lanternfall-nodes }
+subjects:
+  - { kind: ServiceAccount, name: controller, namespace: lanternfall }

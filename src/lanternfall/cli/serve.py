@@ -270,6 +270,24 @@ def node(
         str,
         Option(envvar="LANTERNFALL_MODEL", help="The model that a pod runs. By default, the fleet's first."),
     ] = "",
+    # Gain: a pod drains on its cloud's notice, and knows its deadline. Why off: only the operator knows the cloud.
+    # Turn on: for every pod on a spot machine. See journal/real-notices-and-prices.md.
+    notices: Annotated[
+        str,
+        Option(
+            metavar="aws|gcp|azure",
+            envvar="LANTERNFALL_NOTICES",
+            help="For a pod: drain when that cloud says that it will take this machine back.",
+        ),
+    ] = "",
+    notices_url: Annotated[
+        str,
+        Option(
+            metavar="URL",
+            envvar="LANTERNFALL_NOTICES_URL",
+            help="The machine's metadata service. By default, that cloud's usual address.",
+        ),
+    ] = "",
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster.local import alone as launch
@@ -277,6 +295,7 @@ def node(
     from lanternfall.cluster.manifest import published_regions
     from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
+    from lanternfall.providers.notices import notice_source
     from lanternfall.runtime.cores import Cores, controller_for
     from lanternfall.runtime.tls import Tls
 
@@ -325,6 +344,7 @@ def node(
         starts_engines=bool(commands or kubernetes),
         rented=rented,
         drain_s=drain_seconds,
+        notices=notice_source(notices, notices_url),
         replaces=replace,
         log_to_stdout=log_to_stdout,
         on_starting=announce,

@@ -54,6 +54,7 @@ from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
+from lanternfall.providers.notices import follow_notices
 from lanternfall.records.live import live_records, recording
 from lanternfall.runtime.node import MEMBERS_TABLE, NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
@@ -440,6 +441,8 @@ async def _run_behind_admin_server(
 
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
+        if setup.notices:
+            jobs.append(follow_notices(setup.notices, lambda s: stopping.order(max(s, _MIN_HAND_OVER_S))))
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (

@@ -239,12 +239,15 @@ class Leader:
             name: self._draining_since_s.get(name, now_s) for name in draining
         }
         drains: dict[str, dict[str, Drain]] = defaultdict(dict)  # By the scheduler that is to pass them on.
+        notices = self.listing.notices if self.listing else {}
         for name, pod in self._inventory.unsettled.items():
             drained_s = now_s - since_s.get(name, now_s)
             model = pod.model if pod.is_changing_model else ""
             if name in since_s and (scheduler := self._scheduler_of(now_s, name)):
                 role = None if pod.phase == "leaving" else intents.turn.get(name)
                 drains[scheduler][name] = Drain(term, max(DRAIN_S - drained_s, 0.0), role, model)
+            if name in notices and (scheduler := self._scheduler_of(now_s, name)):
+                drains[scheduler][name] = Drain(0, notices[name])
             # A recorder that is stopping by itself must have time to close, or verdicts would wait for it.
             if not _may_be_ended(pod, drained_s) or (name not in since_s and _may_record(self._fleet, pod)):
                 continue

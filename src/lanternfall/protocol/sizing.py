@@ -241,6 +241,7 @@ class Listing(Struct, frozen=True):
     account: Id = 0  # A new account's pods are unrelated to earlier ones, whatever their names.
     troubles: tuple[str, ...] = ()  # Problems to show to an operator.
     unseen: tuple[str, ...] = ()  # Regions for which `instances` may be missing or out of date.
+    notices: dict[str, float] = {}  # By pod: the seconds that it has left, if the cloud has not told it so.
 
 
 class ListingPage(Message, tag="ListingPage"):

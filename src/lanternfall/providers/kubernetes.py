@@ -9,7 +9,8 @@ import logging
 import os
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from hashlib import blake2s
 from pathlib import Path
 from typing import Any
@@ -18,7 +19,7 @@ import httpx2
 import msgspec
 from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
 from lightkube.config.models import Cluster, User
-from lightkube.generic_resource import create_namespaced_resource
+from lightkube.generic_resource import create_global_resource, create_namespaced_resource
 from lightkube.operators import exists
 from lightkube.types import PatchType
 from msgspec import Struct, field
@@ -38,7 +39,8 @@ Object = dict[str, Any]
 _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
 _PAGE_SIZE = 250
-_KINDS = {
+_WATCH_S = 30.0  # A watch is renewed this often, since a dead connection looks like a quiet one.
+_KINDS: dict[str, Any] = {
     f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
     for group, kind in (
         ("", "ConfigMap"),
@@ -46,7 +48,15 @@ _KINDS = {
         ("", "PodTemplate"),
         ("policy", "PodDisruptionBudget"),
     )
-}
+} | {"nodes": create_global_resource("", "v1", "Node", "nodes")}
+
+_KARPENTER_TAINT, _KARPENTER_MARKET = "karpenter.sh/disrupted", "karpenter.sh/capacity-type"
+_NOTICE_TAINTS = (
+    _KARPENTER_TAINT,
+    "aws-node-termination-handler/spot-itn",
+    "cloud.google.com/impending-node-termination",
+)
+_TAINT_LAG_S = 2.0  # What we allow from the cloud's notice to its taint.
 
 
 AWAIT_FENCE_S = 15.0
@@ -65,6 +75,7 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
     # Gain: the disruption budget `pod` follows the region's size. Why off: it needs the right to patch that
     # budget. Turn on: wherever the Role allows it, as the chart's does. See journal/a-helm-chart.md.
     max_unavailable: Size | None = None
+    notice_taints: tuple[str, ...] = _NOTICE_TAINTS  # Of a Node that is going. With none, Nodes are not read.
 
     def template_of(self, model: str) -> str:
         return self.templates.get(model, "pod")
@@ -89,7 +100,7 @@ class ApiFailure(Exception):
 
 
 class Api:
-    """The five calls that we make of a Kubernetes API server.
+    """The calls that we make of a Kubernetes API server.
 
     Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack.
     """
@@ -100,18 +111,42 @@ class Api:
 
     async def get(self, kind: str, name: str) -> Object:
         async with self._calling() as client:
-            return await client.get(_KINDS[kind], name)
+            found: Object = await client.get(_KINDS[kind], name)
+            return found
 
     async def find(self, kind: str, labels: dict[str, Any]) -> list[Object]:
         """With no `resourceVersion`, the answer reflects every write that finished before the call."""
+        return (await self._list(kind, labels))[0]
+
+    async def snapshot(self, kind: str, labels: dict[str, Any]) -> tuple[list[Object], str]:
+        """As `find`, with the version from which to watch."""
+        found, listing = await self._list(kind, labels)
+        return found, listing.resourceVersion
+
+    async def _list(self, kind: str, labels: dict[str, Any]) -> tuple[list[Object], Any]:
         found: list[Object] = []
         async with self._calling() as client:
-            listing = aiter(client.list(_KINDS[kind], labels=labels, chunk_size=_PAGE_SIZE))
+            listing = client.list(_KINDS[kind], labels=labels, chunk_size=_PAGE_SIZE)
+        items = aiter(listing)
         while True:
             async with self._calling():  # Each page has a call's time.
-                if (each := await anext(listing, None)) is None:
-                    return found
+                if (each := await anext(items, None)) is None:
+                    return found, listing
             found.append(each)
+
+    async def watch(
+        self, kind: str, labels: dict[str, Any], version: str, take: Callable[[str, Object], None]
+    ) -> None:
+        """Gives each change after that version, until it fails. 410 means that the version is too old."""
+        while True:
+            async with self._calling(is_watch=True) as client:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_WATCH_S):
+                        async for event, each in client.watch(
+                            _KINDS[kind], labels=labels, resource_version=version
+                        ):
+                            version = each["metadata"]["resourceVersion"]
+                            take(event, each)
 
     async def create(self, kind: str, body: Object) -> None:
         async with self._calling() as client:
@@ -131,14 +166,16 @@ class Api:
             await self._client.close()
 
     @asynccontextmanager
-    async def _calling(self) -> AsyncIterator[AsyncClient]:
+    async def _calling(self, *, is_watch: bool = False) -> AsyncIterator[AsyncClient]:
         """The client is made on first use, so that one region's missing file fails only that region's calls."""
         try:
             self._client = self._client or self._connect()
-            async with asyncio.timeout(_CALL_S):
+            async with asyncio.timeout(None if is_watch else _CALL_S):
                 yield self._client
         except ApiError as error:
-            raise ApiFailure(error.response.status_code, error.status.message or "") from None
+            raise ApiFailure(error.status.code or 0, error.status.message or "") from None
+        except httpx2.HTTPStatusError as error:
+            raise ApiFailure(error.response.status_code, error.response.reason_phrase) from None
         except (httpx2.HTTPError, ConfigError, OSError, ValueError) as error:
             raise ApiFailure(0, repr(error)) from None
 
@@ -149,6 +186,49 @@ class Api:
         config = KubeConfig.from_one(cluster=cluster, user=user, namespace=place.namespace)
         logging.getLogger("httpx2").setLevel(logging.WARNING)  # Or it would log every call.
         return AsyncClient(config, trust_env=False)
+
+
+class Mirror:
+    """A copy of one kind of object. It lists them once and then watches, and lists again after a failure."""
+
+    def __init__(
+        self, api: Api, kind: str, labels: dict[str, Any], is_wanted: Callable[[Object], bool]
+    ) -> None:
+        self.objects: dict[str, Object] = {}  # By name. While it fails, they are as last seen.
+        self.failure: ApiFailure | None = None
+        self._api, self._kind, self._labels, self._is_wanted = api, kind, labels, is_wanted
+        self._following: asyncio.Task[None] | None = None
+
+    def keep_following(self) -> None:
+        if not self._following or self._following.done():
+            self._following = asyncio.create_task(self._follow())
+
+    def close(self) -> None:
+        if self._following:
+            self._following.cancel()
+
+    async def _follow(self) -> None:
+        try:
+            found, version = await self._api.snapshot(self._kind, self._labels)
+            self.objects = {each["metadata"]["name"]: each for each in found if self._is_wanted(each)}
+            self.failure = None
+            await self._api.watch(self._kind, self._labels, version, self._take)
+        except ApiFailure as failure:
+            self.failure = None if failure.status == 410 else failure
+
+    def _take(self, event: str, changed: Object) -> None:
+        if event != "DELETED" and self._is_wanted(changed):
+            self.objects[changed["metadata"]["name"]] = changed
+        else:
+            self.objects.pop(changed["metadata"]["name"], None)
+
+
+def _is_reclaimed(taints: Collection[str], node: Object) -> bool:
+    """Karpenter has one taint for every disruption. Off spot that is its own choice, which a budget may delay."""
+    keys = {taint["key"] for taint in node.get("spec", {}).get("taints", ())}
+    if node["metadata"].get("labels", {}).get(_KARPENTER_MARKET, "spot") != "spot":
+        keys.discard(_KARPENTER_TAINT)
+    return not keys.isdisjoint(taints)
 
 
 _KEPT_ENDINGS = 200
@@ -220,9 +300,10 @@ class DesiredPods(Struct):
         for name, rental in self.rentals.items():
             rental.is_outdated = name in outdated[:1]
 
-    def instances(self, pods: Mapping[str, Object]) -> list[Instance]:
+    def instances(self, pods: Mapping[str, Object], reclaimed: Collection[str]) -> list[Instance]:
         def instance(rental: PodRental) -> Instance:
-            if rental.is_outdated or is_terminating(pods.get(rental.order.name)):
+            name = rental.order.name
+            if rental.is_outdated or name in reclaimed or is_terminating(pods.get(name)):
                 return Instance(rental.order, "noticed")
             return Instance(rental.order, "running" if rental.booted else "booting")
 
@@ -265,6 +346,9 @@ class RegionPool:
     They are not a Deployment's pods, because the controller chooses which one goes, and drains it first. They
     need an owner, so that `kubectl drain` evicts them, and so that they go with the release. That is the budget, if
     this keeps one, since a template goes as soon as its model is removed. Otherwise it is their template.
+
+    A budget cannot save a machine that the cloud is taking back, and would only keep the news from its pods. So the
+    pods of a Node with a notice's taint are deleted, which no budget can refuse, and are told when it will go.
     """
 
     def __init__(
@@ -275,6 +359,8 @@ class RegionPool:
         self.endings: dict[str, Ending] = {}
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
         self._now_s = now_s
+        self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_is_reclaimed, place.notice_taints))
+        self.reclaimed_at_s: dict[str, float] = {}  # By pod: when its machine will be gone.
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._gone_by_s: dict[str, float] = {}  # And every grace period.
         self._made: list[str] = []
@@ -289,8 +375,16 @@ class RegionPool:
         self, term: int, launches: Collection[LaunchOrder], terminations: Collection[str]
     ) -> None:
         """Raises `ApiFailure`, after which the orders may or may not have been taken."""
+        if self._place.notice_taints:
+            self.reclaimed_nodes.keep_following()
         pods = await self._pods()
         desired, version = await self._read()
+        gone_s = self._now_s() + self._region.preemption_notice_s - _TAINT_LAG_S
+        reclaimed = self.reclaimed_at_s = {
+            name: self.reclaimed_at_s.get(name, gone_s)
+            for name, pod in pods.items()
+            if name in self.reclaimed_at_s or pod["spec"].get("nodeName") in self.reclaimed_nodes.objects
+        }
         now, before = time.time(), msgspec.json.encode(desired)
         is_settled = False
         if leading := term >= desired.term:
@@ -308,7 +402,7 @@ class RegionPool:
             is_draining = bool(
                 pods.keys() - desired.rentals.keys()
             )  # Its successor may be waiting for its quota.
-            if is_draining or (term, desired.instances(pods)) != (self.term, self.instances):
+            if is_draining or (term, desired.instances(pods, reclaimed)) != (self.term, self.instances):
                 self._changed_s = self._now_s()
             elif is_settled := self._now_s() > self._changed_s + self._settling_s:
                 self._changed_s = self._now_s()
@@ -319,13 +413,16 @@ class RegionPool:
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
         if desired.term != self.term:  # Another leader may have written it.
             self._min_available = None
-        self.term, self.instances, self.endings = desired.term, desired.instances(pods), desired.endings
+        self.term, self.endings = desired.term, desired.endings
+        self.instances = desired.instances(pods, reclaimed)
         if leading:
-            await self._delete(
-                [n for n, pod in pods.items() if n not in desired.rentals and not is_terminating(pod)]
-            )
+            going = [name for name in pods if name in reclaimed or name not in desired.rentals]
+            await self._delete([name for name in going if not is_terminating(pods[name])])
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
             await self._update_budget(is_settled)
+
+    def close(self) -> None:
+        self.reclaimed_nodes.close()
 
     async def _pods(self) -> dict[str, Object]:
         """Leaves out those whose grace period is over. On a dead machine, one stays listed until its Node goes."""
@@ -499,6 +596,8 @@ class KubernetesProvider:
         try:
             await asyncio.Future()
         finally:
+            for pool in self._pools.values():
+                pool.close()
             for api in self._apis.values():
                 await api.aclose()
 
@@ -520,7 +619,7 @@ class KubernetesProvider:
 
     def _listing(self) -> Listing:
         self._number += 1
-        pools = self._pools.values()
+        pools, now_s = self._pools.values(), self._now_s()
         return Listing(
             self._number,
             max(pool.term for pool in pools),
@@ -529,4 +628,12 @@ class KubernetesProvider:
             # With no quote the controller records a rejected input, which is how an operator hears of this.
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
             unseen=tuple(sorted(self._pools.keys() - (self._fenced - self._failing))),
+            troubles=tuple(
+                f"Spot notices in {region} go unseen, since its Nodes cannot be watched ({failure})"
+                for region, pool in self._pools.items()
+                if (failure := pool.reclaimed_nodes.failure)
+            ),
+            notices={
+                name: max(at_s - now_s, 0.0) for pool in pools for name, at_s in pool.reclaimed_at_s.items()
+            },
         )

@@ -52,7 +52,7 @@ class DemandReporter:
 
     def on_drain_pods(self, _: str, drains: DrainPods) -> None:
         for pod, drain in drains.orders.items():
-            if drain.term >= self._prices_term:
+            if drain.term >= self._prices_term or drain.term == 0:  # A cloud's notice is true whoever leads.
                 self._io.send(pod, drain)
 
     def report(self, uptime_s: float) -> None:

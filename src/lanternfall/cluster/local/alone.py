@@ -33,6 +33,7 @@ from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
+from lanternfall.providers.notices import NoticeSource
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import last_incarnation, last_port
 from lanternfall.runtime.process import (
@@ -63,6 +64,7 @@ def node(
     model: str,
     starts_engines: bool,
     drain_s: float,
+    notices: NoticeSource | None,
     replaces: bool,
     on_starting: Callable[[str], None],
 ) -> None:
@@ -102,6 +104,7 @@ def node(
         engine_url=engine or "",
         incarnation=incarnation.result(),
         drain_s=drain_s,
+        notices=notices,
     )
     warn_of_missing_native_modules()
     with relieving(setup, spec, free) if is_running else nullcontext(), saying_why_it_cannot_run(name):

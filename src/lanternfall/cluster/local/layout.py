@@ -45,6 +45,7 @@ from lanternfall.protocol.node import (
 )
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, PodRole
+from lanternfall.providers.notices import NoticeSource
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import Site
 from lanternfall.runtime.process import write_atomically
@@ -381,6 +382,7 @@ class Setup:
     launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.
     pod_model: str = ""  # As in `ClusterConfig`.
     drain_s: float = DRAIN_S  # How long streams have after SIGTERM.
+    notices: NoticeSource | None = None  # Where a pod learns that its machine is being taken back.
     api_host: str = ""  # Where schedulers listen for clients, if not where they listen for other nodes.
     overrides: Overrides = field(default_factory=Overrides)
 

@@ -1,0 +1,97 @@
+"""A pod reads its cloud's notice. Every test that connects is given the address of a stand-in on loopback."""
+
+import asyncio
+import sys
+from contextlib import asynccontextmanager
+
+import pytest
+
+from lanternfall.config.errors import InputError
+from lanternfall.providers import notices
+from lanternfall.providers.notices import NoticeSource, follow_notices, notice_source
+from lanternfall_lab.emulation import fake_vllm
+from tests.api.rig import eventually
+from tests.cluster import live
+from tests.engine.vllm.sizing import SCHEDULER, sized_site
+from tests.engine.vllm.test_sized_engines import PROFILE
+from tests.providers.metadata import metadata_service
+
+CLOUDS = pytest.mark.parametrize(("cloud", "notice_s"), [("aws", 120), ("gcp", 30), ("azure", 45)])
+
+
+@asynccontextmanager
+async def following(cloud, monkeypatch):
+    monkeypatch.setattr(notices, "POLL_S", 0.01)
+    with metadata_service() as service:
+        orders = []
+        task = asyncio.create_task(follow_notices(NoticeSource(cloud, service.url), orders.append))
+
+        async def poll():
+            enough = service.polls + 3
+            await eventually(lambda: service.polls >= enough)
+
+        yield service, orders, poll
+        task.cancel()
+        await asyncio.wait([task])
+
+
+@CLOUDS
+@pytest.mark.parametrize("ahead_s", [0, -3600])
+async def test_a_notice_gives_its_deadline_whatever_this_machines_clock_says(
+    cloud, notice_s, ahead_s, monkeypatch
+):
+    async with following(cloud, monkeypatch) as (service, orders, poll):
+        service.ahead_s = ahead_s
+        await poll()
+        assert not orders  # On Azure a neighbour is being preempted, and this machine frozen.
+        service.token = "the first has expired"
+        service.give_notice(notice_s)
+        await poll()
+        assert notice_s - 10 < orders[0] <= notice_s
+
+
+@CLOUDS
+@pytest.mark.parametrize("answer", [(500, ""), (200, "<html>"), (200, "{}"), (200, ""), (302, "")])
+async def test_a_broken_service_is_no_notice_and_is_asked_again(cloud, notice_s, answer, monkeypatch, caplog):
+    async with following(cloud, monkeypatch) as (service, orders, poll):
+        service.broken = answer
+        await poll()
+        assert not orders and caplog.text.count("cannot read notices") == 1
+        service.broken = None
+        service.give_notice(notice_s)
+        await poll()
+        assert orders
+
+
+async def test_only_a_nearer_end_is_passed_on_again(monkeypatch):
+    async with following("azure", monkeypatch) as (service, orders, poll):
+        monkeypatch.setattr(notices, "POLL_S", 0.6)  # Its slack must cover the rounding of `Date`.
+        for within_s in (600, 30):
+            service.give_notice(within_s)
+            await poll()
+        assert [round(each / 30) for each in orders] == [20, 1]
+
+
+def test_nothing_is_read_unless_a_cloud_is_named():
+    assert notice_source("", "") is None
+    for cloud, url in ("", "http://127.0.0.1:1"), ("ibm", ""), ("aws", "127.0.0.1"), ("aws", "http://[:x"):
+        with pytest.raises(InputError, match="--notices"):
+            notice_source(cloud, url)
+
+
+@pytest.mark.live
+def test_a_notice_drains_a_real_pod_whose_streams_all_complete(tmp_path):
+    with metadata_service() as service:
+        env = {"ENGINE_COMMAND": f"{sys.executable} {fake_vllm.__file__}"}
+        env |= {"LANTERNFALL_NOTICES": "aws", "LANTERNFALL_NOTICES_URL": service.url}
+        with sized_site(tmp_path, PROFILE, 2, env, max_pods=1) as site:
+            live.eventually(lambda: site.cluster.get(SCHEDULER, "/health").is_success, 90)
+            (pod,) = site.engines()
+            log = site.run_dir / pod / "logs" / f"{pod}.log"
+            with site.load(3, 100, 150):
+                live.eventually(lambda: site.replies)
+                service.give_notice(120)
+                live.eventually(lambda: '"drained"' in log.read_text())
+                service.gone_at = None  # Its successor shares the stand-in.
+    assert {len(reply.tokens) for _, reply in site.replies} == {150}
+    assert '"jobs_left":0' in log.read_text().replace(" ", "")
