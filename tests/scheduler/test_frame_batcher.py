@@ -40,6 +40,14 @@ def test_a_lone_frame_does_not_wait_and_those_close_behind_it_are_gathered_by_po
     assert stage.settle()[1:] == [{"a": frame(3), "b": frame(3)}, {"a": frame(3, 2)}]
 
 
+def test_the_frames_of_one_tick_go_together_and_wait_no_longer():
+    stage = Stage()
+    stage.frame_batcher.set_ticking(True)
+    for sender in "abc":
+        stage.frame_batcher.add(sender, frame(3))
+    assert (stage.settle(), stage.time_s) == ([dict.fromkeys("abc", frame(3))], 0)
+
+
 def test_a_first_token_overtakes_the_rest_of_a_large_frame():
     stage = Stage()
     stage.frame_batcher.add("a", frame(1000))

@@ -61,6 +61,7 @@ from lanternfall.runtime.process import log_to, logging_in_background, tune_garb
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.store import RelayedConnection, Table
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
+from lanternfall.runtime.ticks import LOADED_STREAMS, Ticks
 from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
@@ -347,6 +348,9 @@ async def _run_scheduler(
                 await server.start(setup.api_bind_host, site.http_port, ssl, listening)
                 pipe.report("listening")
             tune_garbage_collector()
+            Ticks(
+                lambda: scheduler.open_streams >= LOADED_STREAMS, scheduler.frame_batcher.set_ticking
+            ).wait_for_load()
             async with _in_background(
                 settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
             ):

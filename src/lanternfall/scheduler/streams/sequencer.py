@@ -249,10 +249,15 @@ class FrameBatcher:
         # The live HTTP server lowers this, so that one large frame cannot stall the event loop.
         self.table_rows = 512
         self._io, self._release = io, release
+        self._gather_s = _GATHER_S
         self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
         self._room_bytes = 0  # How much more the last table can take.
         self._turn_s, self._released_s = float("inf"), float("-inf")
         self._cut_short_s: float | None = None  # When the last turn ran out of time, if it did.
+
+    def set_ticking(self, is_ticking: bool) -> None:
+        """An event loop that runs in ticks has already gathered frames, so they wait only until all are read."""
+        self._gather_s = 0.0 if is_ticking else _GATHER_S
 
     def add(self, sender: str, rows: bytes) -> None:
         if starts_a_reply(rows):
@@ -265,7 +270,7 @@ class FrameBatcher:
                 self._room_bytes = self.table_rows * ROW_BYTES
             part = tables[-1][1][sender] = rows[: self._room_bytes]
             rows, self._room_bytes = rows[len(part) :], self._room_bytes - len(part)
-        if now_s >= self._released_s + _GATHER_S and self._cut_short_s is None:
+        if self._gather_s and now_s >= self._released_s + self._gather_s and self._cut_short_s is None:
             self._take_turn()
         else:
             self._plan_turn()
@@ -283,7 +288,7 @@ class FrameBatcher:
         return 0.0 if self._cut_short_s is None else self._io.now_s() - self._tables[0][0]
 
     def _plan_turn(self) -> None:
-        at_s = self._released_s + (0.0 if len(self._tables) > 1 else _GATHER_S)
+        at_s = self._released_s + (0.0 if len(self._tables) > 1 else self._gather_s)
         if self._tables and at_s < self._turn_s:
             self._turn_s = at_s
             self._io.call_at(max(at_s, self._io.now_s()), self._on_timer, at_s)
