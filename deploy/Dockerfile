@@ -1,7 +1,8 @@
 # One image for every role, the store included. From the repository's root:
 #     docker build -f deploy/Dockerfile -t lanternfall:0.3.0 .
+# Python 3.14 takes less CPU than 3.11, and these images' builds of it are optimised by profile and at link time.
 # The full image has the C compiler that the native modules need; the final one does without.
-FROM python:3.11-bookworm AS build
+FROM python:3.14-bookworm AS build
 RUN pip install --no-cache-dir uv==0.14.0
 WORKDIR /source
 COPY pyproject.toml setup.py requirements.txt README.md ./
@@ -13,7 +14,7 @@ RUN uv venv /opt/lanternfall \
 COPY plugin plugin
 RUN uv pip install --python /opt/lanternfall --target /opt/lanternfall-vllm ./plugin
 
-FROM python:3.11-slim-bookworm
+FROM python:3.14-slim-bookworm
 COPY --from=build /opt/lanternfall /opt/lanternfall
 COPY --from=build /opt/lanternfall-vllm /opt/lanternfall-vllm
 ENV PATH=/opt/lanternfall/bin:$PATH
