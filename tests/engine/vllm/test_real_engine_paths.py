@@ -31,6 +31,7 @@ from lanternfall.records.settling import Pace, Progress, keep_settling
 from lanternfall.records.trios import Trio
 from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler import dispatcher
+from lanternfall.scheduler.routing.scoring import Pricing
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation.fake_vllm import (
     CPU_CONFIG,
@@ -327,13 +328,12 @@ async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_sa
 
 async def hand_everything_off(site: Site, monkeypatch) -> None:
     await eventually(lambda: sum(pod.usable for pod in site.core.pool.cluster_state.pods.values()) == 2)
-    pricing = site.core.pool.planner.pricing
-    join = pricing.join
+    join = Pricing.join  # The planner of recoveries has a `Pricing` of its own.
     monkeypatch.setattr(
-        pricing,
+        Pricing,
         "join",
-        lambda routing, held, prefill, decode: (
-            None if prefill.pod is decode else join(routing, held, prefill, decode)
+        lambda pricing, routing, held, prefill, decode: (
+            None if prefill.pod is decode else join(pricing, routing, held, prefill, decode)
         ),
     )
 
