@@ -186,12 +186,19 @@ def read_copy(path: Path, secret: bytes) -> bytes | None:
 
 
 def fetch(
-    stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path, *, is_pod: bool = False
+    stores: Sequence[str],
+    secret: bytes,
+    tls: Tls | None,
+    copy: Path,
+    *,
+    is_pod: bool = False,
+    ask_schedulers: Callable[[Table], Awaitable[bytes]] | None = None,
 ) -> BootstrapConfig:
     """Reads it from the store, allowing time for an election, or else from the copy that was last saved.
 
     The copy also wins if it is newer, since the store may have been restored from a backup. Thousands of pods
-    may start at once, so a pod reads in a way that needs no commit.
+    may start at once, so a pod reads in a way that needs no commit. With no copy and no majority, it may
+    `ask_schedulers`.
     """
 
     obstacle = "no store there answers to this secret"
@@ -204,11 +211,17 @@ def fetch(
             with suppress(StoreAway):  # The usual read then finds out why.
                 if content := (await table.get_from_nearest(BOOTSTRAP_KEY)).value:
                     return content
-        content = (await table.get(BOOTSTRAP_KEY)).value
+        try:
+            content = (await table.get(BOOTSTRAP_KEY)).value
+        except StoreAway:
+            if saved or not ask_schedulers or time.monotonic() < elected_by_s:
+                raise
+            return await ask_schedulers(table)
         obstacle = "no fleet is published in it"
         return content
 
     saved = read_copy(copy, secret)
+    elected_by_s = time.monotonic() + _AWAIT_STORE_S
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
     access = StoreAccess(stores, secret, tls)
     content = asyncio.run(retry_in_store(access.connection(), read, within_s)) or saved

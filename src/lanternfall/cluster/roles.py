@@ -37,6 +37,7 @@ from lanternfall.cluster.pods import (
 )
 from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
+from lanternfall.cluster.settings.from_schedulers import FleetInUse, bootstrap_of
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.store.start import become_store
@@ -295,6 +296,8 @@ async def _run_scheduler(
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
+    bootstrap = cache(partial(bootstrap_of, setup))
+    server.offer("fleet", lambda: FleetInUse(bootstrap(), settings.content(), settings.status().serial))
     if setup.cores.offer_operations:
         setup.cores.offer_operations(scheduler, server.offer)
     tenants = follower_for(setup, scheduler, scheduler.tenants, runtime.connection)

@@ -29,6 +29,7 @@ from lanternfall.cluster.manifest import (
     fetch,
 )
 from lanternfall.cluster.roles import run_core
+from lanternfall.cluster.settings.from_schedulers import FleetFromSchedulers
 from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
@@ -80,7 +81,11 @@ def node(
         access = StoreAccess(stores, secret, tls)
         last = last_incarnation(state / "disks" / name, name)
         incarnation = thread.submit(next_incarnation, access, name, last, region if role in POD_ROLES else "")
-        bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation", is_pod=role in POD_ROLES)
+        is_pod, told = role in POD_ROLES, FleetFromSchedulers(access, region)
+        copy = state / f"{name}.invitation"
+        bootstrap = fetch(
+            stores, secret, tls, copy, is_pod=is_pod, ask_schedulers=told.read if is_pod else None
+        )
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     if bootstrap.catalog:
         layout = replace(layout, fleet=bootstrap.catalog.over(layout.fleet))
@@ -100,6 +105,7 @@ def node(
     setup = dataclasses.replace(
         setup,
         settings_serial=bootstrap.serial,
+        published=told.settings,
         text_digest=own_text_digest,
         engine_url=engine or "",
         incarnation=incarnation.result(),
