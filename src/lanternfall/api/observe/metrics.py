@@ -2,18 +2,19 @@
 
 The instruments are plain numbers, and become Prometheus's only at a scrape. prometheus_client's own take a lock
 and look up labels at each use, which a single thread does not need and which was over 2% of a scheduler's CPU.
+The text is written here too: the library makes an object of each line, which stopped a scheduler of 200 models
+for 0.3 s.
 """
 
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import cache
 from itertools import accumulate
 from operator import add
 from typing import Any, get_args
 
 from prometheus_client import REGISTRY, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
-from prometheus_client.registry import Collector
 
 from lanternfall.protocol.placement import Transport
 
@@ -93,6 +94,11 @@ class Durations:
         """How many took no longer than each bound."""
         return dict(zip((*map(str, self._bounds_s), "+Inf"), accumulate(self._counts), strict=True))
 
+    def lines(self, name: str, quoted_model: str) -> str:
+        counts = tuple(accumulate(self._counts))
+        text = _histogram_template(name, self._bounds_s) % (*counts, counts[-1], float(self.total_s))
+        return text.replace("\0", quoted_model)
+
 
 class ModelMetrics:
     """The figures of one model's requests, those for its adapters included."""
@@ -112,7 +118,7 @@ class ModelMetrics:
         (self.completed if completed else self.unfinished)[reason] += 1
 
 
-class Metrics(Collector):
+class Metrics:
     # Set by whoever owns the thing measured.
     count_open_streams: Callable[[], None]  # Brings each model's gauges and tokens up to date.
     connections: Callable[[], int]
@@ -147,59 +153,75 @@ class Metrics(Collector):
         self._responses[status] += 1
 
     def render(self) -> bytes:
-        return generate_latest(REGISTRY) + generate_latest(self)
+        return generate_latest(REGISTRY) + "".join(self._lines()).encode()
 
-    def collect(self) -> Iterator[Metric]:
+    def _lines(self) -> Iterator[str]:
         self.count_open_streams()
-        models = self.of_model.items()
+        models = [(_quoted(name), each) for name, each in self.of_model.items()]
+        own = _quoted(self._label)
         for attribute, name, meaning in _MODEL_COUNTERS:
             yield _family(
-                CounterMetricFamily,
-                name,
-                meaning,
-                {model: getattr(each, attribute) for model, each in models},
+                "counter", name, meaning, [(model, getattr(each, attribute)) for model, each in models]
             )
         for attribute, name, meaning in _COUNTERS:
-            yield _family(CounterMetricFamily, name, meaning, {self._label: getattr(self, attribute)})
+            yield _family("counter", name, meaning, [(own, getattr(self, attribute))])
         for attribute, name, meaning in _MODEL_GAUGES:
             yield _family(
-                GaugeMetricFamily, name, meaning, {model: getattr(each, attribute) for model, each in models}
+                "gauge", name, meaning, [(model, getattr(each, attribute)) for model, each in models]
             )
         for attribute, name, meaning in _GAUGES:
-            yield _family(GaugeMetricFamily, name, meaning, {self._label: getattr(self, attribute)()})
+            yield _family("gauge", name, meaning, [(own, getattr(self, attribute)())])
         for attribute, name, meaning in _HISTOGRAMS:
-            label = "gen_ai_request_model" if name.startswith("gen_ai") else "model_name"
-            histogram = HistogramMetricFamily(name, meaning, labels=[label])
+            yield _heading("histogram", name, meaning)
             for model, each in models:
-                durations = getattr(each, attribute)
-                histogram.add_metric([model], list(durations.buckets().items()), durations.total_s)
-            yield histogram
+                yield getattr(each, attribute).lines(name, model)
         for attribute, name, meaning, label in _LABELLED_COUNTERS:
             yield _labelled_counter(
-                name, meaning, label, {model: getattr(each, attribute) for model, each in models}
+                name, meaning, label, [(model, getattr(each, attribute)) for model, each in models]
             )
         yield _labelled_counter(
-            "lanternfall_http_responses", "HTTP responses", "status", {self._label: self._responses}
+            "lanternfall_http_responses", "HTTP responses", "status", [(own, self._responses)]
         )
 
 
-def _family(
-    kind: type[CounterMetricFamily | GaugeMetricFamily],
-    name: str,
-    meaning: str,
-    by_model: Mapping[str, float],
-) -> Metric:
-    family = kind(name, meaning, labels=["model_name"])
-    for model, value in by_model.items():
-        family.add_metric([model], value)
-    return family
+def _quoted(value: str) -> str:
+    return '"' + value.replace("\\", r"\\").replace("\n", r"\n").replace('"', r"\"") + '"'
+
+
+def _heading(kind: str, name: str, meaning: str) -> str:
+    return f"# HELP {name} {meaning}\n# TYPE {name} {kind}\n"
+
+
+def _family(kind: str, name: str, meaning: str, by_model: Iterable[tuple[str, float]]) -> str:
+    name += "_total" * (kind == "counter")
+    lines = [f"{name}{{model_name={model}}} {float(value)}\n" for model, value in by_model]
+    return _heading(kind, name, meaning) + "".join(lines)
 
 
 def _labelled_counter(
-    name: str, meaning: str, label: str, by_model: Mapping[str, Mapping[Any, int]]
-) -> Metric:
-    family = CounterMetricFamily(name, meaning, labels=["model_name", label])
-    for model, counts in by_model.items():
-        for key, count in counts.items():
-            family.add_metric([model, str(key)], count)
-    return family
+    name: str, meaning: str, label: str, by_model: Iterable[tuple[str, Mapping[Any, int]]]
+) -> str:
+    lines = [
+        _counter_template(name, label, key).replace("\0", model) + f" {count}.0\n"
+        for model, counts in by_model
+        for key, count in counts.items()
+    ]
+    return _heading("counter", f"{name}_total", meaning) + "".join(lines)
+
+
+def _labels(**quoted: str) -> str:
+    return ",".join([f"{name}={value}" for name, value in sorted(quoted.items())])
+
+
+@cache
+def _counter_template(name: str, label: str, key: object) -> str:
+    return name + "_total{" + _labels(model_name="\0", **{label: _quoted(str(key))}) + "}"
+
+
+@cache
+def _histogram_template(name: str, bounds_s: tuple[float, ...]) -> str:
+    """Takes each bucket's count, the count and the sum by `%`. The model's place is marked with a NUL."""
+    model = {"gen_ai_request_model" if name.startswith("gen_ai") else "model_name": "\0"}
+    buckets = [_labels(le=f'"{bound}"', **model) for bound in (*bounds_s, "+Inf")]
+    lines = [f"{name}_bucket{{{labels}}} %d.0\n" for labels in buckets]
+    return "".join(lines) + f"{name}_count{{{_labels(**model)}}} %d.0\n{name}_sum{{{_labels(**model)}}} %r\n"
