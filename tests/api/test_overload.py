@@ -46,7 +46,18 @@ async def ask(world, tenant, scheduler=0):
     return SimpleNamespace(sent_s=sent_s, is_good=is_good, status=call.status, headers=call.headers)
 
 
-async def offer(world, times, seconds, tenants=("ada",), scheduler=0):
+async def ask_as_sdks_do(world, tenant, scheduler=0):
+    """Its answer is good only if the first try's was."""
+    answer = await ask(world, tenant, scheduler)
+    for _ in range(2):
+        if answer.status == 429 and answer.headers.get("x-should-retry") != "false":
+            await asyncio.sleep(int(answer.headers["retry-after-ms"]) / 1000)
+            again = await ask(world, tenant, scheduler)
+            answer.status, answer.headers = again.status, again.headers
+    return answer
+
+
+async def offer(world, times, seconds, tenants=("ada",), scheduler=0, ask=ask):
     """Returns the future answers as soon as the last request has been sent."""
     rng, until_s, calls = Random(repr((times, scheduler))), time.monotonic() + seconds, []
     while time.monotonic() < until_s:
@@ -72,6 +83,28 @@ def test_an_overloaded_scheduler_serves_nearly_all_that_it_can_and_recovers_at_o
         assert world.servers[world.schedulers[0]].quotas.buffered_bytes.used == 0
 
     run(story, CROWD[:tenants])
+
+
+@pytest.mark.parametrize(("times", "tenants"), [(2, 10_000), (5, 1), (5, 10_000), (10, 10_000)])
+def test_the_retries_of_sdks_do_not_defeat_it(times, tenants):
+    async def story(world):
+        names, start_s = [each.name for each in CROWD[:tenants]], time.monotonic()
+        answers = await (await offer(world, times, 14, names, ask=ask_as_sdks_do))
+        settled = [each for each in answers if each.sent_s > start_s + 8]
+        assert sum(each.is_good for each in settled) >= 0.8 * CAPACITY * 6
+        assert all("retry-after" in each.headers for each in settled if each.status == 429)
+
+    run(story, CROWD[:tenants])
+
+
+def test_a_brief_shortage_is_retried_even_after_a_lasting_one():
+    async def story(world):
+        await (await offer(world, 5, 5))
+        await asyncio.sleep(2)
+        refusals = [each for each in await (await offer(world, 5, 2)) if each.status == 429]
+        assert refusals and not any("x-should-retry" in each.headers for each in refusals)
+
+    run(story)
 
 
 def test_an_overload_of_a_minute_ends_no_worse_than_it_began():

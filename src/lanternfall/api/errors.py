@@ -28,6 +28,7 @@ class ApiError(Exception):
     request_status: str = ""  # `unknown`, if this ends one connection and the request may have completed.
     ends_stream_of: str = ""  # The id of an accepted request. Its client takes only an event as an ending.
     retry_after_s: float = 0.0  # If it is known when the same request will be allowed. It may be infinite.
+    forbids_retry: bool = False  # The stock SDKs then give their caller the error at once.
     is_local: bool = False  # Whether it is this scheduler that has no room, so that another might.
     last_known: dict[str, Any] | None = None  # What a look-up found, though it cannot give the whole answer.
     request_ids: tuple[str, ...] = ()  # Of the prompts of an accepted call that has several.
@@ -74,6 +75,7 @@ class ApiError(Exception):
                 # SDKs add no jitter to a delay that the server names, so refused clients would return as one.
                 wait_ms = int(random.uniform(*_RETRY_AFTER_MS))
                 hint = b"X-Move-To: %b\r\n" % self.move_to.encode() if self.move_to else b""
+                hint += b"X-Should-Retry: false\r\n" * self.forbids_retry
                 return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n%b" % (round(wait_ms / 1000), wait_ms, hint)
             case HTTPStatus.GATEWAY_TIMEOUT:
                 return b"X-Should-Retry: false\r\n"  # The time that the caller allowed is spent.
@@ -127,6 +129,11 @@ OVER_QUOTA = ApiError(
     429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", is_local=True
 )
 SATURATED = ApiError(429, "overloaded", "This scheduler has no CPU time to spare. Try again.", is_local=True)
+STILL_SATURATED = replace(
+    SATURATED,
+    message="This scheduler has had no CPU time to spare for a while. Send less.",
+    forbids_retry=True,
+)
 KEPT_WAITING = ApiError(
     429, "overloaded", "No pod is free yet, and a request in HTTP/1.0 cannot be kept waiting. Try again."
 )

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from math import exp, inf, log
 from typing import NamedTuple
 
+from lanternfall.api.errors import SATURATED, STILL_SATURATED, ApiError
 from lanternfall.api.tenants.cpu import CpuBudget
 
 TURN_S = 0.04  # A first token waits for about four turns.
@@ -28,6 +29,8 @@ _LEAST_USE_S = 0.01  # Added to every tenant's, so that tenants who hardly use a
 _CLEARLY_LIGHTER = log(1.5)
 _SLACK = 1.5  # A request whose body has been read is turned out only once the queue is this much too long.
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
+# SDKs are told not to retry once an overload has lasted this long, while this many are refused for each one served.
+_LASTING_S, _MANY_REFUSED = 2.0, 0.25
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
 _TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1
 
@@ -58,10 +61,11 @@ class CpuGate:
         self._promised = 0
         self._heaviest_promised: tuple[float, CpuBudget | None] = -inf, None
         self._empty_s = -inf  # When the queue was last empty.
-        self._overloaded_until_s = -inf
+        self._overloaded_since_s = self._overloaded_until_s = -inf
         self._serves_until_s: float | None = None  # In this turn. None if no next turn is planned.
         self._served_s = -inf
         self._served = 0.0  # In about the last second.
+        self._refused = 0.0  # The same, as of the last refusal.
         self._refused_in_turn = 0
         # What serving one takes. A tenant is that much heavier for each that it has queued.
         self._usual_s = 0.001
@@ -69,6 +73,13 @@ class CpuGate:
     @property
     def queued(self) -> int:
         return len(self._queue)
+
+    @property
+    def refusal(self) -> ApiError:
+        """A retry would meet a lasting overload again. It would triple the refusals, and be late if served."""
+        lasted_s = self._overloaded_until_s - _CALM_S - self._overloaded_since_s
+        is_lasting = lasted_s > _LASTING_S and self._refused > _MANY_REFUSED * self._served
+        return STILL_SATURATED if is_lasting else SATURATED
 
     def admits(self, cpu: CpuBudget) -> bool:
         """Whether a new request's body is worth reading. `cpu` is its tenant's."""
@@ -130,6 +141,9 @@ class CpuGate:
         )
 
     def _note_refusal(self, now_s: float) -> None:
+        if now_s > self._overloaded_until_s:
+            self._overloaded_since_s = now_s
+        self._refused = self._refused * exp(self._overloaded_until_s - _CALM_S - now_s) + 1
         self._overloaded_until_s = now_s + _CALM_S
         self._refused_in_turn += 1
 

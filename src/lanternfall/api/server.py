@@ -416,7 +416,7 @@ class ApiServer:
         if route.makes_reply:
             routed.on_refused = partial(self._on_refused, account)
         if not self.listener.gate.admits(account.quota.cpu):
-            routed.refuse_at_once(errors.SATURATED)
+            routed.refuse_at_once(self.listener.gate.refusal)
         elif route.makes_reply and not self._records.takes_requests:
             routed.refuse_at_once(errors.UNRECORDED)
         else:

@@ -22,7 +22,7 @@ from typing import cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, SATURATED, ApiError
+from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.orphans import unread_bytes
 from lanternfall.api.http.request import (
@@ -308,8 +308,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         if self.closing:
             return
         if not is_admitted:
-            routed.serve = SATURATED
-            self.refuse(SATURATED)
+            routed.serve = self._listener.gate.refusal
+            self.refuse(routed.serve)
             return
         cpu, started_s, cpu_s = routed.quota.cpu, time.monotonic(), time.thread_time()
         try:
