@@ -41,10 +41,10 @@ def rig(monkeypatch):
         yield rig
 
 
-def serve(rig, seconds):
+def serve(rig, seconds, schedulers=None):
     facts = []
     for _ in range(4 * seconds):
-        for name in rig.schedulers:
+        for name in schedulers or rig.schedulers:
             facts.append(rig.fact(rig.request(name), client_request_id="x" * 2800))
             rig.hosts[name].enter(rig.records[name].writer.record, facts[-1])
         rig.wait(0.25)
@@ -60,6 +60,12 @@ def test_a_trio_ships_more_than_one_recorders_quota_in_equal_parts(rig):
     rig.wait(2.0)
     assert Counter(rig.stored()) == Counter(facts)
     assert max(rig.shipped_bytes()) < 1.01 * min(rig.shipped_bytes())
+
+
+def test_one_busy_scheduler_gets_the_quotas_of_its_whole_trio(rig):
+    facts = serve(rig, 40, 12 * [rig.schedulers[3]])
+    rig.wait(4.0)
+    assert Counter(rig.stored()) == Counter(facts)
 
 
 def test_a_backlog_is_shipped_once_under_load_and_the_marks_follow_it(rig):

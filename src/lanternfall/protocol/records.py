@@ -28,6 +28,7 @@ class FactsSaved(Message, tag="FactsSaved"):
     trio: str
     batches: list[Id]
     runs: tuple[Amount, ...]  # As in `RecorderBeat`. The word of a run that has been replaced does not count.
+    is_overloaded: bool = False  # The store answers it, but it has more to ship than its quota has let it.
 
 
 class FactsRefused(Message, tag="FactsRefused"):

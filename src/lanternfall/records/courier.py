@@ -32,6 +32,7 @@ _PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.06, 1.0
 # For the first that stands in for a batch's shipper. Each further one waits longer.
 AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5
+_LATE_AFTER_S = 1.2 * _LONGEST_PAUSE_S
 _MAX_SLOWNESS_S = (
     5.0  # Stand-ins wait up to this much longer while the store is slow, or they would swamp it.
 )
@@ -65,8 +66,13 @@ class Courier:
         self._is_store_away = False
         self._slowness_s = 0.0  # How long its last shipment took.
         self._on_their_way: set[int] = set()  # Batches from memory.
-        self._has_more_batches = self._has_more_parcels = False
+        self._has_more_batches = self._has_more_parcels = self._is_late = False
         self._behind_s: dict[str, float] = {}  # When each other holder last said that it was behind.
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether writers should name another shipper, which pools a trio's quotas."""
+        return not self._is_store_away and (self._has_more_parcels or self._is_late)
 
     def note_behind(self, holder: str) -> None:
         self._behind_s[holder] = self._io.now_s()
@@ -83,6 +89,7 @@ class Courier:
                 began_s = self._io.now_s()
                 waiting = (each for each in self._spool.batches.values() if each.id not in self._on_their_way)
                 batches, self._has_more_batches = self._take_due(waiting)
+                self._is_late = self._has_more_batches and batches[0].taken_s < began_s - _LATE_AFTER_S
                 if batches:
                     self._on_their_way.update(each.id for each in batches)
                     await self._overlap(group, shipments, self.ship_batches(batches))

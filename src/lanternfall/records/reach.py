@@ -33,6 +33,7 @@ class Reach:
         # Whether an end needs a copy beyond its trio. A lone recorder has one disk, so the store takes that copy.
         self._needs_copy = bool(far_trios) or self.has_lone_recorder
         self._silent: set[str] = set()
+        self._overloaded: set[str] = set()
         self.is_store_silent = False
         self._probed_at_s = self._store_probed_at_s = -_PROBE_EVERY_S
         self._choose()
@@ -86,10 +87,11 @@ class Reach:
         untried = (trio for trio in self._trios if not all(name in tried for name in trio.recorders))
         return next((trio.recorders for trio in untried if self._answers(trio)), ())
 
-    def note_answer(self, name: str) -> bool:
+    def note_answer(self, name: str, is_overloaded: bool) -> bool:
         """Returns whether that recorder is in another region."""
-        if name in self._silent:
-            self._silent.remove(name)
+        if name in self._silent or is_overloaded != (name in self._overloaded):
+            self._silent.discard(name)
+            (self._overloaded.add if is_overloaded else self._overloaded.discard)(name)
             self._choose()
         return name in self._far_rtt_s
 
@@ -120,7 +122,9 @@ class Reach:
         # The nearest trio is always sent a batch, so that it is used again as soon as it can be.
         trios = [trio for trio in (self._trio, *self._trios[:1]) if trio]
         names = dict.fromkeys(name for trio in trios for name in self._in_turn([trio]))
-        self._holders = tuple(sorted(names, key=lambda name: name in self._silent))
+        self._holders = tuple(
+            sorted(names, key=lambda name: (name in self._silent, name in self._overloaded))
+        )
         self._with_far_copy = tuple(
             dict.fromkeys([*self._holders, self._far] if self._far else self._holders)
         )

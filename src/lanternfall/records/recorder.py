@@ -193,8 +193,9 @@ class Recorder:
         by_writer: defaultdict[str, list[int]] = defaultdict(list)
         for batch in batches:
             by_writer[batch.writer].append(batch.id)
+        is_overloaded = bool(self._courier and self._courier.is_overloaded)
         for writer, ids in by_writer.items():
-            self._io.send(writer, FactsSaved(self.trio, ids, self._marker.runs))
+            self._io.send(writer, FactsSaved(self.trio, ids, self._marker.runs, is_overloaded))
 
     def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
         if self._spool:

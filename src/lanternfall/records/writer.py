@@ -359,7 +359,7 @@ class Writer:
                 self._note_saved(sent)
 
     def _on_saved(self, sender: str, saved: FactsSaved) -> None:
-        is_far = self._reach.note_answer(sender)
+        is_far = self._reach.note_answer(sender, saved.is_overloaded)
         for batch in saved.batches:
             if sent := self._sent.get(batch):
                 sent.takers[sender] = saved

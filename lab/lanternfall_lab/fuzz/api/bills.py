@@ -97,6 +97,13 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
         yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
 
 
+def is_in(holes: list[Answer], final: Answer) -> bool:
+    def seconds(written: str | None) -> float:
+        return datetime.fromisoformat(written).timestamp() if written else float("inf")
+
+    return any(seconds(hole["from"]) <= final["created"] < seconds(hole["to"]) for hole in holes)
+
+
 def judge(
     purchase: Purchase, finals: list[Answer], lost: Collection[str], late_to_withdraw: Collection[str] = ()
 ) -> list[str]:

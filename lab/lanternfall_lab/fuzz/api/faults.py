@@ -205,8 +205,11 @@ class Faults:
     def _note_restart(self, name: str, after_s: float = 0.0) -> None:
         if name in self._doubtful_disks:
             self._restarted_on_doubtful_disks.add(name)
-            trios = (each.recorders for each in (*self._first_trios, *planned_trios(self._world.fleet)))
-            if any(name in trio and len(self._restarted_on_doubtful_disks & {*trio}) > 1 for trio in trios):
+            trios = (*self._first_trios, *planned_trios(self._world.fleet))
+            doubted = self._restarted_on_doubtful_disks
+            if any(
+                name in each.recorders and len(doubted & {*each.recorders}) >= each.quorum for each in trios
+            ):
                 self._world.witness.gaps_s.append(time.monotonic() + after_s + _RESTART_S)
 
     async def _lose_disk(self, for_s: float) -> None:

@@ -18,6 +18,7 @@ from lanternfall.config.models import Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
+from lanternfall.records.spool import SpoolLimits
 from lanternfall_lab.emulation.fake_vllm import prompt_for
 from lanternfall_lab.fuzz.api import bills, checks
 from lanternfall_lab.fuzz.api.callers import Caller, draw_caller
@@ -54,6 +55,10 @@ _OPERATOR_SHARE = 0.25  # Of the same seeds. An operator removes or retires a tr
 SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
 # Their clients call the dialects, on engines that may have Mamba layers, ignore token ids, or leave misses out.
 SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
+# Their recorders' memory holds only a few batches, so outages leave files. Every fourth fleet has a lone recorder.
+SEEDS_OF_BACKLOGS = range(280_000_000, 281_000_000)
+_SMALL_SPOOL = SpoolLimits(segment_bytes=2000, memory_bytes=12_000)
+_HOLES_SHOW_WITHIN_S = 70
 _CALLERS = 3
 _FLOODS = 2
 _TOKEN_S = 0.25
@@ -199,6 +204,9 @@ def run_api_seed(seed: int) -> SeedReport:
     fleet = with_visitors(draw_geos_fleet(draw, rng), rng) if has_geos(seed) else draw(rng)
     if seed in SEEDS_OF_MOVES or (seed in SEEDS_OF_PLUGINS and seed % 3 == 1):
         fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
+    if seed in SEEDS_OF_BACKLOGS and seed % 4 == 0:
+        region = replace(fleet.regions[0], schedulers=1)
+        fleet = replace(fleet, regions=(region,), links=(), controllers=1)
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
@@ -206,6 +214,8 @@ def run_api_seed(seed: int) -> SeedReport:
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
     report.seen[engines] += 1
     world = World(seed, fleet, repeats=engines in ENGINES[:2])
+    if seed in SEEDS_OF_BACKLOGS:
+        world.spool_limits = _SMALL_SPOOL
     if seed in SEEDS_OF_PLUGINS:
         install_plugin(world, Random(f"plugin {seed}"))
     if seed in SEEDS_OF_ODD_ENGINES:
@@ -292,6 +302,8 @@ async def _story(report: SeedReport, world: World) -> None:
     for purchase in purchases:
         report.breaches += bills.judge(purchase, finals, lost, late_to_withdraw)
     report.breaches += await _check_usage(world, finals)
+    if report.seed in SEEDS_OF_BACKLOGS and not world.witness.gaps_s:
+        report.breaches += await _check_no_hole_stays(world)
     if report.seed in SEEDS_OF_MOVES:
         reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
@@ -365,6 +377,30 @@ async def _check_usage(world: World, finals: list[bills.Answer]) -> list[str]:
     return breaches
 
 
+async def _holes(world: World) -> list[bills.Answer]:
+    call = world.call(world.schedulers[0], "GET /v1/usage", {}, key=world.fleet.tenants[0].name)
+    return list((await call.json())["holes"])
+
+
+async def _check_no_hole_stays(world: World) -> list[str]:
+    """A trio that lags makes a hole until the settlers' next checkpoints."""
+    for _ in range(_HOLES_SHOW_WITHIN_S // 10):
+        if not (holes := await _holes(world)):
+            return []
+        await asyncio.sleep(10)
+    return [f"usage: it lists {holes}, though no trio has lost a fact"]
+
+
+async def _check_holes(report: SeedReport, world: World, missing: list[bills.Answer]) -> list[str]:
+    """Usage must own up to the requests that a restore has taken from it."""
+    report.seen["in holes"] += len(missing)
+    await asyncio.sleep(_HOLES_SHOW_WITHIN_S)
+    holes = await _holes(world)
+    return [
+        f"usage: {each['id']} is gone, and not in {holes}" for each in missing if not bills.is_in(holes, each)
+    ]
+
+
 async def check_upheaval(
     report: SeedReport,
     world: World,
@@ -393,6 +429,9 @@ async def check_upheaval(
         each["status"] == "completed" and not each.keys() & {"waived", "usage_in_doubt"} for each in new
     ):
         breaches.append(f"billed: after the upheaval, a new request has no sure bill: {new}")
+    missing = [final for final in earlier if final["id"] not in finals.keys() | kept.keys()]
+    if missing and report.seed in SEEDS_OF_BACKLOGS:
+        breaches += await _check_holes(report, world, missing)
     return breaches + await _check_usage(world, list((finals | kept).values()))
 
 

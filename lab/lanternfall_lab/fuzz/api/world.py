@@ -33,6 +33,7 @@ from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
 from lanternfall.records.memory import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.service import Records
+from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.store import StoreAway
@@ -116,6 +117,7 @@ class World:
         self.kept: dict[str, CompletedReplies] = {}
         self.disks = defaultdict[str, Platter](Platter)
         self.slots: dict[str, MemorySlots] = {}
+        self.spool_limits = SpoolLimits()
         self._seed = seed
         self._skipped_s = 0.0
         self._calls: list[Exchange] = []
@@ -247,7 +249,7 @@ class World:
         open_disk = partial(MemoryDisk, platter, lambda: host.alive)
         slots = self.slots[host.me.name] = MemorySlots(self.slots.get(host.me.name))
         log, table = MemoryLog(self.store, trip), MemoryTable(self.store, trip)
-        records = Records(node, log, table, open_disk, platter.folders, slots=slots)
+        records = Records(node, log, table, open_disk, platter.folders, limits=self.spool_limits, slots=slots)
         if relieved := self.relieved_by.get(host.me.name):
             records.leave_things_to(partial(MemoryDisk, self.disks[relieved], lambda: host.alive))
         return records
