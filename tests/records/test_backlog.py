@@ -9,7 +9,8 @@ import pytest
 
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import body_of, pack
-from lanternfall.records.log import PARTITIONS, Kind, Stretch
+from lanternfall.records.following import LogFollower
+from lanternfall.records.log import PARTITIONS, Entry, Kind, Stretch
 from lanternfall.records.memory import MemoryTable
 from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.usage import read_settled
@@ -143,17 +144,22 @@ def test_a_slow_table_does_not_slow_the_verdicts_of_a_settler_that_is_behind(far
     assert far.billed() == far.completed
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_reads_that_overlap_skip_no_entry_and_repeat_none(far, seed):
-    async def read(partition, after):
-        starts.append(after)
-        entries = (await far.log.read(partition, after)).entries[: rng.randint(70, 100)]
-        return Stretch(entries, has_more=len(entries) >= 70, is_full=len(entries) >= 70)
+@pytest.mark.parametrize("seed", range(8))
+async def test_reads_that_overlap_skip_no_entry_and_repeat_none(seed):
+    async def read(partition, after, through=None):
+        """A replica may lag, and entries differ in size."""
+        entries = (await rig.log.read(partition, after, through)).entries
+        room = rng.randint(0, 20) if rng.random() < 0.03 else rng.randint(70, 130)
+        return Stretch(entries[:room], has_more=True, is_full=70 <= room <= len(entries))
 
-    far.serve(range(5))
-    rng, starts, runner = Random(seed), [], far.runner()
-    runner._log, read_next, rounds = SimpleNamespace(read=read), runner._read_next, []
-    runner._read_next = lambda after: rounds.append(after) or read_next(after)
-    far.for_a_second(runner._read(0))
-    assert runner._unapplied == far.store.partitions[0]
-    assert len(starts) > 1.5 * len(rounds)
+    rig, rng, found, rounds = Rig(), Random(seed), [], 0
+    for number in range(6000):
+        await rig.log.append(Kind.FACTS, 0, b"")
+        if number == 3000:
+            rig.store.partitions[0].append(Entry(rig.store.end(0) + 10**6, Kind.GAP, 0, b""))
+    follower = LogFollower(0)
+    while len(found) < 6001:
+        found += (await follower.read(SimpleNamespace(read=read), found[-1].sequence if found else 0)).entries
+        rounds += 1
+    assert found == rig.store.partitions[0]
+    assert rounds < 6000 / 130

@@ -11,6 +11,7 @@ import pytest
 from nats.aio.subscription import Subscription
 
 from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.records.following import LogFollower
 from lanternfall.records.jetstream import MIN_LIVE_BYTES, StoreLog, UsageTable, stream_configs, stream_name
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind
 from lanternfall.records.reading import PageCache
@@ -126,3 +127,14 @@ async def test_the_usage_table_lists_keys_by_their_prefix(connection):
     assert not await table.put("days.1", b"other", revision=0)
     assert await table.keys_under("totals.1.2.") == ["totals.1.2.3"]
     assert await table.keys_under("calls.") == []
+
+
+async def test_a_follower_that_is_far_behind_reads_ranges_and_gets_each_entry_once(connection):
+    log, bodies = StoreLog(connection), [os.urandom(20_000 + 100 * (n % 50)) for n in range(600)]
+    for body in bodies:
+        await log.append(Kind.FACTS, 0, body)
+    follower, found, rounds = LogFollower(0), [], 0
+    while entries := (await follower.read(log, found[-1].sequence if found else 0)).entries:
+        found, rounds = found + entries, rounds + 1
+    assert [each.body for each in found] == bodies
+    assert rounds <= 7  # They take 13 MiB.

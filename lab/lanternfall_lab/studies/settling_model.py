@@ -63,8 +63,8 @@ class FarLog(MemoryLog):
         await self.carry(len(body), self._options.write_bytes_per_s, _WRITE_S)
         return await super().append(kind, page, body)
 
-    async def read(self, partition: int, after: int) -> Stretch:
-        entries = self._store.partitions[partition][after : after + 1024 * self._options.read_mib]
+    async def read(self, partition: int, after: int, through: int | None = None) -> Stretch:
+        entries = self._store.partitions[partition][after : through or after + 1024 * self._options.read_mib]
         sizes = list(accumulate(len(each.body) for each in entries))
         has_more = len(entries) >= 256 or sizes[-1:] >= [2**19]
         count = bisect_left(sizes, self._options.read_mib * 2**20) + 1

@@ -37,7 +37,7 @@ _LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundre
 _EVERY_S = 1.0
 _LENGTH_BYTES = 4
 # On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
-LARGE_PACE = Pace(max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
+LARGE_PACE = Pace(usage_s=2.0, max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
 
 
 def is_large(fleet: Fleet) -> bool:

@@ -132,9 +132,9 @@ class StoreLog:
             log.warning("the store refuses records for now: %s", refusal)
         raise StoreAway
 
-    async def read(self, partition: int, after: int) -> Stretch:
+    async def read(self, partition: int, after: int, through: int | None = None) -> Stretch:
         await self._prepare_once(partition)
-        batch = await self._readers[partition].read(after)
+        batch = await self._readers[partition].read(after, None, through or NO_LIMIT, confirms_end=False)
         entries = _entries_in(batch, partition)
         if batch.dropped:  # No settler needs what it has released, unless its checkpoint was lost.
             last = entries[0].sequence - 1 if entries else batch.through

@@ -56,8 +56,8 @@ class Log(Protocol):
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
         """Returns the entry's sequence number, once a majority of the store has it on disk."""
 
-    async def read(self, partition: int, after: int) -> Stretch:
-        """Returns the next entries after that one, in order."""
+    async def read(self, partition: int, after: int, through: int | None = None) -> Stretch:
+        """Returns the next entries in that range, in order."""
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         """Returns all of a page's entries in that range. By default it ends with the last one confirmed."""

@@ -49,11 +49,13 @@ class MemoryLog:
         await self._trip()
         return entry.sequence
 
-    async def read(self, partition: int, after: int) -> Stretch:
+    async def read(self, partition: int, after: int, through: int | None = None) -> Stretch:
         await self._trip()
         entries = self._store.partitions[partition]
         first = bisect_right(entries, after, key=attrgetter("sequence"))
-        batch = entries[first : first + _BATCH]
+        batch = [
+            each for each in entries[first : first + _BATCH] if each.sequence <= (through or each.sequence)
+        ]
         await self._trip()
         return Stretch(batch, has_more=len(batch) == _BATCH, is_full=len(batch) == _BATCH)
 

@@ -23,6 +23,7 @@ from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
+from lanternfall.records.following import LogFollower
 from lanternfall.records.holes import holes_in, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
@@ -44,7 +45,6 @@ _STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the own
 _LAST_TURN = 3  # Stand-ins begin in turn, so that one is usually enough, but all within two minutes.
 # A round's writes take seconds in a store that spans the world, so a round must be able to take in more than that.
 _MAX_READS = 32
-_READS_OVERLAP = 0.15  # A second read begins this much before the first is likely to end.
 _BUSY_BYTES = 4 * 2**20  # A smaller round writes its verdicts at once, which makes answers final sooner.
 _MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be counted.
 _LOADS_AT_ONCE = 32
@@ -277,7 +277,7 @@ class PartitionRunner:
         self._gaps: set[int] = set()
         self._carry_at_s = 0.0
         self._saving: asyncio.Task[None] | None = None
-        self._full_read = 0  # How many entries the last read had, if it had no room for more.
+        self._follower = LogFollower(partition)
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -451,7 +451,7 @@ class PartitionRunner:
         for _ in range(_MAX_READS):
             if room_bytes <= 0:
                 return
-            entries = await self._read_next(after)
+            entries, self._has_more, _ = await self._follower.read(self._log, after)
             self._unapplied += entries
             after = entries[-1].sequence if entries else after
             room_bytes -= _bytes_in(entries)
@@ -459,22 +459,6 @@ class PartitionRunner:
                 await asyncio.wait([during], timeout=self._pace.round_s)
             if (not self._has_more or loop.time() > until_s) and (not during or during.done()):
                 return
-
-    async def _read_next(self, after: int) -> list[Entry]:
-        """After a full read it makes two at once, since a far replica's link is idle for much of each."""
-        ahead = int(self._full_read * (1 - _READS_OVERLAP))
-        starts = [after, after + ahead] if ahead else [after]
-        last, *others = await map_concurrently(partial(self._log.read, self._partition), starts)
-        entries = last.entries
-        for other in others:
-            follows = entries and entries[-1].sequence >= starts[-1]
-            if follows and not any(each.kind is Kind.GAP for each in (*entries, *other.entries)):
-                entries, last = (
-                    entries + [each for each in other.entries if each.sequence > entries[-1].sequence],
-                    other,
-                )
-        self._has_more, self._full_read = last.has_more, len(last.entries) if last.is_full else 0
-        return entries
 
     async def _apply(self, settler: Settler, entries: list[Entry]) -> None:
         if gaps := {each.sequence for each in entries if each.kind is Kind.GAP} - self._gaps:

@@ -173,13 +173,19 @@ class LiveLog:
             whole_from = max(first, max(deleted) + 1)
         return LiveState(config, first, state["last_seq"], state["bytes"], whole_from)
 
-    async def read(self, after: int, subject: str | None = None) -> tuple[list[Message], int]:
+    async def read(
+        self, after: int, subject: str | None = None, at_most: int = NO_LIMIT
+    ) -> tuple[list[Message], int]:
         """Returns one replica's next messages, and how many more it says that it has."""
-        query = {"seq": after + 1, "next_by_subj": subject or ">"}
+        query = {
+            "seq": after + 1,
+            "next_by_subj": subject or ">",
+            "batch": min(at_most, self._limits["batch"]),
+        }
         messages: list[Message] = []
         with _errors_as_away():
             async with self._connection.ask_for_batch(
-                f"$JS.API.DIRECT.GET.{self._stream}", query | self._limits, TIMEOUT_S
+                f"$JS.API.DIRECT.GET.{self._stream}", self._limits | query, TIMEOUT_S
             ) as next_reply:
                 while "Status" not in (headers := (reply := await next_reply()).headers or {}):
                     if int(headers.get("Nats-Last-Sequence", 0)) > (messages[-1].seq if messages else after):
@@ -242,7 +248,7 @@ class LogReader:
         elif subject:
             batch = await self._read_live_subject(after, subject)
         else:
-            batch = await self._read_live(after, confirms_end)
+            batch = await self._read_live(after, through, confirms_end)
         if batch.through >= through:
             batch.messages = [message for message in batch.messages if message.seq <= through]
             batch.through, batch.is_at_end = through, True
@@ -268,8 +274,8 @@ class LogReader:
         self._state = await self._live.state()
         return self._state
 
-    async def _read_live(self, after: int, confirms_end: bool) -> Batch:
-        messages = consecutive((await self._live.read(after))[0], after)
+    async def _read_live(self, after: int, through: int, confirms_end: bool) -> Batch:
+        messages = consecutive((await self._live.read(after, None, through - after))[0], after)
         if messages:
             return Batch(messages[-1].seq, messages)
         if not confirms_end and (await self._live.unconfirmed_state()).last == after:
