@@ -24,8 +24,8 @@ _BURST_FRACTION = 0.1  # Of whatever part of a quota is not sized by the largest
 # A large region's minimums leave the store and the records too little for its requests. So each counts as several
 # senders, whose quotas it adds up. They grow by a step for each cell, if every link has this much for each step.
 _MAX_STEPS, _STEP_BYTES_PER_S = 5, 500e6
-# Five steps are for 50,000 requests/s, each with 560 bytes of facts and 260 of verdict in the log. The busiest
-# region then ships 7 MB/s, each settler appends 3.3, and the leader of two partitions sends each peer 21.
+# Five steps are for 50,000 requests/s, each with 670 bytes of facts and 230 of verdict in the log. The busiest
+# region then ships 8 MB/s, each settler appends 3, and the leader of two partitions sends each peer 23.
 _SENDERS_PER_STEP = {"store": 5, "records": 40}
 
 

@@ -33,8 +33,8 @@ from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
 from lanternfall.records.memory import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.service import Records
-from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
+from lanternfall.records.spool import SpoolLimits
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.scheduler import Scheduler
