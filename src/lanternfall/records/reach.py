@@ -29,7 +29,7 @@ class Reach:
         }
         self.far_recorders = tuple(self._far_rtt_s)
         self.far_schedulers = {name for trio in far_trios for name in trio.schedulers}
-        self.has_lone_recorder = any(trio.quorum == 1 for trio in trios)
+        self.has_lone_recorder = not far_trios and any(trio.quorum == 1 for trio in trios)
         # Whether an end needs a copy beyond its trio. A lone recorder has one disk, so the store takes that copy.
         self._needs_copy = bool(far_trios) or self.has_lone_recorder
         self._silent: set[str] = set()
