@@ -18,4 +18,6 @@ if [[ -e $home/group.pid ]]; then
     await_end || kill -KILL -- "-$group"
     rm "$home/group.pid"
 fi
-[[ ! -d $RUN_DIR ]] || find -H "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD" -delete
+for slot in "$RUN_DIR"/slot-*; do # Another pod's may vanish meanwhile.
+    [[ $(readlink "$slot") != "$LANTERNFALL_POD" ]] || rm -f "$slot"
+done

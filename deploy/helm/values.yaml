@@ -43,6 +43,7 @@ pods:
   # service. Turn on: where nothing taints a Node, as on AKS. See journal/real-notices-and-prices.md.
   notices: "" # aws, gcp or azure.
   noticesUrl: "" # By default that cloud's usual address.
+  priceCommand: "" # Prints the spot price of one pod and hour. It runs in `image`, which has no cloud's CLI.
   resources: # The agent's.
     requests: { cpu: 500m, memory: 512Mi }
     limits: { memory: 2Gi }

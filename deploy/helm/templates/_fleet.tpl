@@ -44,6 +44,7 @@ pod-{{ regexReplaceAll "[^a-z0-9]+" (lower .name) "-" | trunc 40 }}-{{ sha256sum
 {{- $place := dict "namespace" .Release.Namespace "templates" $templates
   "spot_nodes" $pods.spotNodes "on_demand_nodes" $pods.onDemandNodes "max_unavailable" $pods.maxUnavailable -}}
 {{- if kindIs "slice" $pods.noticeTaints }}{{ $_ := set $place "notice_taints" $pods.noticeTaints }}{{ end -}}
+{{- with $pods.priceCommand }}{{ $_ := set $place "price_command" . }}{{ end -}}
 {{- dict .Values.region $place | toJson -}}
 {{- end }}
 

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from lanternfall.cli import discover, front, operate, recorders, serve, stored, tenants
+from lanternfall.cli import discover, front, operate, prices, recorders, serve, stored, tenants
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 
@@ -70,6 +70,7 @@ def _add_commands() -> None:
                 _add_missing_command(command)
     for name, copy in (("store backup", stored.backup), ("store restore", stored.restore)):
         app.command(name, rich_help_panel="Operate one")(copy)
+    app.add_typer(prices.app, name="prices", rich_help_panel="Operate one")
     app.add_typer(tenants.app, name="tenants", rich_help_panel="Operate one")
 
 

@@ -296,6 +296,7 @@ def node(
     from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
     from lanternfall.providers.notices import notice_source
+    from lanternfall.providers.prices import PricedProvider
     from lanternfall.runtime.cores import Cores, controller_for
     from lanternfall.runtime.tls import Tls
 
@@ -310,15 +311,17 @@ def node(
         raise InputError("--replace is for a scheduler, and needs the --http-port of the one that runs")
     provider: Callable[[Controller], Provider] = EmulatedProvider
     if kubernetes:
-        from lanternfall.providers.kubernetes import KubernetesProvider, read_places
+        from lanternfall.providers.kubernetes import KubernetesProvider, price_feeds, read_places
 
-        provider = partial(KubernetesProvider, read_places(kubernetes))
+        places = read_places(kubernetes)
+        feeds = price_feeds(places, kubernetes.absolute().parent)
+        provider = partial(PricedProvider, partial(KubernetesProvider, places), feeds)
     elif commands:
         env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
         folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
-        provider = partial(
-            CommandProvider, read_commands(commands), folder, env, certificates, published_regions
-        )
+        settings = read_commands(commands)
+        provider = partial(CommandProvider, settings, folder, env, certificates, published_regions)
+        provider = partial(PricedProvider, provider, settings.price_feeds(folder))
 
     def announce(url: str) -> None:
         if not log_to_stdout:

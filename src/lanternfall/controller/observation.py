@@ -16,7 +16,7 @@ from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import Listing, Quote
 
 _HEARD_FRACTION = 0.75
-_PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
+PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
 _SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
 _MIN_STEP_PODS = 2
 
@@ -129,8 +129,8 @@ class Observer:
         usual = Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)
         if (
             quote is not None
-            and _is_near(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
-            and _is_near(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
+            and is_believable(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
+            and is_believable(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
         ):
             return quote
         self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
@@ -138,5 +138,5 @@ class Observer:
         return Quote(last.spot_usd_per_hour, last.on_demand_usd_per_hour) if last else usual
 
 
-def _is_near(quoted_usd: float, usual_usd: float) -> bool:
-    return 1 / _PRICE_RANGE <= quoted_usd / usual_usd <= _PRICE_RANGE
+def is_believable(quoted_usd: float, usual_usd: float) -> bool:
+    return 1 / PRICE_RANGE <= quoted_usd / usual_usd <= PRICE_RANGE

@@ -195,7 +195,7 @@ def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: boo
             _or_dash(totals.busy_fraction, "{:.0%}"),
             *([_or_dash(totals.host_fraction, "{:.0%}")] if is_tiered else []),
             _or_dash(region.figures.offered_per_s, "{:,.1f}"),
-            _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
+            _or_dash(region.spot_usd_per_hour, "{:,.2f}"),
         )
     console.print(pools)
     decoding = [[pod.name for pod in region.pods if pod.streams] for region in regions]

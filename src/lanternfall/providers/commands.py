@@ -9,19 +9,16 @@ import logging
 import math
 import os
 import re
-import signal
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import Enum
 from pathlib import Path
-from tempfile import TemporaryFile
-from typing import Annotated
 
 import aiohttp
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 from msgspec import field as struct_field
 
 from lanternfall.config.cost_model import Positive
@@ -32,6 +29,8 @@ from lanternfall.controller.provider import list_prices
 from lanternfall.controller.telemetry import Silence
 from lanternfall.protocol.node import POD_ROLES, Member, Store, StoreEntry
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing, PodRole
+from lanternfall.providers.prices import PriceFeed
+from lanternfall.providers.shell import Command, run_command
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -41,7 +40,6 @@ DESIRED_KEY = "controller.engines"
 SOLD_OUT_STATUS = os.EX_TEMPFAIL
 RETRY_STOP_S = 10.0
 _PROBE = aiohttp.ClientTimeout(total=1.0)
-_LOGGED_OUTPUT_BYTES = 2000
 
 _KEPT_ENDINGS = 200
 # How long a pod may be both out of the membership, and gone as far as all its schedulers can tell.
@@ -236,15 +234,18 @@ def is_rented_name(name: str, region: str) -> bool:
     return bool(re.fullmatch(rf"{region}-pod-\d+", name))
 
 
-Command = Annotated[str, Meta(min_length=1)]
-
-
 class Commands(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     start: Command
     stop: Command
     timeout_s: Positive = 300.0  # For either command to exit.
     boot_timeout_s: Positive = 900.0  # From the exit of `start`, for the pod to be healthy.
     env: dict[str, str] = {}
+    price_command: Command | None = None
+    price_every_s: Positive = 60.0
+
+    def price_feeds(self, directory: Path) -> dict[str, PriceFeed]:
+        command = self.price_command
+        return {"": PriceFeed(command, self.price_every_s, directory, self.env)} if command else {}
 
 
 def read_commands(path: Path) -> Commands:
@@ -416,32 +417,10 @@ class CommandProvider:
             "LANTERNFALL_MARKET": "spot" if order.spot else "on-demand",
         }
         log.info("running the %s command", what, extra={"pod": order.name})
-        status, printed = None, b""
-        try:
-            # Not a pipe, which anything that the command leaves running would hold open.
-            with TemporaryFile() as output:
-                process = await asyncio.create_subprocess_shell(
-                    command,
-                    stdin=asyncio.subprocess.DEVNULL,
-                    stdout=output,
-                    stderr=output,
-                    cwd=self._directory,
-                    env=env,
-                    start_new_session=True,  # Stopping a controller must not stop its engines.
-                )
-                try:
-                    status = await asyncio.wait_for(process.wait(), self._timeouts.command_s)
-                except TimeoutError:
-                    os.killpg(process.pid, signal.SIGKILL)
-                    await process.wait()
-                output.seek(max(output.seek(0, os.SEEK_END) - _LOGGED_OUTPUT_BYTES, 0))
-                printed = output.read()
-        except OSError as error:
-            printed = str(error).encode()
+        result = await run_command(command, self._directory, env, self._timeouts.command_s)
         self._troubles.pop((what, order.region), None)
-        if status != 0:
-            how = "did not finish" if status is None else f"exited with {status}"
-            self._troubles[what, order.region] = f"The {what} command for {order.name} {how}"
-            facts = {"pod": order.name, "status": status, "output": printed.decode(errors="replace")}
+        if result.status != 0:
+            self._troubles[what, order.region] = f"The {what} command for {order.name} {result.failure}"
+            facts = {"pod": order.name, "status": result.status, "output": result.output + result.errors}
             log.error("the %s command failed", what, extra=facts)
-        return status
+        return result.status

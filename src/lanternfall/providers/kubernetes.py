@@ -24,6 +24,7 @@ from lightkube.operators import exists
 from lightkube.types import PatchType
 from msgspec import Struct, field
 
+from lanternfall.config.cost_model import Positive
 from lanternfall.config.errors import InputError
 from lanternfall.config.fields import Size
 from lanternfall.config.files import read_settings_file
@@ -31,6 +32,8 @@ from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.provider import list_prices
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing
+from lanternfall.providers.prices import PriceFeed
+from lanternfall.providers.shell import Command
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +79,8 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
     # budget. Turn on: wherever the Role allows it, as the chart's does. See journal/a-helm-chart.md.
     max_unavailable: Size | None = None
     notice_taints: tuple[str, ...] = _NOTICE_TAINTS  # Of a Node that is going. With none, Nodes are not read.
+    price_command: Command | None = None
+    price_every_s: Positive = 60.0
 
     def template_of(self, model: str) -> str:
         return self.templates.get(model, "pod")
@@ -83,6 +88,14 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_places(path: Path) -> dict[str, Place]:
     return read_settings_file(path, dict[str, Place], f"--kubernetes {path}")
+
+
+def price_feeds(places: dict[str, Place], directory: Path) -> dict[str, PriceFeed]:
+    return {
+        region: PriceFeed(place.price_command, place.price_every_s, directory, {})
+        for region, place in places.items()
+        if place.price_command
+    }
 
 
 def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
 from email.utils import parsedate_to_datetime
-from typing import Annotated, Protocol
+from typing import Annotated
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -45,11 +45,6 @@ class _Metadata:
     def seconds_until(self, moment: datetime) -> float:
         """By the clock of the service's last answer, since this machine's may be wrong."""
         return moment.timestamp() - self._unix_time
-
-
-class _Reader(Protocol):
-    async def seconds_left(self, metadata: _Metadata) -> float:
-        """Infinite if there is no notice."""
 
 
 class _InstanceAction(Struct):
@@ -111,7 +106,8 @@ class _AzureReader:
         return min(times_s, default=math.inf)
 
 
-_CLOUDS: dict[str, tuple[Callable[[], _Reader], str]] = {
+# Each cloud's reader, whose `seconds_left` is infinite while there is no notice, and its usual address.
+_CLOUDS: dict[str, tuple[type[_AwsReader | _GcpReader | _AzureReader], str]] = {
     "aws": (_AwsReader, "http://169.254.169.254"),
     "gcp": (_GcpReader, "http://metadata.google.internal"),
     "azure": (_AzureReader, "http://169.254.169.254"),
