@@ -92,6 +92,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [keeping-the-whole-reserve](keeping-the-whole-reserve.md): what it costs to hold every surge that a threshold holds.
 - [dealing-in-a-large-region](dealing-in-a-large-region.md): work that was counted twice, who bears an overload, and noticing a surge sooner.
 - [dealing-servers-to-models](dealing-servers-to-models.md): twelve models on one fleet, what small pools waste, and a pool for each model as the baseline.
+- [more-from-small-pools](more-from-small-pools.md): why small pools missed requests before they were full, and rare models that take turns.
 - [a-controller-that-hears-no-pod](a-controller-that-hears-no-pod.md): digests, rosters and a paged listing, up to 34,560 servers.
 - [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.

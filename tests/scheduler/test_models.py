@@ -210,3 +210,17 @@ def test_or_while_a_new_scheduler_has_yet_to_see_some_of_the_larger_pods():
     stage.cluster.kill("r0-pod-0")
     stage.run_for(60)
     assert outcome_of_a_long_prompt(stage, "r1", models["r0-pod-0"]) == "busy"
+
+
+def test_one_ping_does_for_all_the_models_that_are_waiting_for_a_pod():
+    def pings(waiting):
+        rig = Rig(models=tuple(Model(name=name) for name in "abcdefgh"), schedulers=2)
+        for scheduler in rig.schedulers():
+            for pool in scheduler.pools.values():
+                pool.unserved.promised_until_s = float("inf")
+        for name in waiting:
+            ask(rig, name, scheduler="r0-scheduler-0")
+        rig.run_for(5)
+        return rig.sent["Ping"]
+
+    assert 0 < pings("cdefgh") == pings("c")

@@ -351,7 +351,8 @@ class Admission:
         max_queue_s = prefills.objectives.max_queue_s(task.due_s - now_s - alone_s, task.work_s)
         if prefills.profile.lanes > 1 and queue_s > max_queue_s:
             return False
-        return others_on_time and finish_s <= task.due_s
+        kept_s = prefills.kept_slack_s(task) if job.offer.urgency >= Urgency.NEW else 0.0
+        return others_on_time and finish_s + kept_s <= task.due_s
 
 
 def _leaves_room(offer: Offer) -> bool:

@@ -53,6 +53,8 @@ _MAX_STARVED_S = 1.0  # Long enough for another stream to end, or for this one t
 # A stream stalls while its KV cache waits for the fabric, so migrations are asked for no faster than the fabric
 # can carry them.
 _MIGRATION_FABRIC_SHARE, _MIGRATION_BACKLOG_S = 0.8, 0.15
+_MIGRATION_PAUSE_S = 0.4
+_LAST_OF_A_DRAIN_S = 15.0
 _EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
 # A shorter context is so cheap to transfer that schedulers are not told that it is still here.
 _WORTH_RETURNING_TOKENS = 6000
@@ -184,7 +186,9 @@ class DecodeStreams:
             self._send_tokens(progress)
             self._end_a_deadlock(progress.starved, self._io.now_s())
             self._prefills.on_decode_changed()
-            self._ask_to_migrate(self.by_attempt.values(), self._surplus())
+            self._ask_to_migrate(
+                self.by_attempt.values(), self._surplus(), can_wait=self._has_time_to_drain()
+            )
             ask_for_moves(self._pod, self.by_attempt.values())
             if self.replicas:
                 self.replicas.on_polled()
@@ -291,10 +295,24 @@ class DecodeStreams:
             return min(int(streams * (1 - 1 / fill) / 4) + 1, _MIGRATIONS_PER_TICK)
         return 0
 
-    def on_drain_streams(self, scheduler: str, _: DrainStreams) -> None:
-        self._ask_to_migrate(
-            (s for s in self.by_attempt.values() if s.scheduler == scheduler), _MIGRATIONS_PER_TICK
-        )
+    def _has_time_to_drain(self) -> bool:
+        """Whether only the controller awaits it. Most streams that no neighbour can take then end by themselves."""
+        pod = self._pod
+        is_early = pod.migrations_from_s <= self._io.now_s() < pod.empty_by_s - _LAST_OF_A_DRAIN_S
+        return is_early and pod.gone_s == inf and not self._prefills.too_slow
+
+    def on_drain_streams(self, scheduler: str, drain: DrainStreams) -> None:
+        def should_leave(stream: DecodeStream) -> bool:
+            is_own = stream.scheduler == scheduler
+            if not drain.vacates:
+                return is_own
+            is_remote = self._pod.region_of(stream.scheduler) != self._io.me.region
+            return (is_own or is_remote) and self.early_frames.can_pause(stream, _MIGRATION_PAUSE_S)
+
+        if drain.vacates and self._prefills.quickest_promise_s < inf:  # A full pod could not keep it.
+            return
+        leaving = filter(should_leave, self.by_attempt.values())
+        self._ask_to_migrate(leaving, _MIGRATIONS_PER_TICK, can_wait=drain.vacates)
 
     def _transfer_s(self, stream: DecodeStream) -> float:
         """What migrating it costs: time on the fabric, or if that is less, a stock engine's time to export it."""
@@ -306,7 +324,7 @@ class DecodeStreams:
         )
         return max(stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s, export_s)
 
-    def _ask_to_migrate(self, streams: Iterable[DecodeStream], count: int) -> None:
+    def _ask_to_migrate(self, streams: Iterable[DecodeStream], count: int, *, can_wait: bool = False) -> None:
         """Asking again abandons the last attempt, so each is left time to cross a link and come back."""
         if not count:
             return
@@ -321,7 +339,7 @@ class DecodeStreams:
             stream.asked_to_migrate_s = now_s
             attempts[stream.scheduler].append(stream.attempt)
         for scheduler, own_attempts in attempts.items():
-            self._io.send(scheduler, Migrate(own_attempts))
+            self._io.send(scheduler, Migrate(own_attempts, can_wait=can_wait))
 
     def _stop(self, stream: DecodeStream, end: int) -> None:
         sequence, kv_owner = stream.sequence, stream.reply.kv_owner

@@ -148,6 +148,10 @@ class EarlyFrames:
             (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
         )
 
+    def can_pause(self, stream: DecodeStream, for_s: float) -> bool:
+        """Whether that would leave it on time, or it is late already."""
+        return not 0 <= self._send_by_s(stream) - self._pod.io.now_s() < for_s
+
     def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
         now_s = self._pod.io.now_s()
         found: dict[DecodeStream, float] = {}

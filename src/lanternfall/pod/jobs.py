@@ -118,6 +118,7 @@ class Jobs:
             return
         if offer.reply and offer.reply.restore_seed is not None:
             offer = self._engine.restored(offer)
+        self._prefills.note_offer(downstream, prefills=hop.computes, decodes=offer.reply is not None)
         job = self._open(downstream, offer)
         if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
             self._close(job)

@@ -4,7 +4,7 @@ A lane that decodes pays a fixed cost at every step too. So prefill takes every 
 and runs there alone at full speed. Only when the streams need every lane, as any stream does on a server, are small
 chunks mixed into decode steps, at a rate that keeps the streams within their TPOT.
 
-Where a region has too few servers to disaggregate, all prefill is mixed, and that rate would miss the TTFT SLO
+Where a pool has too few servers to disaggregate, all prefill is mixed, and that rate would miss the TTFT SLO
 while the streams were seconds ahead of theirs. There the streams lend their slack to prefill, so chunks are longer
 and follow each other at once. So do streams that are bound by memory, since their steps run ahead of the SLO.
 
@@ -17,6 +17,7 @@ promise takes at most half of the pod from them, and holds in full only against 
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -36,6 +37,8 @@ _SLOWED_STEP_S = 0.1  # Recoveries may slow streams for as long as those could e
 # The streams' slack is lent to prefill over about this long, except for a margin that they keep.
 _LEND_OVER_S, KEPT_SLACK_S = 0.5, 0.1
 _MAX_LENT_SHARE = 0.6  # Of a server's time. Each chunk also waits for one step, and shares the next.
+_ALONE_AFTER_OFFERS, _REMEMBERED_OFFERS, _SERVERS_PER_DECODE_POD = 8, 32, 5
+_LONG_TASK_S, _KEPT_SLACK_SHARE = 0.4, 0.5  # The share is of its work.
 # Where they take turns: a chunk's work, in requests' fixed costs and at most; and prefill's share of the time.
 _TURN_REQUESTS, _MAX_TURN_S, _TURN_SHARE = 15, 0.35, 0.8
 _MAX_FILL_FOR_TURNS = 0.5  # Streams that need more of each step regain their slack too slowly.
@@ -88,6 +91,9 @@ class LaneBudget:
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals since the pod started.
         self.batches_alone = 0
         self.servers_in_region = self.planned_servers = 1
+        self._unsplit_offers = 0  # How many in a row have asked it both to prefill and to decode.
+        self._decode_pods: deque[str] = deque(maxlen=_REMEMBERED_OFFERS)  # Those that it last prefilled for.
+        self._servers_of_model = MANY_SERVERS  # In its region, as far as those show.
         self.streams_slack_s: Callable[[], float] = lambda: 0.0
         # Whether one of them would miss its deadline, if it had to go on with steps that long.
         self.streams_would_miss: Callable[[float], bool] = lambda step_s: False
@@ -131,7 +137,23 @@ class LaneBudget:
         return self.profile.lanes == 1 and not (
             self.engine.capabilities.transfers
             and pays_to_split(self.profile, self.objectives, self.planned_servers)
+            and self._unsplit_offers < _ALONE_AFTER_OFFERS
         )
+
+    def note_offer(self, sender: str, *, prefills: bool, decodes: bool) -> None:
+        """Its model may have few of the region's servers, or only this one. Nothing but its offers tells it so."""
+        self._unsplit_offers = self._unsplit_offers + 1 if prefills and decodes else 0
+        if prefills and not decodes:
+            self._decode_pods.append(sender)
+            if 2 * len(self._decode_pods) >= _REMEMBERED_OFFERS:
+                self._servers_of_model = _SERVERS_PER_DECODE_POD * len(set(self._decode_pods))
+
+    def kept_slack_s(self, task: Prefill) -> float:
+        """The slack that a long prompt may not spend in a server's queue, so that short ones can overtake it."""
+        is_split_server = self.profile.lanes == 1 and not self._mixes_every_prefill()
+        is_long = task.work_s > _LONG_TASK_S and not task.early_s
+        is_busy = self.queue.tasks or self._streams
+        return _KEPT_SLACK_SHARE * task.work_s if is_split_server and is_long and is_busy else 0.0
 
     def _turn_s(self) -> float:
         """The work in a chunk, if prefill and decode take turns. Otherwise 0."""
@@ -400,7 +422,8 @@ class LaneBudget:
         if turn_s := self._turn_s():
             return turn_s
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the chunk too.
-            shared_s = min(_CHUNK_S_PER_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
+            servers = min(self.servers_in_region, self._servers_of_model)
+            shared_s = min(_CHUNK_S_PER_SERVER * servers, _ONE_LANE_BATCH_S)
             return SMALL_BATCH_S if self.promised_s else max(shared_s, SMALL_BATCH_S)
         return min(
             max(0.1 * lanes, 0.2), _MAX_REPLICATING_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S

@@ -337,12 +337,16 @@ class Claimed(Message, tag="Claimed"):
 class DrainStreams(Message, tag="DrainStreams"):
     """The sender has ejected this pod, and wants its own streams migrated as fast as they can go."""
 
+    # The pod is healthy, but has left its region's decode pool. Other regions' streams go too, and none in a hurry.
+    vacates: bool = False
+
 
 class Migrate(Message, tag="Migrate"):
     """These streams would be better off elsewhere. They keep running until they are taken over."""
 
     attempts: list[Id]
     is_last_chance: bool = False  # Their pod is about to go, so any pause is better than staying.
+    can_wait: bool = False  # They had better stay than have their contexts computed again.
 
 
 # With one more delta, a message is still within the smallest burst that a pod may have on a link.

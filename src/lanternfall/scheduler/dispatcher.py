@@ -205,7 +205,9 @@ class Dispatcher:
                 stream.avoid = {sender}
                 plans = None
                 if leaving := stream.pool.cluster_state.pods.get(stream.pods[0]):
-                    plans = partial(stream.pool.planner.plan_migration, leaving=leaving, attempt=attempt)
+                    planner = stream.pool.planner
+                    plan = planner.plan_handover if migrate.can_wait else planner.plan_migration
+                    plans = partial(plan, leaving=leaving, attempt=attempt)
                 self._offers.make(stream, Urgency.MIGRATE, stream.request.deadline_s, now_s, plans)
 
     def on_granted(self, sender: str, granted: Granted) -> None:

@@ -138,5 +138,5 @@ class Pool:
         self.fairness.review()
         self.shedder.review()
         if server := self.planner.server_to_vacate():
-            self._io.send(server.name, DrainStreams())
+            self._io.send(server.name, DrainStreams(vacates=True))
         self.flex.review()

@@ -1,4 +1,4 @@
-"""Ours with one of its ideas for servers left out, to measure what each is worth, and three that lost."""
+"""Ours with one of its ideas for servers left out, to measure what each is worth, and some that lost."""
 
 from functools import partial
 from math import inf
@@ -38,6 +38,7 @@ _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
 _RESERVED_TOKENS = 80_000
 _LONG_AGO_S = 1e6
 _MAX_IN_PLACE_S = 0.1
+_ROOMY_FILL, _NEARLY_FULL, _SMALL_POOL = 0.75, 0.9, 4
 
 
 class _AllDoBoth(Split):
@@ -94,6 +95,38 @@ class _ReservingSearch(PlanSearch):
         tokens = routing.context_tokens + _RESERVED_TOKENS
         roomy = [pod for pod in self.draw_from_pool(region) if pod.has_room(tokens)]
         return min(roomy, key=lambda pod: pod.decode_usd_per_s, default=None)
+
+
+class _SpareStepsSearch(PlanSearch):
+    """Every plan also weighs a prefill in the spare time of the emptiest decode server's steps."""
+
+    def _options(
+        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
+    ) -> list[Option]:
+        pools = [region.decode_pool for region in dict.fromkeys([pod.region for pod in pods])]
+        emptiest = [min(pool, key=lambda pod: pod.decode_fill) for pool in pools if pool]
+        roomy = [pod for pod in emptiest if pod.decode_fill < _ROOMY_FILL]
+        return super()._options(routing, overlap, pods + roomy, across=across)
+
+
+class _FullestFirstSearch(PlanSearch):
+    """In a small decode pool, a stream goes to the fullest server with room, so that the last is nearly empty."""
+
+    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        for pod in region.decode_pool if len(region.decode_pool) <= _SMALL_POOL else ():
+            has_room = pod.decode_fill < _NEARLY_FULL and pod.has_room(2 * routing.context_tokens)
+            if has_room and self._decodes(routing, pod):
+                return pod
+        return super()._decoder(routing, region)
+
+
+class _AlwaysLends(PrefillScheduler):
+    def _may_lend(self) -> bool:
+        return not self._promised_steps_s
+
+
+class _AlwaysLendsPod(Pod):
+    prefill_scheduler_kind = _AlwaysLends
 
 
 class _ByDueTimes(PrefillScheduler):
@@ -256,6 +289,9 @@ SERVER_ABLATIONS = {
     "no-lending": Cores(pod=_KeepsItsSlackPod),
     "few-tries": Cores(scheduler=_FewTriesScheduler),
     "reserved-homes": Cores(scheduler=partial(Scheduler, planner=planner_with(_ReservingSearch))),
+    "spare-steps": Cores(scheduler=partial(Scheduler, planner=planner_with(_SpareStepsSearch))),
+    "fullest-first": Cores(scheduler=partial(Scheduler, planner=planner_with(_FullestFirstSearch))),
+    "always-lends": Cores(pod=_AlwaysLendsPod),
     "no-fetch": Cores(scheduler=partial(Scheduler, planner=planner_with(_NoFetchSearch))),
     "whole-prompts": Cores(pod=_WholePromptsPod),
     "first-come": Cores(pod=_FirstComePod),

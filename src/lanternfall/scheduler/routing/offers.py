@@ -98,7 +98,12 @@ class Offers:
     def _plan(self, stream: Stream, routing: RoutingRequest, plans: Plans) -> Plan | None:
         plan = plans(routing)
         is_short = routing.urgency is Urgency.NEW and routing.context_tokens <= SHORT_PROMPT_TOKENS
-        if plan is None and is_short and stream.pool.fairness.is_outweighed(routing.request.tenant):
+        fairness, tenant = stream.pool.fairness, routing.request.tenant
+        if (
+            plan is None
+            and is_short
+            and (fairness.is_outweighed(tenant) or fairness.is_beside_a_flood(tenant))
+        ):
             routing.is_hopeful = True  # It can overtake nearly all of a flood's long prefills.
             plan = plans(routing)
         return plan

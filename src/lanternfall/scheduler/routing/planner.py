@@ -19,7 +19,16 @@ from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _ALTERNATE_CACHED_SHARE = 0.2
+_SHORT_PROMPT_TOKENS = (
+    4000  # All of one is cheap to send and to compute, and it has time for only one journey.
+)
+_ALTERNATES, _LAST_RESORTS = 3, 12  # In each region.
 _ROOMY_FILL = 0.8  # A server with less of its memory held has room for any stream.
+_PACKED_FILL = 0.95
+
+
+def _fill_of(pod: PodState) -> float:
+    return max(pod.decode_fill, pod.load.memory_fill)
 
 
 class JointPlanner(PlanSearch):
@@ -42,15 +51,36 @@ class JointPlanner(PlanSearch):
         elsewhere = next((blocks for pod, blocks in overlap.blocks.items() if pod not in hurried), 0)
         return {pod.name for pod in hurried if overlap.blocks.get(pod, 0) <= elsewhere}
 
+    def _last_resorts(self, routing: RoutingRequest, tried: list[PodState]) -> list[PodState]:
+        """A short queue is not all that counts on a server.
+
+        One with a long queue may have the slack to let this request go first, and one that decodes may have time
+        to spare in each step.
+        """
+        pods: list[PodState] = []
+        for region in self.cluster_state.regions.values() if routing.urgency is Urgency.NEW else ():
+            if region.decode_pool and region.rtt_s < routing.budget_s:
+                pods += self._up_to(_LAST_RESORTS, region.pods)
+        is_short = routing.context_tokens <= 2 * _SHORT_PROMPT_TOKENS  # Or it would shut out those that are.
+        return [pod for pod in pods if pod not in tried and (is_short or not pod.current_role.decodes)]
+
+    def _up_to(self, count: int, pods: list[PodState]) -> list[PodState]:
+        return pods if len(pods) <= count else self.rng.sample(pods, count)
+
     def server_to_vacate(self) -> PodState | None:
-        """A stream halves a prefill server's speed, and where memory binds it may stay there for many minutes."""
+        """A stream halves a prefill server's speed, and a long reply would stay there for minutes."""
         local = self.cluster_state.local
-        if not local.split.is_bound_by_memory:
-            return None
-        if all(pod.load.memory_fill > _ROOMY_FILL for pod in local.decode_pool):
-            return None
         others = (pod for pod in reversed(local.decoders) if not (pod.current_role.decodes or pod.is_far))
-        return next((pod for pod in others if pod.load.streams), None)
+        if (stray := next((pod for pod in others if pod.load.streams), None)) is None:
+            return None
+        if any(pod.load.is_hurried for pod in local.decode_pool):  # More streams could break its promise.
+            return None
+        if local.split.is_bound_by_memory:
+            has_room = any(pod.load.memory_fill <= _ROOMY_FILL for pod in local.decode_pool)
+        else:
+            room = sum([max(_PACKED_FILL - _fill_of(pod), 0.0) for pod in local.decode_pool])
+            has_room = _fill_of(stray) < room
+        return stray if has_room else None
 
     def _rank(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> str:
         options.sort(key=attrgetter("cost_usd"))
@@ -61,7 +91,9 @@ class JointPlanner(PlanSearch):
             return False
         if routing.urgency is Urgency.BEST_EFFORT:  # It is left to the pod's own, lower limits.
             return pod.current_role.decodes
-        return pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
+        # A flood's offers, declined or not, make every pod look full until its next report.
+        has_room = routing.is_hopeful or pod.has_room(routing.context_tokens)
+        return pod.current_role is not CurrentRole.PREFILL and has_room
 
     def _decoders_for(
         self, routing: RoutingRequest, prefill: PrefillOption, others: list[PodState | None]
@@ -96,14 +128,20 @@ class JointPlanner(PlanSearch):
         return holder or self.rng.choice(decode.region.light_pods or [decode])
 
     def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
-        """Other servers of a remote region that would do nearly as well, if little of the prompt is cached."""
+        """Other servers of a remote region that would do nearly as well, if the prompt is short or cold."""
         pod, region = option.prefill.pod, option.decode.region
         is_handed_on = pod is not option.decode and pod.region is region
         if not is_handed_on or region is self.cluster_state.local or routing.urgency is not Urgency.NEW:
             return ()
         cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / routing.context_tokens
-        if cached_share > _ALTERNATE_CACHED_SHARE or not routing.can_reach(region, 0):
+        is_short = routing.context_tokens <= _SHORT_PROMPT_TOKENS
+        if not ((is_short or cached_share <= _ALTERNATE_CACHED_SHARE) and routing.can_reach(region, 0)):
             return ()
-        others = dict.fromkeys([*self._some(region.light_pods), *self._some(region.light_pods)])
-        able = [other.name for other in others if other.current_role is CurrentRole.PREFILL and other.usable]
-        return tuple([name for name in able if name != pod.name and name not in routing.avoid])
+        others = region.light_pods if len(region.light_pods) > _ALTERNATES else region.pods
+        able = [
+            other
+            for other in self._up_to(_LAST_RESORTS, others)
+            if other.usable and other not in (pod, option.decode) and other.name not in routing.avoid
+            if other.current_role is CurrentRole.PREFILL or (is_short and not other.load.streams)
+        ]
+        return tuple([other.name for other in sorted(able, key=attrgetter("occupancy"))[:_ALTERNATES]])

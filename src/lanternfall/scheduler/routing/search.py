@@ -92,7 +92,13 @@ class PlanSearch(Planner):
             pods += self._pods_everywhere(routing)
             across = routing.may_pay_egress or self.pricing.links_are_cheap
             options = self._options(routing, overlap, pods, across=across)
+        if not options and (rest := self._last_resorts(routing, pods)):
+            options = self._options(routing, overlap, rest, across=False)
         return self._choose(routing, overlap, options)
+
+    def _last_resorts(self, routing: RoutingRequest, tried: list[PodState]) -> list[PodState]:
+        """The pods to look at when even the lightest of every region will not do."""
+        return []
 
     def _pods_everywhere(self, routing: RoutingRequest) -> list[PodState]:
         """Two from every region, for when none of the likely pods will do."""

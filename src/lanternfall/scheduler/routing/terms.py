@@ -17,6 +17,9 @@ _MAX_QUEUED_SHARE = 0.04
 # The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
 # It is small because the margins for that wait and for the first step each assume the worst already.
 _DELIVERY_MARGIN_S = 0.005
+# A server has one lane, so a short prompt needs all the time that it can get. Early frames then keep its later
+# tokens on time. A rack has lanes to spare, and too many streams for that to be cheap.
+_SERVER_DELIVERY_SHARE = 0.1  # Of the TTFT SLO.
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MAX_LAG_MARGIN_S = 0.12
@@ -62,7 +65,10 @@ class Terms:
                 due_s = max(due_s, stream.limit_s)
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self._lag.seconds, _MAX_LAG_MARGIN_S)
-            margin_s = objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
+            delivery_s = objectives.delivery_interval_s
+            if stream.pool.profile.lanes == 1:
+                delivery_s = min(delivery_s, _SERVER_DELIVERY_SHARE * (stream.limit_s - request.arrived_s))
+            margin_s = delivery_s + _DELIVERY_MARGIN_S + lag_margin_s
             due_s = stream.limit_s + stream.waiting.excused_s - margin_s
         due_s = min(due_s, request.give_up_s)
         if (queued_s := max(left_s - NEAR_DEADLINE_S, _MAX_QUEUED_SHARE * left_s)) < due_s - now_s:

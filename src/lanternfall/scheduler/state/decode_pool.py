@@ -13,9 +13,13 @@ _BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make firs
 # share of those is idle than this, the pool is left looser, which also makes tokens come sooner.
 _BUSY_IDLE = 0.12
 _MIN_TARGET_FILL = 0.8
+_LOOSENING = (
+    0.25  # Slight, since a few prefill servers are often all idle a moment before they are all needed.
+)
 _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
 
 _STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
+_NEARLY_FULL = 0.85
 _SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
 
 # The rest are for a pool that is bound by memory.
@@ -40,11 +44,11 @@ class CurrentRole(Enum):
     no stream, and prefill at full speed. A server can do either job, so nothing is reconfigured and nobody is
     told. The pool is simply the fullest servers, as many as the region's streams need now, and every scheduler
     works out much the same one from the same reports. A server that has dropped out of it gets no new streams,
-    and so soon has none.
+    and its others migrate once the pool has room for them.
 
-    The next servers in line are on *standby*. They are given only short prefills, so that they can take the streams
-    that the pool has no room for, and so join it. No other server may take a new stream, since one stray stream
-    would halve its prefill speed for as long as it ran.
+    The next servers in line are on *standby*. While the pool is nearly full they are given only short prefills,
+    so that they can take the streams that it has no room for, and so join it. No other server may take a new
+    stream, since one stray stream would halve its prefill speed for as long as it ran.
     """
 
     BOTH = auto()  # A rack divides its own lanes, and a pod that cannot transfer KV cache has no choice.
@@ -70,6 +74,7 @@ class Split:
     def __init__(self) -> None:
         self.is_bound_by_memory = False
         self.memory_fill = 0.0  # It is 0 unless memory binds, and prefill has no server to spare.
+        self.is_nearly_full = True  # Whether the decode pool may soon need the servers on standby.
         self._size = 0
         self._reviewed_s = -inf
         # These are averages, in servers.
@@ -86,7 +91,7 @@ class Split:
         decoding = [load for load in loads if load.decode_fill]
         least = max(round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
         self._review(decoding, servers, idle, now_s)
-        self.memory_fill = 0.0
+        self.memory_fill, self.is_nearly_full = 0.0, True
         if self.is_bound_by_memory:
             standby = self._follow_slowly(decoding, servers, least)
         else:
@@ -117,8 +122,10 @@ class Split:
 
     def _follow_at_once(self, decoding: list[Load], idle: float, least: int) -> int:
         """Sets the pool's size, and returns how many servers are to be on standby."""
-        target_fill = max(_TARGET_FILL - max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
-        self._size = max(ceil(_servers_needed(decoding) / target_fill), least)
+        target_fill = max(_TARGET_FILL - _LOOSENING * max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+        needed = _servers_needed(decoding)
+        self._size = max(ceil(needed / target_fill), least)
+        self.is_nearly_full = needed > _NEARLY_FULL * self._size
         return ceil(self._size * _STANDBY_SHARE)
 
     def _follow_slowly(self, decoding: list[Load], servers: int, least: int) -> int:

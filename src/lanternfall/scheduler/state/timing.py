@@ -99,7 +99,9 @@ class ServerTiming(RackTiming):
         """A prefill can go first only if it is a recovery, or if all that waits has the slack for it."""
         is_recovery = routing.urgency is Urgency.RECOVERY
         is_long = work_s > (_MAX_IN_PLACE_S if is_in_place else _SHORT_PREFILL_S)
-        decodes_soon = pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)
+        decodes_soon = pod.current_role is CurrentRole.DECODE or (
+            pod.current_role is CurrentRole.STANDBY and pod.region.split.is_nearly_full
+        )
         if is_long and decodes_soon and pod.region.has_prefill_pool and not is_recovery:
             return None
         stretch = pod.prefill_stretch

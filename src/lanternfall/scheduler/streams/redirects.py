@@ -235,18 +235,18 @@ class Isolation:
         else:
             self._no_better_s[sender] = self._node.io.now_s()
 
-    def tick(self) -> None:
+    def tick(self, unserved: list[Stream]) -> None:
+        """`unserved` are its model's streams if no pod can serve them. The other schedulers have been pinged."""
         io = self._node.io
         if self._pool.availability.can_serve() and (pods := self._slow_pods_if_cut_off()):
             self._let_go_of_the_stranded(pods)
             return
         self._avoided_until_s, self._looks_until_s = -inf, {}
-        if self._pool.availability.can_serve() or not self._streams():
+        if not unserved:
             self._holds, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), self._witnesses.names()
-        io.broadcast(others, Ping())
-        streams = [stream for stream in self._streams() if stream.accepted]
+        streams = [stream for stream in unserved if stream.accepted]
         self._hold(streams, self._pool.availability.had_pods_s)
         # A scheduler that is cut off may not even know the others by name.
         expected = max(len(others), self._witnesses.planned)
@@ -428,6 +428,7 @@ class PartitionDetector:
         self._unreachable: list[RegionOverview] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
+        self._witnesses = Witnesses(shared.node)
         self.isolations: dict[str, Isolation] = {}  # By model. The scheduler keeps one for each pool.
 
     def start(self) -> None:
@@ -436,8 +437,17 @@ class PartitionDetector:
             self._io.call_at(self._io.now_s() + _PARTITION_TICK_S, self._tick)
 
     def _tick_isolations(self) -> None:
-        for isolation in self.isolations.values():
-            isolation.tick()
+        """Hundreds of models may be waiting for their turns, so one pass and one ping do for all."""
+        unserved: dict[Pool, list[Stream]] = {
+            pool: [] for pool in self._pools.values() if not pool.availability.can_serve()
+        }
+        for stream in self._sequencer.by_request.values() if unserved else ():
+            if stream.pool in unserved:
+                unserved[stream.pool].append(stream)
+        if any(unserved.values()):
+            self._io.broadcast(self._witnesses.names(), Ping())
+        for model, isolation in self.isolations.items():
+            isolation.tick(unserved.get(self._pools[model], []))
 
     def watch_admission(self, stream: Stream) -> None:
         """A cut-off scheduler does not keep a new request waiting for room, if its client can go elsewhere.
