@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.models import Model
+from lanternfall.controller.moves import share_out
 from lanternfall.controller.policy import Traffic
 from lanternfall.controller.popularity import Popularity
 from lanternfall.controller.provider import EmulatedProvider
-from lanternfall.controller.sharing import Objective, Table, Weights, share_out
+from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.protocol.sizing import ListingPage, ModelDemand
 from lanternfall.runtime.cores import controller_for
 from lanternfall_lab.emulation.cloud import SetPrice
@@ -399,3 +400,27 @@ def test_a_change_of_model_that_is_rolled_back_is_called_off(monkeypatch):
     publish(rig, Model(name="old"))
     rig.run(10)
     assert serving(rig) == {"old": 108}
+
+
+def long_tail(models, demand_pods, seconds):
+    """108 servers, and popularity that falls as a power of rank."""
+    weights = np.arange(1.0, models + 1) ** -1.5
+    shares = {f"model-{n}": share for n, share in enumerate((weights / weights.sum()).tolist())}
+    return dealt(shares, demand_pods=demand_pods, seconds=seconds)
+
+
+def test_rare_models_take_turns_and_leave_the_busy_ones_their_pods():
+    rig = long_tail(60, demand_pods=10, seconds=360)
+    had_pods = set()
+    while had_pods != rig.mix.keys() and len(rig.seconds) < 1800:
+        rig.run(15)
+        had_pods |= serving(rig).keys()
+    assert min(good_share(rig, f"model-{n}", len(rig.seconds) - 360) for n in range(14)) > 0.99  # 90% of all.
+    assert had_pods == rig.mix.keys()
+
+
+def test_no_model_takes_turns_while_the_fleet_has_a_pod_for_each():
+    rig = long_tail(40, demand_pods=5, seconds=240)
+    for _ in range(8):
+        rig.run(15)
+        assert serving(rig).keys() == rig.mix.keys()

@@ -8,10 +8,12 @@ import msgspec
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Model
 from lanternfall_lab.fuzz.fault_schedule import Fault, WideFaultSchedule
-from lanternfall_lab.fuzz.fleets import draw_fleet_of_cells, draw_wide_fleet
-from lanternfall_lab.fuzz.traffic import Ask, draw_wide_traffic
+from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
+from lanternfall_lab.fuzz.traffic import Ask, draw_traffic, draw_wide_traffic
 
 FIRST_MODELS_SEED = 100_000_000
+SEEDS_OF_RARE_MODELS = range(11_000_000, 12_000_000)
+_RARE_MODELS_REQUESTS = 300
 
 
 def has_several_models(seed: int) -> bool:
@@ -47,3 +49,34 @@ class ModelsFaultSchedule(WideFaultSchedule):
         stage.cluster.kill(name, silently=True)
         stage.world.boot(name, pod.role, host.me.region)
         return f"{name} comes back with {model}"
+
+
+def draw_rare_models_fleet(rng: Random) -> Fleet:
+    """More models than pods, and a controller to give them turns."""
+    fleet = draw_fleet(rng)
+    regions = [
+        msgspec.structs.replace(each, prefill_pods=0, decode_pods=rng.choice((3, 4)))
+        for each in fleet.regions[:2]
+    ]
+    names = {each.name for each in regions}
+    return msgspec.structs.replace(
+        fleet,
+        regions=tuple(regions),
+        links=tuple([each for each in fleet.links if {each.source, each.target} <= names]),
+        controllers=rng.choice((1, 2)),
+        models=tuple(Model(name=f"model-{number}") for number in range(12)),
+    )
+
+
+def draw_rare_models_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
+    """One request in twenty is for a rare model. Some can wait for its turn, and some cannot."""
+    usual, *rare = fleet.model_named.values()
+    asks: list[Ask] = []
+    while len(asks) < _RARE_MODELS_REQUESTS:
+        asks += draw_traffic(rng, fleet, seconds)
+    return [
+        replace(ask, model=rng.choice(rare), deadline_s=rng.choice((20, 200, 400)))
+        if rng.random() < 0.05
+        else replace(ask, model=usual)
+        for ask in asks
+    ]

@@ -26,9 +26,12 @@ from lanternfall_lab.fuzz.geos import draw_geos_fleet, draw_geos_traffic, has_ge
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.models import (
+    SEEDS_OF_RARE_MODELS,
     ModelsFaultSchedule,
     draw_models_fleet,
     draw_models_traffic,
+    draw_rare_models_fleet,
+    draw_rare_models_traffic,
     has_several_models,
 )
 from lanternfall_lab.fuzz.stage import Stage
@@ -67,6 +70,9 @@ _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHo
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
 _AGENTS = _Scope(draw_agents_fleet, draw_agents_traffic, WideFaultSchedule, DriftingHost, 40.0)
 _MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, DriftingHost, 20.0)
+_RARE_MODELS = _Scope(
+    draw_rare_models_fleet, draw_rare_models_traffic, WideFaultSchedule, DriftingHost, 240.0
+)
 
 
 @dataclass
@@ -80,6 +86,8 @@ class SeedReport:
 def _scope_of(seed: int) -> _Scope:
     if seed in SEEDS_OF_AGENTS:
         return _AGENTS
+    if seed in SEEDS_OF_RARE_MODELS:
+        return _RARE_MODELS
     if has_several_models(seed):
         return _MODELS
     return _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW

@@ -15,14 +15,17 @@ import numpy as np
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import Vector
 from lanternfall.controller.inventory import Group, Inventory, Rented
+from lanternfall.controller.moves import share_out
 from lanternfall.controller.policy import BoundWork
-from lanternfall.controller.sharing import Objective, Table, Weights, share_out
+from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.controller.telemetry import Telemetry
+from lanternfall.controller.turns import Candidates, left_out, pooled, unpooled
 from lanternfall.protocol.sizing import PodRole
 
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
 _OPENING_S = 220.0  # The same for choosing a model's regions, since a new pool serves only after 130 s.
-_WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
+_WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, unless it must take turns.
+_TURN_S = 40.0  # After its pod has loaded, so that the requests which waited for it can start.
 _RESUMED_S = 60.0  # A removed one keeps a pod open for this long, which is how long clients try to resume.
 _PERHAPS_WANTED = 0.5  # In pods. A model that must have this many yields its last only to one that has none.
 _BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
@@ -57,12 +60,12 @@ class Dealer:
         others = [pod for pod in inventory.unsettled.values() if pod.role == "decode"]
         leaving = self._count([pod for pod in others if pod.phase == "leaving" and pod.takes_work])
         self._is_warm = movable > 0
-        self._changing = self._count([pod for pod in others if pod.is_changing_model]) * self._is_warm
-        self._soon = self._changing + leaving
+        self._changing = [pod for pod in others if pod.is_changing_model]
+        self._soon = self._count(self._changing) * self._is_warm + leaving
         since_s = inventory.unsettled_since_s
         coming = self._count([pod for pod in others if _is_coming(pod, now_s - since_s[pod.order.name])])
         forecasts = [telemetry.popularity.of(model) for model in self._models]
-        self._may_be_resumed = [now_s - each.asked_s < _RESUMED_S for each in forecasts]
+        self._may_be_resumed = np.array([now_s - each.asked_s < _RESUMED_S for each in forecasts], float)
         fewest = np.full(len(self._models), -1.0)
         # A controller that has just started cannot know which models were asked for before that.
         is_unsure = (now_s - telemetry.listening_from_s < _WANTED_S) & ((movable + coming).sum(axis=1) > 0)
@@ -91,10 +94,48 @@ class Dealer:
             bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions),
             barred=barred if barred.any() else None,
         )
+        self._wanted = self._later  # Before any model is left out.
+        self._leave_out_rare_models(fleet, now_s)
+
+    def _leave_out_rare_models(self, fleet: Fleet, now_s: float) -> None:
+        """Takes from the table the demand of each model that must wait for its turn."""
+        table, rows = self._wanted, np.flatnonzero(self._wanted.fewest > 0)
+        names = [self._models[row] for row in rows]
+        forecasts = [self._telemetry.popularity.of(name) for name in names]
+        running = self._telemetry.running_requests(now_s)
+        has_pod, is_loading = table.movable[rows].sum(axis=1) > 0, table.fixed[rows].sum(axis=1) > 0
+        draining = {pod.standing.model for pod in self._inventory.unsettled.values() if pod.standing}
+        bound = {self._models[each.row] for each in table.bounds}
+        # A stream that has been accepted cannot wait for a turn.
+        is_stranded = (
+            np.array([running[name] > 0 and name not in draining for name in names], bool) & ~has_pod
+        )
+        owed = [max(fleet.model_named[name].min_pods, name in bound) for name in names]
+        has_just_waited = np.array([now_s - each.waiting_s < _TURN_S for each in forecasts], bool)
+        candidates = Candidates(
+            demand_pods=table.demand_pods[rows].sum(axis=1) / table.pod_capacity.mean(),
+            must_have=np.maximum(owed, is_stranded),
+            has_pod=has_pod,
+            offered_per_s=np.array([each.usual_per_s for each in forecasts]),
+            running_requests=np.array([running[name] for name in names]),
+            waited_s=np.array([each.waited_s for each in forecasts]),
+            is_its_turn=is_loading | (has_pod & has_just_waited),
+        )
+        stays = np.ones(len(self._models))
+        self._left_out = rows[left_out(candidates, (table.movable + table.fixed).sum(), table.lanes)].tolist()
+        stays[self._left_out] = 0
+        self._may_be_resumed *= stays
+        self._later = replace(
+            table,
+            demand_pods=table.demand_pods * stays[:, None],
+            rise_pods=table.rise_pods * stays,
+            fewest=table.fewest * stays,
+            may_grow=table.may_grow * stays[:, None],
+        )
 
     def changes(self) -> list[Change]:
         """Returns the pods that should change model now."""
-        later = self._later
+        later = replace(self._later, movable=pooled(self._later.movable, self._left_out))
         # A region takes so long to open that the whole of a rise counts, whether or not pods are spare yet.
         ahead = replace(later, rise_pods=later.rise_pods * _OPENING_S / _LATER_S)
         planned = share_out(Objective(ahead, replace(self._weights, sure_rise=1.0)))
@@ -107,11 +148,17 @@ class Dealer:
             rise_pods=later.rise_pods * _SOON_S / _LATER_S,
             movable=movable,
             fixed=self._soon,
-            may_grow=(movable > 0).astype(float),
+            may_grow=later.may_grow * (movable > 0),
             kept=np.minimum(planned, movable).clip(max=1),
         )
-        budget = max(_CHANGING_SHARE * movable.sum(), _MIN_CHANGING) - self._changing.sum()
-        return self._name(share_out(Objective(now, self._weights), budget) + first)
+        return self._name(share_out(Objective(now, self._weights), self._budget(movable)) + first)
+
+    def _budget(self, movable: Vector) -> float:
+        """Returns how many more pods may go out of service. Those of models that are left out are not missed."""
+        left_out = {self._models[row] for row in self._left_out}
+        missed = [pod for pod in self._changing if not (pod.standing and pod.standing.model in left_out)]
+        away = (self._count(missed) * self._is_warm).sum()
+        return float(max(_CHANGING_SHARE * movable.sum(), _MIN_CHANGING) - away)
 
     def replacements(self) -> list[Change]:
         """Returns the same for a provider that can only end a pod and start another, which is never quick."""
@@ -120,14 +167,15 @@ class Dealer:
         may_grow = (
             self._later.may_grow * ~np.isin(self._models, [*self._inventory.mistaken.values()])[:, None]
         )
-        return self._name(share_out(Objective(replace(self._later, may_grow=may_grow), weights)))
+        table = replace(self._later, may_grow=may_grow, movable=pooled(self._later.movable, self._left_out))
+        return self._name(share_out(Objective(table, weights)))
 
     def fewest_pods(self) -> int:
         """Returns the decode pods that several models need between them, since each must have whole ones."""
-        later = self._later
-        demand = later.demand_pods.sum(axis=1) / later.pod_capacity.mean()
-        pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
-        return int(pods[later.fewest >= 1].sum()) if self._listed > 1 else 0
+        wanted = self._wanted
+        demand = wanted.demand_pods.sum(axis=1) / wanted.pod_capacity.mean()
+        pods = np.maximum(np.ceil(demand + np.sqrt(demand / wanted.lanes)), wanted.fewest)
+        return int(pods[wanted.fewest >= 1].sum()) if self._listed > 1 else 0
 
     def bound_work(self) -> tuple[BoundWork, ...]:
         """Returns what all models need between them, in each set of regions that some request is bound to."""
@@ -187,7 +235,8 @@ class Dealer:
             [[counts[model, region] for region in self._regions] for model in self._models], float
         )
 
-    def _name(self, decode_pods: Vector) -> list[Change]:
+    def _name(self, dealt: Vector) -> list[Change]:
+        decode_pods = unpooled(dealt, self._later.movable, self._left_out)
         gains = decode_pods - self._later.movable
         prefill_gains = self._following(decode_pods + self._later.fixed)
         return [*self._pair("decode", gains), *self._pair("prefill", prefill_gains)]

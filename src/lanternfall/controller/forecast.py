@@ -247,6 +247,7 @@ class FleetCapacity(Struct):
 
 
 Vector = NDArray[np.float64]
+Mask = NDArray[np.bool_]
 
 REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
 

@@ -46,6 +46,8 @@ class ModelForecast:
         regions = len(pod_sizes)
         self._pod_sizes = pod_sizes
         self.asked_s = -math.inf
+        self.waiting_s = -math.inf  # When a request was last waiting for it to get a pod.
+        self.waited_s = 0.0  # By all of its requests together, since it last had one.
         self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
         self._latest = _Mean(_LATEST_S, 1)  # Requests offered.
         self._quick = _Mean(_QUICK_S, 3)  # Requests offered, accepted and missed.
@@ -94,6 +96,11 @@ class ModelForecast:
         return shares
 
     @property
+    def usual_per_s(self) -> float:
+        """The slow mean of its requests, which is the only steady one if it is rare."""
+        return float(self._arrivals.value.sum())
+
+    @property
     def rates_per_s(self) -> tuple[float, float, float]:
         """The latest, the quick and the steady mean of its requests."""
         return self._latest.value[0], self._quick.value[0], self._steady.value[0]
@@ -131,6 +138,14 @@ class Popularity:
 
     def note_asked(self, model: str, now_s: float) -> None:
         self.of(model).asked_s = now_s
+
+    def note_waiting(self, model: str, now_s: float, request_s: float) -> None:
+        self.of(model).waiting_s = now_s
+        self.of(model).waited_s += request_s
+
+    def note_running(self, model: str) -> None:
+        if model in self._models:
+            self._models[model].waited_s = 0.0
 
     def observe(self, now_s: float, length_s: float, samples: Mapping[str, ModelSample]) -> None:
         for model in list(self._models | dict.fromkeys(samples)):

@@ -1,4 +1,4 @@
-"""The objective by which a fleet's pods are shared among its models, and a search for its least value.
+"""The objective by which a fleet's pods are shared among its models. `moves.py` searches for its least value.
 
 It is the sizer's drift plus penalty, with the rent already committed. Each model has its own demand and latency
 debt, and the penalty is the price of changing pods' models. docs/controller.md explains the terms. Arrays have a
@@ -15,36 +15,39 @@ import numpy as np
 from lanternfall.controller.bounds import Bound
 from lanternfall.controller.forecast import Vector
 
-_STEPS = np.array([1, 2, 3, 4, 6, 8, 16, 64, 256])
 _MUST = 1000.0  # The cost of each pod that a model must have and lacks, or must not have and has.
 _FIRST_POD_INSIDE = 0.75
 _IMPOSSIBLE = 1e12
-_MAX_MOVES = 400
 
 
 @dataclass(frozen=True)
 class Weights:
-    """journal/dealing-servers-to-models.md says what was tried."""
+    """journal/more-from-small-pools.md says what was tried."""
 
     pool_lanes: float = 0.35  # What each pool wastes, mostly because its last decode lane is part empty.
-    pool_cache_lanes: float = 0.85  # Each pool also computes the model's popular prefixes again.
-    spare_lanes: float = 3.0  # Each model needs these too, or one long prompt would hold up all the rest.
+    # Each pool also computes the model's popular prefixes again, and needs headroom of its own.
+    pool_cache_lanes: float = 2.0
+    spare_lanes: float = 1.5  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
+    lumpiness: float = 4.0  # Below a lane or so it swings more, since one long prompt is much of its work.
+    alone: float = (
+        3.0  # A model's only server misses this many times more, since it must prefill as it decodes.
+    )
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
     )
     sure_rise: float = 0.35  # The part of a projected rise that comes while a pod changes model.
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
-    forwarding: float = 0.6  # The extra work of the last request, if a region forwards all of its own.
-    travel: float = 25.0  # Times a round trip's square, which is about the share that it makes late.
+    forwarding: float = 0.12  # The extra work of the last request, if a region forwards all of its own.
+    travel: float = 6.0  # Times a round trip's square, which is about the share that it makes late.
     # Of a model's demand, if it has one region. It could lose that, and in a surge could grow nowhere else in time.
-    one_region: float = 0.5
+    one_region: float = 0.8
     change: float = (
-        0.08  # The time and the KV cache that a pod loses, spread over the time that it will stay.
+        0.12  # The time and the KV cache that a pod loses, spread over the time that it will stay.
     )
     first_change: float = 0.8  # The same, for loading a model that no pod of the region has.
     closing: float = 1.0  # Of the region's demand: its conversations start again elsewhere, from no cache.
-    resize: float = 0.2  # For each pod that a model gains or loses, so that noise in its demand moves none.
+    resize: float = 0.22  # For each pod that a model gains or loses, so that noise in its demand moves none.
     gap: float = 0.05  # The share of time for which pods have left one model and not yet joined the next.
     standby: float = 3.0  # In a fleet with room: the cost of having no pod. Each divides it by three.
 
@@ -71,6 +74,7 @@ class Table:
 
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
 _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
+_LEAST_VARIANCE = 0.1
 _SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
 _DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
 
@@ -83,9 +87,10 @@ class Objective:
         demand = table.demand_pods.sum(axis=1)
         set_aside = demand.clip(max=weights.spare_lanes / table.lanes)
         capacity = self._capacity(pods).sum() + table.growth_pods - set_aside.sum()
-        swing = np.hypot(
-            weights.swing * np.sqrt(demand * table.lanes + 1) / table.lanes, weights.drift * demand
-        )
+        # A model that is hardly asked for cannot miss much, so it has little use for a second pod.
+        lanes = demand * table.lanes
+        variance = lanes + (weights.lumpiness * lanes).clip(_LEAST_VARIANCE, 1)
+        swing = np.hypot(weights.swing * np.sqrt(variance) / table.lanes, weights.drift * demand)
         # A rise may stop at any moment, so it is mostly provided for out of what no model needs now.
         spare = capacity - demand.sum() - _MIN_HEADROOM * swing.sum()
         rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), weights.sure_rise, 1)
@@ -158,6 +163,8 @@ class Objective:
         count, fewest = pods.sum(axis=1), self.table.fewest[model]
         swing = self._swing[model]
         missed = swing * np.logaddexp(0, (self._needed[model] - self._capacity(pods).sum(axis=1)) / swing)
+        if self.table.lanes == 1:
+            missed *= np.where(count == 1, self._weights.alone, 1.0)
         cost: Vector = self._miss_weights[model] * missed + _MUST * (
             count if fewest < 0 else (fewest - count).clip(min=0)
         )
@@ -180,41 +187,3 @@ def _capped(wishes: Vector, claims: Vector, total: float) -> Vector:
     granted = wishes[order].cumsum() - wishes[order]
     multiples = (total - granted) / claims[order][::-1].cumsum()[::-1]
     return wishes.clip(max=multiples.max() * claims)
-
-
-def share_out(objective: Objective, budget: float = math.inf) -> Vector:
-    """Returns the movable pods that each model should have, changing the models of at most `budget`.
-
-    It takes the best move until none helps. In a move, one model gives another some pods in one region, and may get
-    as many back in a second. Several pods may go at once, since a pool of one is seldom worth opening.
-    """
-    pods = objective.table.movable.copy()
-    models, regions = pods.shape
-    steps = _STEPS[: max(np.searchsorted(_STEPS, pods.max(), "right"), 1)]
-    units = np.vstack([np.zeros(regions), np.eye(regions)])
-    moves = steps[:, None, None, None] * (units[:, None] - units[None])
-    opposite = np.arange(moves[..., 0].size).reshape(moves.shape[:3]).swapaxes(1, 2).ravel()
-    moves = moves.reshape(-1, regions)  # The first is to stay.
-    sizes, each = abs(moves).sum(axis=1), np.arange(len(moves))
-
-    def changes_in_cost(model: int) -> Vector:
-        costs = objective(model, pods[model] + moves)
-        changes: Vector = costs - costs[0]
-        return changes
-
-    changes = np.array([changes_in_cost(model) for model in range(models)])
-    for _ in range(_MAX_MOVES):
-        firsts = changes.argmin(axis=0)
-        answers = changes[:, opposite]
-        answers[firsts, each] = _IMPOSSIBLE
-        seconds = answers.argmin(axis=0)
-        gains = -(changes[firsts, each] + answers[seconds, each]) * (sizes <= budget)
-        # By the root of its size, so that one model is not stripped when several could each give a little.
-        best = (gains / np.sqrt(sizes.clip(min=1))).argmax()
-        if gains[best] < 1e-6:
-            break
-        budget -= sizes[best]
-        for model, sign in ((firsts[best], 1), (seconds[best], -1)):
-            pods[model] += sign * moves[best]
-            changes[model] = changes_in_cost(model)
-    return pods

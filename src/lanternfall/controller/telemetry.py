@@ -5,7 +5,7 @@ pods. Which pods those are is asked for only when it has changed. So the work he
 changes, and not with pods or requests.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
@@ -150,6 +150,10 @@ class Telemetry:
                 each.flood_share = counts.flood_share
             if counts.unserved or counts.open_requests or counts.offered > earlier.offered:
                 self.popularity.note_asked(model, now_s)
+            if counts.unserved:
+                self.popularity.note_waiting(
+                    model, now_s, counts.unserved * (demand.uptime_s - last.uptime_s)
+                )
         self.bound_rates.note(now_s, demand.bound)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:
@@ -157,6 +161,7 @@ class Telemetry:
 
     def _add_work(self, last: CellUsage, usage: CellUsage, share: float) -> None:
         for model, used in usage.models.items():
+            self.popularity.note_running(model)
             earlier = last.models.get(model, _NO_USAGE)
             prefill_s = used.prefill_pod_s - earlier.prefill_pod_s
             decode_s = used.decode_pod_s - earlier.decode_pod_s
@@ -164,6 +169,14 @@ class Telemetry:
                 for totals in (self._open[usage.region], self._open_by_model[model][usage.region]):
                     totals.prefill_pod_s += share * prefill_s
                     totals.decode_pod_s += share * decode_s
+
+    def running_requests(self, now_s: float) -> Counter[str]:
+        """Returns each model's open requests, less those that are waiting for it to get a pod."""
+        running = Counter[str]()
+        for heard_s, demand in self._demand.values():
+            for model, counts in demand.models.items() if now_s - heard_s < FRESH_S else ():
+                running[model] += max(counts.open_requests - counts.unserved, 0)
+        return running
 
     def on_roster(self, now_s: float, roster: Roster) -> None:
         cell = self.cells.get((roster.region, roster.cell))

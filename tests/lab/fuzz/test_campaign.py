@@ -8,7 +8,7 @@ from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
-from lanternfall_lab.fuzz.models import FIRST_MODELS_SEED, has_several_models
+from lanternfall_lab.fuzz.models import FIRST_MODELS_SEED, SEEDS_OF_RARE_MODELS, has_several_models
 from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, run_seed
 
 RARE_PATHS = (
@@ -51,6 +51,12 @@ def test_pods_whose_models_the_controller_changes_during_faults_keep_every_promi
     reports = [
         run_seed(FIRST_MODELS_SEED + n) for n in range(8, 36) if has_several_models(FIRST_MODELS_SEED + n)
     ]
+    assert failures(reports) == {}
+    assert sum(report.seen["ChangeModel"] for report in reports)
+
+
+def test_requests_for_models_that_take_turns_are_answered_or_refused():
+    reports = [run_seed(seed) for seed in SEEDS_OF_RARE_MODELS[:2]]
     assert failures(reports) == {}
     assert sum(report.seen["ChangeModel"] for report in reports)
 

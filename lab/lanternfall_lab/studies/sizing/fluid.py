@@ -139,6 +139,7 @@ class _Counts:
     forwarded: float = 0.0
     prompt_tokens: float = 0.0
     cached_tokens: float = 0.0
+    unserved: float = 0.0  # Not a total: those that have come since its model last had a pod.
 
 
 class FluidScheduler(Node):
@@ -200,7 +201,10 @@ class FluidScheduler(Node):
             output_tokens=0,
             first_token_s=0,
             term=self._digest.term,
-            models={name: ModelDemand(int(n.offered), int(n.refused)) for name, n in self.by_model.items()},
+            models={
+                name: ModelDemand(int(n.offered), int(n.refused), unserved=int(n.unserved))
+                for name, n in self.by_model.items()
+            },
             cells=self._digest.summarise(self.io.now_s()),
         )
         self.report(demand)
@@ -330,6 +334,8 @@ class FluidFleet:
             scheduler.count(
                 name, offered[region], own_missed, max(forwarded[region], model.min_forwarded), uncached
             )
+            counts = scheduler.by_model[name]
+            counts.unserved = 0.0 if any(pods.values()) else counts.unserved + STEP_S * offered[region]
             good_per_s += offered[region] * (1 - own_missed)
         return Second(offered_per_s, good_per_s, busy_pods)
 

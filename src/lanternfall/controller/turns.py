@@ -1,0 +1,74 @@
+"""Decides which rare models keep a pod, when there are too many for each to have one.
+
+A model needs a whole pod however little it is asked for, and with hundreds of models those pods would displace most
+of the traffic. So rare models share the pods that the others can spare, and take turns on them. Changing a pod's
+model takes minutes, so the busier of them stay, and the turns go round the pods that are used least.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lanternfall.controller.forecast import Mask, Vector
+
+_RARE_SHARE = 0.08  # Rare models have no more than this of the demand between them.
+_RARE_PODS = 0.5  # Each has work for less than this.
+_LEAST_SHARE, _LEAST_PODS = (
+    0.1,
+    4,
+)  # Of the fleet. Rare models may have so many pods, whoever else needs them.
+_SPARE_PODS, _SWINGS = 1.5, 1.5  # What a model needs beyond its demand: pods, and times its square root.
+_AWAY_S = 300.0  # How long a model that gives up its pod is expected to be without one.
+
+
+@dataclass(frozen=True)
+class Candidates:
+    """The models that want a pod. Each array has one entry for each."""
+
+    demand_pods: Vector
+    must_have: Vector  # The pods that it is owed whatever its demand, or 0.
+    has_pod: Mask
+    offered_per_s: Vector
+    running_requests: Vector
+    waited_s: Vector  # By all of its requests together, since it last had a pod.
+    is_its_turn: Mask  # While its pod loads, and until those that waited have been placed.
+
+
+def left_out(models: Candidates, pods: float, lanes: int) -> list[int]:
+    """Returns the models that have to do without a pod for now, from the weakest claim up."""
+    demand = models.demand_pods
+    order = np.argsort(demand, kind="stable")
+    is_rare = np.empty(len(demand), bool)
+    is_rare[order] = demand[order].cumsum() <= _RARE_SHARE * demand.sum()
+    is_rare &= (demand < _RARE_PODS) & (models.must_have == 0)
+    needs = demand + _SPARE_PODS / lanes + _SWINGS * np.sqrt(demand / lanes)
+    spare = pods - np.maximum(needs, models.must_have).clip(min=1)[~is_rare].sum()
+    least = min(max(_LEAST_SHARE * pods, _LEAST_PODS), pods - models.must_have.clip(min=1)[~is_rare].sum())
+    ranked = [row for row in np.argsort(-_claims_s(models), kind="stable").tolist() if is_rare[row]]
+    return ranked[max(int(spare), int(least), 0) :][::-1]
+
+
+def pooled(movable: Vector, rows: list[int]) -> Vector:
+    """Gives the first of those rows all of their pods, since nobody would open a pool for the sake of one."""
+    together = movable.copy()
+    together[rows] = 0
+    together[rows[:1]] = movable[rows].sum(axis=0)
+    return together
+
+
+def unpooled(dealt: Vector, movable: Vector, rows: list[int]) -> Vector:
+    """Undoes `pooled` after a deal. The pods that were taken come from the first of those rows."""
+    taken = (movable - dealt)[rows].sum(axis=0)
+    apart = dealt.copy()
+    apart[rows] = (movable[rows].cumsum(axis=0) - taken).clip(0, movable[rows])
+    return apart
+
+
+def _claims_s(models: Candidates) -> Vector:
+    """A model takes another's pod once its requests have waited for as long as the other's then would.
+
+    Waiting only adds up, so even the rarest gets its turn. One that is twice as busy need not wait at all.
+    """
+    would_wait_s = models.offered_per_s * _AWAY_S**2 / 2 + models.running_requests * _AWAY_S
+    claims_s = np.where(models.has_pod, would_wait_s, np.maximum(models.waited_s, would_wait_s / 2))
+    return np.where(models.is_its_turn, np.inf, claims_s)
