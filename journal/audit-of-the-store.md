@@ -81,3 +81,9 @@ waits in any other plan, or names another node, is still stuck.
 
 That at once found a fault in the product. A node copies its streams in no particular order, and the restore refused a copy that had not reached
 `control`, or had a folder that NATS was still making. So the manual's way to keep everything did not work. Both are now accepted, from a half-made copy only.
+
+A later round lost 35 confirmed writes of one key. They were in the learner's Raft log, but the value that the first of them replaced had been deleted before the
+learner could copy it. The restore took that write for one that had lost its race, and so all that followed it. It now refuses only a write that expected a revision
+which is known to have been replaced.
+
+One failure was the audit's own. After a restore some records are only in archives, where it did not look when it destroyed a disk, so it went on owing them.

@@ -232,11 +232,14 @@ class Merge:
         keys = {name: each for name, each in keys.items() if each.seq > snapshot_last or name in in_snapshot}
         result.last = max(result.last, snapshot_last)
         applied = result.last
+        # A half-made copy may lack the revision that a write replaced, so only a stale one has lost its race.
+        least_revisions = {subject: key.seq for subject, key in keys.items()}
         for write in self._unapplied(result):
-            expected, current = _EXPECTED_REVISION.search(write.headers), keys.get(write.subject)
-            if not expected or int(expected[1]) == (current.seq if current else 0):
+            expected = int(stated[1]) if (stated := _EXPECTED_REVISION.search(write.headers)) else None
+            if expected is None or least_revisions.get(write.subject, 0) <= expected < write.seq:
                 keys[write.subject] = replace(write, seq=result.last + 1)
                 result.note(keys[write.subject])
+                least_revisions[write.subject] = max(result.last, (expected or 0) + 1)
         held = merged([(applied + 1, result.last), *(each for copy in copies for each in copy.held)])
         result.last = max(result.last, self._end(table))
         if table != MEMBERS_TABLE:
