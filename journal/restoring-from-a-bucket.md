@@ -58,7 +58,7 @@ The whole gain in time is from reading 64 files at once. That holds up to 128 Mi
 
 A test on real processes served 2,000 requests of three tenants, spoiled the backup's oldest usage files, and restored onto a disk of 600 KB. One tenant's 166 requests vanished from the totals, with no hole to show it, since settlers count again only what was restored. Their verdicts were still in the backup.
 
-So the restore now counts those verdicts itself, up to each partition's checkpoint, and keeps that checkpoint. The same test then had all 2,000. It costs a reading of the whole log, but only after such a loss, and its time on a large bucket has not been measured. It remembers the last four million ids, and leaves out a verdict that might repeat an older one.
+So the restore now counts those verdicts itself, up to each partition's checkpoint, and keeps that checkpoint. The same test then had all 2,000. It costs a reading of the whole log, but only after such a loss. Three real nodes uploaded 400,000 requests (675 MB) to a directory. With half of its usage files deleted, a restore into 2 MiB took 8.3 s and 584 MB and gave exact totals, against 2.8 s with none deleted (one run each, on a busy machine). It remembers the last four million ids, and leaves out a verdict that might repeat an older one.
 
 Two options lost, by reasoning. A warning alone leaves the operator to find a disk as large as the bucket. Counting to the log's end and dropping the checkpoint would make settlers doubt the requests that were still open.
 

@@ -12,7 +12,7 @@ from lanternfall.runtime.store import table_config
 
 KEY = "control.lease"
 
-# The key's revision in the table's files, each logged write's number and expected revision, and the one that stands.
+# The key's revision in the files, each logged write's number and expected revision, and the one that stands.
 CASES = {
     "each follows the last": (5, [(6, 5), (7, 6)], 7),
     "the copy never had the revision that the first replaced": (0, [(11, 5), (12, 11)], 12),
