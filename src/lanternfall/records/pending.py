@@ -10,7 +10,6 @@ from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef
 from lanternfall.records.horizons import Lull
 from lanternfall.records.log import Entry, Kind
-from lanternfall.records.outcome import is_receipt
 
 ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
 
@@ -28,9 +27,8 @@ _fact_heads = msgspec.msgpack.Decoder(list[_FactHead]).decode
 _verdict_heads = msgspec.msgpack.Decoder(list[_VerdictHead]).decode
 
 
-@dataclass(slots=True)
-class Pending:
-    facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
+class Pending(Struct, gc=False):
+    facts: list[bytes] = []  # Packed, since they then take a quarter of the memory.
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     completed_ms: int = 0
@@ -49,13 +47,13 @@ class Pending:
 
     def note(self, fact: Fact, *, needs_receipt: bool = True) -> CallClaim | None:
         """Returns the request's claim on its call, if this fact is the last that it took."""
-        if self.has_claimed:
+        if self.call and self.completed_tokens is not None:
             return None
         self.call = self.call or fact.call
-        self.has_completion |= fact.ending == "completed"
-        is_whole = is_receipt(fact) if needs_receipt else fact.ending == "completed"
-        if self.completed_tokens is None and is_whole:
-            self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms
+        if fact.ending == "completed":
+            self.has_completion = True
+            if self.completed_tokens is None and not (needs_receipt and fact.is_unsent):
+                self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms
         if self.call and self.completed_tokens is not None:
             return CallClaim(
                 fact.request.id, fact.tenant, self.call, self.completed_tokens, self.completed_ms

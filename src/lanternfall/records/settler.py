@@ -492,7 +492,7 @@ class Settler:
             self.expired_facts += 1
             return None
         else:
-            pending = page.pending[request.id] = Pending()
+            pending = page.pending[request.id] = Pending(call=fact.call)
             pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
             if not fact.leg:  # Nothing can come of an open first leg before its deadline.
                 pending.order, pending.facts = -1, [b""]
