@@ -70,7 +70,7 @@ def test_a_plain_request_has_the_verdict_and_the_time_that_its_outcome_gives():
 
 async def settled_history(seed):
     """Facts come out of order, twice or never, among resumes, repeated calls, restarts and a retirement."""
-    rng, rig, coming = Random(seed), Rig(), []
+    rng, rig, coming, settled = Random(seed), Rig(), [], []
     resumes, runner, now_ms = rng.choice(list(Resumes)), rig.runner(), NOON_MS
     await rig.mark(now_ms)
     for number in range(60):
@@ -88,15 +88,19 @@ async def settled_history(seed):
             await Shipper(rig.log).mark(retirement("x+y+z", now_ms))
         await rig.mark(now_ms := now_ms + rng.randrange(6000))
         await rig.settle(runner := rig.runner() if rng.random() < 0.1 else runner)
+        settled.append(sorted(rig.verdicts()))
     for later_ms in 100_000, 200_000, MAX_DOUBT_MS, 2 * MAX_DOUBT_MS, 3 * MAX_DOUBT_MS:
         await rig.mark(now_ms + later_ms)
         await rig.settle(runner)
-    return {name: pack(verdict) for name, verdict in rig.verdicts().items()}, await rig.usage()
+        settled.append(sorted(rig.verdicts()))
+    return {name: pack(verdict) for name, verdict in rig.verdicts().items()}, await rig.usage(), settled
 
 
 @pytest.mark.parametrize("seed", range(30))
-async def test_a_settler_gives_the_same_verdicts_and_totals_without_the_quick_way(seed, monkeypatch):
+async def test_a_settler_gives_the_same_verdicts_as_soon_without_the_quick_ways(seed, monkeypatch):
+    monkeypatch.setattr(settler, "_FEW_REQUESTS", 0)
     quick = await settled_history(seed)
+    monkeypatch.setattr(settler, "_FEW_REQUESTS", 1000)
     monkeypatch.setattr(settler, "is_plain", lambda _: False)
     assert quick == await settled_history(seed)
     assert len(quick[0]) > 50

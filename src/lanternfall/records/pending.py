@@ -1,5 +1,6 @@
 """What a settler holds in memory of one page, and of each of its requests that has no verdict yet."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -10,6 +11,7 @@ from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef
 from lanternfall.records.horizons import Lull
 from lanternfall.records.log import Entry, Kind
+from lanternfall.records.outcome import is_receipt
 
 ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
 
@@ -52,7 +54,7 @@ class Pending(Struct, gc=False):
         self.call = self.call or fact.call
         if fact.ending == "completed":
             self.has_completion = True
-            if self.completed_tokens is None and not (needs_receipt and fact.is_unsent):
+            if self.completed_tokens is None and (is_receipt(fact) or not needs_receipt):
                 self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms
         if self.call and self.completed_tokens is not None:
             return CallClaim(
@@ -90,6 +92,20 @@ class Page:
     unfinished: set[str] = field(default_factory=set)  # Those of them that were not found completed.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
+    # By the second of its `covered_ms`, every pending request. It also has them under seconds that no longer hold.
+    agenda: defaultdict[int, list[str]] = field(default_factory=lambda: defaultdict(list))
+
+    def take_from_agenda(self, covered_ms: int | None) -> dict[str, Pending]:
+        """Returns those that may be due by then, or else all. The caller puts back each that stays pending."""
+        if covered_ms is None:
+            self.agenda.clear()
+            return self.pending
+        pending, seconds = self.pending, sorted(each for each in self.agenda if each <= covered_ms // 1000)
+        return {name: pending[name] for each in seconds for name in self.agenda.pop(each) if name in pending}
+
+    def renew_agenda(self) -> None:
+        for name, each in self.take_from_agenda(None).items():
+            self.agenda[each.covered_ms // 1000].append(name)
 
     def knows_requests_in(self, entry: Entry) -> bool:
         """Whether it can tell which of them are settled."""

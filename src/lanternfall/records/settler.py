@@ -47,6 +47,8 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 2000
+_FEW_REQUESTS = 64  # Looking at so many takes less than keeping to an agenda.
+_YOUNG_MS = MAX_DOUBT_MS // 2
 _DATING_MARKS = 6  # Any one may be of a recorder that is behind.
 _CLOCK_ERROR_MS = 1000  # A resume may seem to have opened this long before its request was accepted.
 _CARRY_EVERY_MS = (
@@ -200,6 +202,7 @@ class Settler:
             ):
                 if fact.carried_through >= max(history.dropped_through, 1):
                     page.pending[fact.request.id] = Pending()
+                    page.agenda[0].append(fact.request.id)
         expired_facts, contradicted = self.expired_facts, self.contradicted.copy()
         doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
         if doubted_through:
@@ -315,19 +318,29 @@ class Settler:
         if not (opened := self.open_pages.get(number)):
             return []
         page = self._pages[number]
-        requests, is_contested = page.pending.values(), self._waivers.contests.is_open
-        covered_ms, past_ms = self.covered_ms, self.now_ms if self._is_past(0) else -1
-        verdicts = [
-            verdict
-            for request_id, each in page.pending.items()
-            if (each.covered_ms <= covered_ms or each.latest_ms <= past_ms)
-            and not is_contested(request_id)
-            and (verdict := self._judge_plain(each) or self._judge(page, each))
-        ]
+        is_contested, covered_ms = self._waivers.contests.is_open, self.covered_ms
+        past_ms = self.now_ms if self._is_past(0) else -1
+        # No request of a young page is overdue, so its agenda has all that can be due.
+        young_until_ms = page.last_arrival_ms + _YOUNG_MS
+        has_agenda = len(page.pending) > _FEW_REQUESTS and self.now_ms < young_until_ms
+        requests = page.take_from_agenda(covered_ms if has_agenda else None)
+        verdicts = []
+        for request_id, each in requests.items():
+            is_due = (each.covered_ms <= covered_ms or each.latest_ms <= past_ms) and not is_contested(
+                request_id
+            )
+            if is_due and (verdict := self._judge_plain(each) or self._judge(page, each)):
+                verdicts.append(verdict)
+            else:
+                page.agenda[each.covered_ms // 1000].append(request_id)
         self.note_decided(number, verdicts)
-        if not page.decided:  # Otherwise it stays due, since a successor may have to write those verdicts.
-            opened.covered_ms = min(each.covered_ms for each in requests)
-            opened.latest_ms = min(each.latest_ms for each in requests)
+        if page.decided:  # It stays due, since a successor may have to write those verdicts.
+            return verdicts
+        if has_agenda:
+            opened.covered_ms, opened.latest_ms = 1000 * min(page.agenda), young_until_ms
+        else:
+            opened.covered_ms = min(each.covered_ms for each in requests.values())
+            opened.latest_ms = min(each.latest_ms for each in requests.values())
         return verdicts
 
     def note_decided(self, number: int, verdicts: Iterable[Verdict]) -> None:
@@ -389,6 +402,7 @@ class Settler:
                 self._resize(page, -len(page.settled))
                 page.settled.clear()
                 page.unfinished.clear()
+                page.renew_agenda()
                 page.pending, page.decided = (
                     dict(page.pending.items()),
                     dict(page.decided.items()),
@@ -444,6 +458,7 @@ class Settler:
                 pending = self._admit(page, fact, claims)
             if not pending:
                 continue
+            was_due_ms = pending.covered_ms
             if pending.order is None:
                 pending.facts.append(bytes(packed))
                 pending.covered_ms = 0
@@ -462,9 +477,12 @@ class Settler:
                     claims.append(claim)
                 elif pending.has_completion and pending.call:
                     completions.append((request_id, pending))
+            if pending.covered_ms != was_due_ms:
+                page.agenda[pending.covered_ms // 1000].append(request_id)
         for request_id, pending in completions:
             if not pending.has_claimed:
                 pending.covered_ms = 0  # If it was withdrawn, the next look at it ends that expectation.
+                page.agenda[0].append(request_id)
                 self._waivers.expect_claim(request_id, pending.call)
         return claims
 
@@ -498,6 +516,7 @@ class Settler:
                 pending.order, pending.facts = -1, [b""]
                 pending.covered_ms, pending.latest_ms = request.deadline_ms, request.arrived_ms + MAX_DOUBT_MS
                 self._resize(page, _FACT_SIZE)
+            page.agenda[pending.covered_ms // 1000].append(request.id)
         if not fact.leg:
             pending.has_first_leg = True
         page.heard_ms.append((request.arrived_ms, begun_ms))

@@ -7,9 +7,11 @@ from typer.testing import CliRunner
 
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.cli.main import app
-from lanternfall.records import lookups, settler
+from lanternfall.records import lookups, settler, settling
 from lanternfall.records.answers import answer_of
+from lanternfall.records.courier import Courier
 from lanternfall.records.settler import Settler
+from lanternfall.records.spool import Contents
 from lanternfall.records.verdicts import Due
 from lanternfall.records.waivers import Waivers
 from lanternfall.records.withdrawals import Withdrawals
@@ -21,6 +23,7 @@ from lanternfall_lab.fuzz.api.run import (
     ENGINES,
     FIRST_ENDINGS_SEED,
     FIRST_MIXED_SEED,
+    SEEDS_OF_BACKLOGS,
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_MOVES,
     SEEDS_OF_ODD_ENGINES,
@@ -46,6 +49,10 @@ def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
 @pytest.mark.parametrize("seed", SEEDS_OF_CELLS[:4])
 def test_records_stay_true_in_regions_of_several_cells(seed):
     assert run_api_seed(seed).breaches == []
+
+
+def test_every_promise_is_kept_with_backlogs_on_disk_and_a_lone_recorder():
+    assert [breach for seed in SEEDS_OF_BACKLOGS[:3] for breach in run_api_seed(seed).breaches] == []
 
 
 def test_every_promise_is_kept_when_schedulers_are_flooded_too():
@@ -108,6 +115,10 @@ def spoil_resumes(self, tokens, end, take=ResponseStream.take):
     take(self, [token + bool(self.parsed.resume_token) for token in tokens], end)
 
 
+async def read_nothing(*_):
+    return Contents([], [], is_whole=True)
+
+
 PLANTED = {
     "a resume is sent other tokens": ("wrong", CALM, ResponseStream, "take", spoil_resumes),
     "a greedy reply moves as if sampled": (
@@ -133,6 +144,8 @@ PLANTED = {
     "a verdict is counted twice": ("usage", SIMULATED, Settler, "_file_verdicts", count_twice),
     "nothing is withdrawn after a crash": ("billed", AT_ENDINGS, Withdrawals, "take_over", lambda _: None),
     "an ending is written with no note": ("untrue", AT_ENDINGS, Withdrawals, "strike_out", lambda *_: None),
+    "a file of the backlog is dropped": ("billed", SEEDS_OF_BACKLOGS[4:60:4], Courier, "_read", read_nothing),
+    "usage lists no hole": ("usage", SEEDS_OF_BACKLOGS[58:80], settling, "holes_in", lambda _: []),
     "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
 
