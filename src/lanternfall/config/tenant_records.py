@@ -5,6 +5,7 @@ revocation and removal of both, and neither depends on a clock. So an old copy, 
 backup, can be merged in at any time and revives nothing.
 """
 
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Literal
 
@@ -12,6 +13,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.config.models import Model
 from lanternfall.config.objectives import TenantObjectives
 from lanternfall.config.tenants import Tenant
 
@@ -25,6 +27,12 @@ SETTINGS = (
     *RESTRICTIONS,
     *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
 )
+
+
+def first_restriction(tenants: Collection[Tenant], models: Collection[Model]) -> str:
+    """Names a setting in use that release 0.3.1 would ignore, if there is one."""
+    keys = [f"a tenant's `{key}`" for key in RESTRICTIONS if any(getattr(each, key) for each in tenants)]
+    return keys[0] if keys else "a model's `regions`" if any(each.regions for each in models) else ""
 
 
 def is_no_value(text: str) -> bool:

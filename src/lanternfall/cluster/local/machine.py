@@ -196,7 +196,7 @@ class Machine:
                 become_installed_release(self._bequest(), self._setup.state)
 
         async with self._reloading:
-            if not (problem := await try_installed_release(self._bequest(), self._setup.state)):
+            if not (problem := await try_installed_release(self._bequest(), self._supervisor.setup)):
                 asyncio.get_running_loop().call_later(_ANSWER_S, become)
         return problem
 

@@ -19,15 +19,20 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.local.layout import LOOPBACK, Layout, PortsInUse
+from lanternfall.cluster.local.layout import LOOPBACK, Layout, PortsInUse, Setup
 from lanternfall.cluster.local.supervisor import HANDLED, InheritedChild, fork, in_a_child
+from lanternfall.cluster.settings.copies import newest_settings
+from lanternfall.cluster.tenants.copy import SUFFIX, DiskCopy
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
+from lanternfall.config.tenant_records import decode_record, first_restriction
 from lanternfall.runtime.process import write_atomically
 
 _VARIABLE = "LANTERNFALL_INHERITANCE"
 _TRIAL_S = 120.0
 RELOAD_S = 2 * _TRIAL_S
 ROLL_LEASE_S = 10.0
+KEEPS_RESTRICTIONS = "keeps restrictions"  # A trial prints this. That of release 0.3.1 does not.
 
 
 class Inheritance(Struct, frozen=True, kw_only=True):
@@ -83,19 +88,33 @@ def take_inheritance() -> Inheritance | None:
         Path(name).unlink()
 
 
-async def try_installed_release(inheritance: Inheritance, state: Path) -> str:
+async def try_installed_release(inheritance: Inheritance, setup: Setup) -> str:
     """Returns why it could not take over, or nothing."""
+    state = setup.state
 
     def run() -> bytes:
         environment = _environment_with(replace(inheritance, is_trial=True), state)
         trial = subprocess.run(_command(), env=environment, capture_output=True, timeout=_TRIAL_S)
-        return (trial.stderr.strip().splitlines() or [b"it failed"])[-1] if trial.returncode else b""
+        if trial.returncode:
+            return (trial.stderr.strip().splitlines() or [b"it failed"])[-1]
+        key = KEEPS_RESTRICTIONS.encode() not in trial.stdout and _restriction_in_force(setup)
+        return f"it would ignore {key}; lift that first".encode() if key else b""
 
     try:
         async with in_a_child(run, state / "logs" / "supervisor.stderr") as problem:
             return (await problem).decode(errors="replace").removeprefix("lanternfall: ")
     except InputError as error:
         return str(error)
+
+
+def _restriction_in_force(setup: Setup) -> str:
+    """Goes by the copies that this machine's nodes keep, since those are what they would start from."""
+    settings = newest_settings(setup)
+    fleet = settings.over(setup.config.fleet) if settings else setup.config.fleet
+    tenants = TenantDirectory(fleet)
+    for path in setup.directory("tenants").glob(f"*{SUFFIX}"):
+        tenants.merge(map(decode_record, DiskCopy(path, setup.secret).read() or ()))
+    return first_restriction(tenants.in_force.values(), fleet.models)
 
 
 def with_stand_ins(inheritance: Inheritance, state: Path) -> Inheritance:

@@ -38,7 +38,7 @@ from lanternfall.cluster.local.layout import (
 )
 from lanternfall.cluster.local.lineage import in_running_lineage
 from lanternfall.cluster.local.machine import Machine, RunDashboard
-from lanternfall.cluster.local.reload import Inheritance, with_stand_ins
+from lanternfall.cluster.local.reload import KEEPS_RESTRICTIONS, Inheritance, with_stand_ins
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
     ClusterManifest,
@@ -209,6 +209,7 @@ def carry_on(
         raise InputError("the secret, the tokenizer or the chat template has changed since `up` started")
     load_offering(fleet_in_force(setup))
     if inheritance.is_trial:
+        print(KEEPS_RESTRICTIONS, flush=True)
         inheritance = with_stand_ins(inheritance, state)
     else:
         log_to(setup.directory("logs") / "supervisor.log", "supervisor")

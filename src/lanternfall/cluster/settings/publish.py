@@ -64,7 +64,7 @@ from lanternfall.config.settings import (
     resized_models,
     startup_digest,
 )
-from lanternfall.config.tenant_records import RESTRICTIONS
+from lanternfall.config.tenant_records import first_restriction
 from lanternfall.config.tenants import all_but
 from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord, read_members
@@ -450,13 +450,10 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
 
 
 def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None:
-    keys = [
-        f"a tenant's `{key}`" for key in RESTRICTIONS if any(getattr(each, key) for each in fleet.tenants)
-    ]
-    keys += ["a model's `regions`" for model in fleet.models if model.regions]
-    if keys and (older := [member.name for member in members if member.ignores_geos]):
+    older = [member.name for member in members if member.ignores_geos]
+    if older and (key := first_restriction(fleet.tenants, fleet.models)):
         raise InputError(
-            f"{keys[0]} would be ignored by {min(older)}, which runs an older release; upgrade it first"
+            f"{key} would be ignored by {min(older)}, which runs an older release; upgrade it first"
         )
 
 
