@@ -48,7 +48,7 @@ def _may_start_at(client: Client, starts: set[int]) -> bool:
     """
     if len(client.body["prompt"]) in starts:
         return True
-    if RESTORED in starts and (client.world.repeats or may_differ(client)):
+    if RESTORED in starts and may_differ(client):
         return True
     is_plain = not client.body.keys() & {"seed", "logprobs", "tools"}
     return is_plain and (may_differ(client) or 0 in starts)
