@@ -35,6 +35,9 @@ None of the rejected options was built, except as that planted bug, so they have
 - A scheduler that was cut off from the only pod inside held a narrowed stream until its deadline, since its own pods kept it healthy. A hint alone did not cure it: one seed in the first 1,100 failed. It now lets the client go.
 - Refusals for a geography with no pod throttled the heaviest other tenant. They no longer count as a lack of room.
 - The built-in fleets gained geos, so the first `up` after an upgrade took its fleet for edited, and dropped the published tenants. The frozen states caught it.
+- `roll` went back to 0.3.1 with a tenant bound, and exited with 0. That tenant was then served abroad. The supervisor's trial of a release now says whether it keeps restrictions, since both releases print the same version.
+- `/tokenize` takes no key, so a bound tenant's text was rendered abroad when its own engines were down. A text with no tenant now stays in its scheduler's geo.
+- An alias with a canary abroad gave `400` to that share of a bound tenant's conversations, at every try. They now go to its other models.
 - A client with no scheduler inside ended with a connection error. It now hands back the `421`.
 
 ## What was measured

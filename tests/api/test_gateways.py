@@ -106,3 +106,10 @@ async def test_a_tenant_is_shown_only_its_own_models(rig, inside):
 
     assert [card["id"] for card in (await get("")).json()["data"]] == ["other", "latest"]
     assert [(await get(path)).status_code for path in ("/other", "/lanternfall")] == [200, 404]
+
+
+async def test_an_event_id_does_not_choose_the_model_of_a_count(inside):
+    event_id = (await inside.run(completion(model="latest"), "few")).marks[1][0]
+    body = BODIES["messages"] | {"model": "lanternfall"}
+    answer = await inside.open(body, "few", "/v1/messages/count_tokens", last_event_id=event_id)
+    assert answer.response.status_code == 404

@@ -1,6 +1,7 @@
 """A tenant's `geos` and a request's `inference_geo`, at the API, and through the shipped client and the front."""
 
 import asyncio
+from itertools import permutations
 
 import httpx2
 import pytest
@@ -9,9 +10,11 @@ from msgspec.structs import replace
 from lanternfall.api.options.engines import body_to_render
 from lanternfall.api.options.fields import read_options
 from lanternfall.client.transports import AsyncResumingTransport
+from lanternfall.config.fleet import Link
 from lanternfall.config.models import Model
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.residency import Residency
+from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
 from tests.api.rig import FAR, TENANTS, Site, completion, eventually, expected, tenant
 from tests.api.test_front import BODIES, PATIENT, start_front
 
@@ -185,3 +188,46 @@ async def test_a_caller_with_no_scheduler_inside_hears_why(rig, through):
     caller = await through(*await start(rig, "us-east", "us-east"))
     for _ in range(2):
         assert (await caller.open(completion(), "eve", x_resumable="0")).response.status_code == 421
+
+
+async def test_an_alias_sends_a_bound_request_to_a_model_that_runs_inside(rig):
+    (site,) = await start(rig, FAR)
+    models = Model(name="lanternfall"), Model(name="canary", regions=("us-west",))
+    aliases = {"chat": {"lanternfall": 1.0, "canary": 1.0}, "next": {"lanternfall": 0.0, "canary": 1.0}}
+    await site.publish(models=models, aliases=aliases)
+    for key, geo, served in [("ada", "global", 2), ("ada", "eu", 1), ("eve", "global", 1)]:
+        names = set()
+        for first in range(1, 13):
+            heard = await site.run(completion(model="chat", prompt=[first], inference_geo=geo), key)
+            assert heard.ending == "length"
+            names.add(site.core.last.model)
+        assert names == {model.name for model in models[:served]}
+    refused = (await site.open(completion(model="next"), "eve")).response
+    assert refused.json()["error"]["code"] == "model_not_in_geo"
+
+
+@pytest.mark.parametrize("key", ["", "revoked"])
+def test_a_text_that_comes_with_no_valid_key_is_rendered_inside_its_schedulers_geo(key):
+    async def story(world):
+        async def status(scheduler, key):
+            call = world.call(f"{scheduler}-scheduler-0", "POST /tokenize", {}, {"prompt": "Hi"}, key)
+            await call.json()
+            return call.status
+
+        await asyncio.sleep(3)
+        assert await status("eu", key) == 200
+        world.engines[0].is_dead = True
+        await asyncio.sleep(10)
+        assert [await status("eu", key), await status("eu", "ada"), await status("us", key)] == [
+            503,
+            200,
+            200,
+        ]
+
+    fleet = fleet_of_engines()
+    regions = [
+        replace(fleet.regions[0], name=geo, geo=geo, decode_pods=1, engines=(engine_url(number),))
+        for number, geo in enumerate(["eu", "us"])
+    ]
+    links = [Link(source=a, target=b, reserved_gbps=10, rtt_ms=50) for a, b in permutations(["eu", "us"])]
+    World(0, replace(fleet, regions=tuple(regions), links=tuple(links))).run(story)

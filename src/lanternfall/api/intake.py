@@ -226,7 +226,9 @@ class Preprocessor:
         self, account: Account | None, options: RequestOptions, model: ApiModel
     ) -> Residency | None:
         tenant = account.tenant if account else None
-        if not (options.inference_geo or model.spec.regions or (tenant and tenant.geos)):
+        if not (
+            options.inference_geo or model.spec.regions or (tenant.geos if tenant else self._geographies)
+        ):
             return None
         if not self._geographies:
             raise unsupported("inference_geo", "only a scheduler keeps a request to a geography")
@@ -529,9 +531,8 @@ class Preprocessor:
         )
 
     def _model_for(self, http: HttpRequest, options: RequestOptions, account: Account | None) -> ApiModel:
-        return self._resumed_model(http) or self._models.for_request(
-            options, account.name if account else "", account.tenant.models if account else None
-        )
+        caller = (account.name, account.tenant.models, account.tenant.geos) if account else ("", None, None)
+        return self._resumed_model(http) or self._models.for_request(options, *caller)
 
     def _resumed_model(self, http: HttpRequest) -> ApiModel | None:
         event_id = http.headers.get(b"last-event-id")

@@ -29,6 +29,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Aliases, ModelSpec
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.reference import pack_alphabet
+from lanternfall.protocol.residency import residency_of
 
 # A plain prompt has no turns, so this much of its start stands for its conversation.
 _OPENING_CHARACTERS = 2048
@@ -161,7 +162,11 @@ class ModelDirectory:
             self._tagged = self._tagged | {model.tag: model for model in models}
 
     def for_request(
-        self, options: RequestOptions, tenant: str, allowed: Collection[str] | None = None
+        self,
+        options: RequestOptions,
+        tenant: str,
+        allowed: Collection[str] | None = None,
+        geos: Collection[str] | None = None,
     ) -> ApiModel:
         """`allowed` has the only names that the tenant may ask for, here and below."""
         named, aliases, fleet = self._offering
@@ -171,6 +176,13 @@ class ModelDirectory:
         if weights := aliases.get(name):
             conversation = msgspec.msgpack.encode([name, tenant, _opening_of(options)])
             name = model_for(conversation, weights, fleet.alias_splits.get(name))
+            if residency := residency_of(fleet, geos, options.inference_geo or ""):
+                inside = {
+                    each: weight
+                    for each, weight in weights.items()
+                    if weight and any(map(named[each].spec.may_run_in, residency.regions))
+                }
+                name = model_for(conversation, inside) if inside and name not in inside else name
         if name not in named:
             raise self._not_found(allowed)
         return named[name]

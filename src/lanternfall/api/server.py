@@ -542,6 +542,7 @@ class ApiServer:
     def _tokenize(
         self, dialect: Dialect | None, account: Account | None, connection: HttpConnection, http: HttpRequest
     ) -> None:
+        http.headers.pop(b"last-event-id", None)  # It would name a model, and no count checks its signature.
         respond = partial(connection.respond, 200)
         if self._rendering:
             ask = partial(self._rendering.preview, connection, http, account, dialect)

@@ -16,9 +16,10 @@ class Geographies:
         self._node = node
         self._fleet = node.config.fleet  # Its regions change only at a restart.
         self._region = node.io.me.region
-        self.own_header = (
-            f"X-Lanternfall-Geo: {self._fleet.region_named[self._region].geo or 'none'}\r\n".encode()
-        )
+        geo = self._fleet.region_named[self._region].geo
+        self.own_header = f"X-Lanternfall-Geo: {geo or 'none'}\r\n".encode()
+        # `/tokenize` needs no key, so its text may be a bound tenant's. Only real engines are sent that text.
+        self._keyless_geos = (geo,) if geo and self._fleet.has_real_engines else None
 
     def headers_for(self, geos: tuple[str, ...]) -> bytes:
         """Every answer to a bound tenant has these, so its client knows where not to go if this one fails."""
@@ -43,7 +44,7 @@ class Geographies:
 
     def residency_for(self, tenant: Tenant | None, inference_geo: str, model: ModelSpec) -> Residency | None:
         """Raises `ApiError` if that leaves no region."""
-        geos = tenant.geos if tenant else None
+        geos = tenant.geos if tenant else self._keyless_geos
         known = [geo for geo in self._fleet.geos if not geos or geo in geos]
         if inference_geo and inference_geo not in known:
             raise invalid("inference_geo", f"must be one of {', '.join([*known, 'global'])}")
