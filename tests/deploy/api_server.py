@@ -40,6 +40,8 @@ class ApiServer(kmock.KubernetesEmulator):
     held: dict[tuple[str, str], asyncio.Event] = attrs.Factory(dict)
     forbidden: list[str] = attrs.Factory(list)
     nodes: dict[str, dict] = attrs.Factory(dict)
+    node_lists: int = 0
+    hides_nodes: bool = False
 
     def pods(self) -> dict[str, dict]:
         return {key[2]: pod.raw for key, pod in self.objects.items() if key[0] == PODS and not pod.deleted}
@@ -79,7 +81,8 @@ class ApiServer(kmock.KubernetesEmulator):
                 label = request.params["labelSelector"]
                 return _list([p for p in self.pods().values() if label in p["metadata"]["labels"]])
             case "list", "nodes":
-                return _list(list(self.nodes.values()))
+                self.node_lists += 1
+                return _failure(403, "forbidden") if self.hides_nodes else _list(list(self.nodes.values()))
             case "watch", "nodes":  # Every watch is too old, so each change comes by a new list.
                 return _failure(410, "too old resource version")
             case "delete", "pods" if request.name in self.pods():

@@ -53,8 +53,15 @@ class Leader:
         return {instance.order.name: instance.state for instance in self.listing.instances}
 
 
+async def relisted(server) -> None:
+    """The second list of Nodes begins only once the first has been taken in."""
+    enough = server.node_lists + 2
+    await eventually(lambda: server.node_lists >= enough)
+
+
 @pytest.fixture
-async def rig(tmp_path):
+async def rig(tmp_path, monkeypatch):
+    monkeypatch.setattr(kubernetes, "_RELIST_S", 0.05)
     async with (
         api_server("us-east", tmp_path) as (east, here),
         api_server("eu-west", tmp_path) as (west, there),
@@ -114,15 +121,29 @@ async def test_a_nodes_taint_puts_its_pods_under_notice_with_a_deadline_that_sta
     await leader.settle(order(0), order(1))
     rig.east.place(going, "a", taint, labels={"karpenter.sh/capacity-type": market})
     rig.east.place(staying, "b")
-    for _ in range(2):
-        await eventually(leader.provider._pools["us-east"].reclaimed_nodes._following.done)
-        await leader.settle()
+    await relisted(rig.east)
+    await leader.settle()
     assert leader.states == {going: "noticed" if is_notice else "booting", staying: "booting"}
     assert ("deletionTimestamp" in rig.east.pods()[going]["metadata"]) == is_notice
     leader.now_s += 10
     left_s = FLEET.region_named["us-east"].preemption_notice_s - 12
     listing = await leader.settle()
     assert (listing.notices, listing.troubles) == ({going: left_s} if is_notice else {}, ())
+
+
+async def test_a_taint_that_was_lifted_while_nodes_could_not_be_watched_ends_no_pod(rig):
+    leader, pod = await rig.lead(1), "us-east-pod-0"
+    await leader.settle(order(0))
+    rig.east.place(pod, "a", "karpenter.sh/disrupted")
+    await relisted(rig.east)  # No round runs meanwhile, as on a standby.
+    rig.east.hides_nodes = True
+    rig.east.place(pod, "a")
+    await relisted(rig.east)
+    (trouble,) = (await leader.settle()).troubles
+    assert leader.states == {pod: "booting"} and "notices in us-east go unseen" in trouble
+    rig.east.hides_nodes = False
+    await relisted(rig.east)
+    assert not (await leader.settle()).troubles
 
 
 async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):

@@ -43,6 +43,7 @@ _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
 _PAGE_SIZE = 250
 _WATCH_S = 30.0  # A watch is renewed this often, since a dead connection looks like a quiet one.
+_RELIST_S = 1.0
 _KINDS: dict[str, Any] = {
     f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
     for group, kind in (
@@ -207,7 +208,9 @@ class Mirror:
     def __init__(
         self, api: Api, kind: str, labels: dict[str, Any], is_wanted: Callable[[Object], bool]
     ) -> None:
-        self.objects: dict[str, Object] = {}  # By name. While it fails, they are as last seen.
+        self.objects: dict[
+            str, Object
+        ] = {}  # By name. Empty while it fails, so that nothing acts on old news.
         self.failure: ApiFailure | None = None
         self._api, self._kind, self._labels, self._is_wanted = api, kind, labels, is_wanted
         self._following: asyncio.Task[None] | None = None
@@ -221,13 +224,16 @@ class Mirror:
             self._following.cancel()
 
     async def _follow(self) -> None:
-        try:
-            found, version = await self._api.snapshot(self._kind, self._labels)
-            self.objects = {each["metadata"]["name"]: each for each in found if self._is_wanted(each)}
-            self.failure = None
-            await self._api.watch(self._kind, self._labels, version, self._take)
-        except ApiFailure as failure:
-            self.failure = None if failure.status == 410 else failure
+        while True:
+            try:
+                found, version = await self._api.snapshot(self._kind, self._labels)
+                self.objects = {each["metadata"]["name"]: each for each in found if self._is_wanted(each)}
+                self.failure = None
+                await self._api.watch(self._kind, self._labels, version, self._take)
+            except ApiFailure as failure:
+                if failure.status != 410:
+                    self.objects, self.failure = {}, failure
+            await asyncio.sleep(_RELIST_S)
 
     def _take(self, event: str, changed: Object) -> None:
         if event != "DELETED" and self._is_wanted(changed):
