@@ -35,6 +35,7 @@ Each is now a planted bug, which the tests must catch.
 | A new request waits for nothing | Its `open` may never be saved. A client reads it to the end, goes back and hangs up, and the verdict is a sure `cancelled` | A resume proves a first leg with a missing end |
 | A trio acknowledges nothing before it is listed | A partition may be settled past the trio's start before the listing reaches it | It is listed in every partition, and then refuses stamps behind any mark |
 | Of one call, the first completed verdict is billed | Two settlers each think that theirs is the first | Billing follows the log's order |
+| A recorder with a backlog sends no marks | Nothing, but verdicts wait for its last file | It marks as far as its oldest file, and drops a file only for receipts |
 | A restore voids the gap | The gap was first taken to begin at a trio's highest mark, but two lagging recorders may hold older facts | It begins at the lowest |
 
 The models check rules, and only `replies` runs any of the product's code. `settling` gets the log's order by a conditional append,
