@@ -41,20 +41,20 @@ class Lanes:
         self._rng, self._queued_s, self._limit = Random(0), 0.0, tenants.max_shed
         self._shedder = LoadShedder(cluster_state, SchedulerCounters(), self._rng, tenants)
 
-    def run(self, load, seconds, tenant_of=lambda n: "usual"):
+    def run(self, load, seconds, tenant_of=lambda n: "usual", per_s=REQUESTS_PER_S):
         """Counts requests by outcome, and by outcome and length or tenant."""
         counts = Counter()
-        for n in range(seconds * REQUESTS_PER_S):
+        for n in range(seconds * per_s):
             tokens, tenant = self._rng.choice(list(PROMPTS)), tenant_of(n)
-            outcome = self._ask(Request("", tenant, PROMPTS[tokens], b"", b"", 1, 0.0, 600.0), load)
+            outcome = self._ask(Request("", tenant, PROMPTS[tokens], b"", b"", 1, 0.0, 600.0), load, per_s)
             counts.update([outcome, (outcome, tokens), (outcome, tenant), "all", tokens, tenant])
             assert counts["shed"] <= self._limit * counts["all"]
-            if n % REQUESTS_PER_S == 0:
+            if n % per_s == 0:
                 self._shedder.review()
         return counts
 
-    def _ask(self, request, load):
-        self._queued_s = max(self._queued_s - 1 / REQUESTS_PER_S, 0.0)
+    def _ask(self, request, load, per_s):
+        self._queued_s = max(self._queued_s - 1 / per_s, 0.0)
         if self._shedder.sheds(request):
             return "shed"
         if self._queued_s > 2:
@@ -129,6 +129,33 @@ def test_it_stops_within_a_minute_of_the_overload():
     assert lanes.run(4, 60)["shed"]
     lanes.run(0.9, 45)
     assert lanes.run(0.9, 30)["shed"] == 0
+
+
+def surge(lanes, times, seconds):
+    """More requests come, each with the same work."""
+    return lanes.run(0.8, seconds, per_s=times * REQUESTS_PER_S)
+
+
+@pytest.mark.parametrize("times", [3, 10])
+def test_it_lets_go_within_ten_seconds_of_a_surge(times):
+    lanes = Lanes()
+    surge(lanes, times, 20)
+    lanes.run(0.8, 10)
+    calm = lanes.run(0.8, 5)
+    assert calm["served"] >= 0.99 * calm["all"]
+
+
+def test_letting_go_costs_a_lasting_overload_nothing_and_a_pulsing_one_little(monkeypatch):
+    def served(times, surge_s, lull_s):
+        lanes = Lanes()
+        return sum((surge(lanes, times, surge_s) + lanes.run(0.8, lull_s))["served"] for _ in range(4))
+
+    shapes = [(3, 30, 0), (3, 5, 5), (10, 3, 7), (3, 5, 10), (2, 10, 10), (5, 10, 15), (10, 5, 20)]
+    letting_go = [served(*shape) for shape in shapes]
+    monkeypatch.setattr(shedding, "_EBBED", 0.0)
+    holding_on = [served(*shape) for shape in shapes]
+    assert letting_go[:2] == holding_on[:2] and sum(letting_go) >= 0.99 * sum(holding_on)
+    assert all(new >= 0.9 * old for new, old in zip(letting_go, holding_on, strict=True))
 
 
 def test_a_tenant_within_its_share_loses_nothing_to_it():

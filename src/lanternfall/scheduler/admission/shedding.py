@@ -28,6 +28,10 @@ _LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressu
 _MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
 _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
 
+# A surge has ebbed once the work asked for is below this share of its peak. Peaks fade, in case pods were lost.
+_EBBED, _PEAK_DECAY = 0.6, 0.99
+_DRAIN_S = 4  # It is over this much later, when queues have drained. A shorter lull is part of the surge.
+
 _FULL_POOL = 0.88
 _FILL_PER_COST_S, _MAX_FILL_FOR_COST = 0.01, 0.2  # As memory frees, the cheapest conversations get in first.
 _UNDER_WAY_SHARE = 2 / 3  # With less of a long prompt cached, its conversation is new or has been lost.
@@ -58,6 +62,41 @@ class _Totals:
     def fade(self) -> None:
         self.asked, self.asked_s = self.asked * _SHEDDING_DECAY, self.asked_s * _SHEDDING_DECAY
         self.refused, self.refused_s = self.refused * _SHEDDING_DECAY, self.refused_s * _SHEDDING_DECAY
+
+
+@dataclass(slots=True)
+class _Surge:
+    """Follows the lane time that is asked for each second, and the most that was asked for and served."""
+
+    new_s: float = 0.0  # Asked for in this second.
+    asked_s: float = 0.0
+    most_asked_s: float = 0.0
+    most_served_s: float = 0.0
+    ebbed_s: int = 0
+
+    def returns_with(self, cost_s: float) -> bool:
+        """Counts a request. True if it shows that the surge is back, which cannot wait for the next review."""
+        self.new_s += cost_s
+        if (
+            is_back := self.ebbed_s > _DRAIN_S
+            and self.new_s > _EBBED * self.most_asked_s / 2 > self.most_served_s
+        ):
+            self.ebbed_s = 0
+        return is_back
+
+    def review(self, totals: _Totals) -> None:
+        self.asked_s, self.new_s = max(self.new_s, (self.asked_s + self.new_s) / 2), 0.0
+        per_s = 1 - _SHEDDING_DECAY
+        self.most_asked_s = max(self.most_asked_s * _PEAK_DECAY, totals.asked_s * per_s)
+        self.most_served_s = max(
+            self.most_served_s * _PEAK_DECAY, (totals.asked_s - totals.refused_s) * per_s
+        )
+        self.ebbed_s = self.ebbed_s + 1 if 0 < self.asked_s < _EBBED * self.most_asked_s else 0
+
+    @property
+    def share_with_room(self) -> float:
+        """Once the surge is over, as much work is let in as the fleet served during it. Until then, 0."""
+        return self.most_served_s / self.asked_s if self.ebbed_s > _DRAIN_S else 0.0
 
 
 @dataclass(slots=True)
@@ -94,7 +133,7 @@ class LoadShedder:
 
     *How much* is shed follows the requests that find no room. Each second they raise a pressure, which falls
     again when there are few. It takes seconds to build up, so a burst sheds nothing. A fleet with room does no
-    work here at all.
+    work here at all. The pressure outlasts a surge, ready for the next, but sheds no work that there is room for.
 
     Where memory binds, a conversation's first turn costs no more than a later one, but dozens will follow it. So
     once a request has found no room, new conversations are also shed for as long as the decode pool is nearly full.
@@ -122,7 +161,7 @@ class LoadShedder:
         self._is_watching = self._has_refused = False
         # This is frozen meanwhile. Were it to fall, every new request would cost less than the threshold.
         self._mean_reply_tokens = counters.mean_reply_tokens
-        self._totals = _Totals()
+        self._totals, self._surge = _Totals(), _Surge()
         self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
         # How many may yet be refused, by the bit length of the prompt, without starving that length.
         self._spare: defaultdict[int, float] = defaultdict(float)
@@ -159,12 +198,14 @@ class LoadShedder:
         change -= _LEAK * self._excess()
         self._pressure = min(max(self._pressure + change, 0.0), self._directory.max_shed + _MAX_EXCESS)
         self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
+        self._surge.review(self._totals)
         self._set_thresholds()
         self._totals.fade()
         for tenant in self._tenants.values():
             tenant.asked_s *= _SHEDDING_DECAY
         if not self._is_watching:
             self._tenants.clear()
+            self._surge = _Surge()
             self._mean_reply_tokens = self._counters.mean_reply_tokens
 
     def _excess(self) -> float:
@@ -179,8 +220,8 @@ class LoadShedder:
         if totals.asked_s and asked_s:
             served = max(1 - totals.refused_s / totals.asked_s, 0.0)
             weights = {name: self._directory.weight_of(name) for name in asked_s}
-            if self._excess():
-                short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
+            if (let_in := max(math.exp(-self._excess()), self._surge.share_with_room)) < 1:
+                short = shortfalls(asked_s, weights, let_in, served)
             if self._cluster_state.local.split.memory_fill:
                 first = shortfalls(asked_s, weights, min(served, _FIRST_CUT), served)
         self.is_coping = bool(short)
@@ -205,6 +246,8 @@ class LoadShedder:
         tenant.asked_s += cost_s
         self._totals.asked += 1
         self._totals.asked_s += cost_s
+        if self._surge.returns_with(cost_s):
+            self._set_thresholds()
 
         served = max(1 - self._totals.refused / self._totals.asked, 0.0)
         self._spare[length] = min(self._spare[length] + 1 - _LENGTH_FLOOR * served, _MAX_SAVED_REQUESTS)
