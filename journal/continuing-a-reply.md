@@ -92,3 +92,10 @@ be quicker, but might be parsed differently.
 - With `n` above 1, a scheduler does not know where each choice ended, so such replies are still repeated.
 - A resume that has lost both its scheduler and its pod knows only a digest of its tokens, unless its text tokenises back to them. Sealing token ids into events would mend that.
 - The plugin cures the crash on a split seeded prefill, but the pod's guard stays for stock engines, and is not lifted for the others.
+
+## A token without its logprobs
+
+API seed 70000114 once ended a stream with `resume_mismatch` during a mere drain, and a later change of timing hid it. A passthrough's tokens travel twice: in its deltas, and then in rows.
+One message of deltas was lost and its row was not, so the scheduler had a token whose logprobs it lacked. It restored the reply from beyond that token, and no attempt could then give them.
+Now a row of a reply with logprobs releases nothing, and only shows that deltas are missing. Cutting the reply back before each restore would also work, but it would make a stream's position fall,
+which the sequencer otherwise rules out. Replies without logprobs need neither, since a restored attempt gives their deltas again.

@@ -18,9 +18,11 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.vllm import plugin
 from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.serving import PassthroughDeltas
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import TENANTS, World, fleet_of_engines
+from lanternfall_lab.sim.host import Host
 from lanternfall_vllm.continuation import options
 from tests.engine.vllm.agents import QUESTION, TOOLS, added_up
 
@@ -321,6 +323,22 @@ def test_a_resume_from_before_the_cut_gets_an_error_and_no_made_up_logprobs():
         assert again.error is None and None not in again.reply["logprobs.tokens"]
         await (again := Reader(world, LOGPROBS, 2, **early)).task
         assert again.error == "resume_mismatch" and "logprobs.tokens" not in added_up(again.events).get(0, ())
+
+    run(story)
+
+
+def test_a_token_whose_logprobs_were_lost_on_the_way_is_not_restored(monkeypatch):
+    async def lose_deltas_and_die(world):
+        send = Host.send
+        with monkeypatch.context() as patch:
+            patch.setattr(Host, "send", lambda *call: isinstance(call[-1], PassthroughDeltas) or send(*call))
+            await asyncio.sleep(0.2)
+        await kill(world)
+
+    async def story(world):
+        reader = await cut(world, LOGPROBS, lose_deltas_and_die)
+        await check_restored(world, reader)
+        assert len(logprobs := reader.reply["logprobs.tokens"]) == TOKENS and None not in logprobs
 
     run(story)
 

@@ -59,7 +59,16 @@ class Replies:
             for index in others:
                 slot, serial, position, count, end = rows[index, :TOKENS].tolist()
                 tokens = rows[index, TOKENS : TOKENS + min(count, ROW_TOKENS)].tobytes()
-                self._take(sender_of[index], serial % 2**31 << 32 | slot, position, tokens, end)
+                self._take_row(sender_of[index], serial % 2**31 << 32 | slot, position, tokens, end)
+
+    def _take_row(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
+        """Deltas are sent before their rows, so a row that is ahead of them shows that some were lost."""
+        stream, length = self._sequencer.find(attempt), position + len(tokens) // TOKEN_BYTES
+        is_ahead = stream and stream.needs_deltas and length > self._sequencer.position(stream)
+        if not (stream and is_ahead and stream.has_attempt(attempt)):
+            self._take(sender, attempt, position, tokens, end)
+        elif attempt == stream.live:
+            self._rewind(stream, self._io.now_s())
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self._sequencer.find(attempt), self._io.now_s()

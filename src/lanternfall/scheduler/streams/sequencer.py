@@ -60,6 +60,8 @@ class TokenSequencer:
         self.streams[slot] = stream
         self._give_up_s[slot] = give_up_s
         self.by_request[stream.request] = stream
+        if sampling := stream.request.sampling:
+            stream.needs_deltas = sampling.may_have_logprobs and not sampling.is_whole
 
     def remove(self, stream: Stream) -> None:
         slot = stream.slot
@@ -107,7 +109,7 @@ class TokenSequencer:
 
     def listen_to(self, stream: Stream, attempt: int, timeout_s: float) -> None:
         """From now on, each row of that attempt puts the stream's timeout off by that long."""
-        self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
+        self._serial[stream.slot] = 0 if stream.silent_until or stream.needs_deltas else attempt >> 32
         self._timeout_s[stream.slot] = timeout_s
 
     def timeout_of(self, stream: Stream) -> float:
@@ -186,7 +188,7 @@ class TokenSequencer:
                 return True
             known = resume.position
             stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]
-            self._serial[slot] = stream.live >> 32
+            self._serial[slot] = 0 if stream.needs_deltas else stream.live >> 32
         elif known == 0 and tokens:
             self._note_first_token(stream, now_s)
         for start in range(0, len(tokens), ROW_TOKENS * TOKEN_BYTES):

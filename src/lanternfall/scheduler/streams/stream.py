@@ -157,6 +157,8 @@ class Stream:
     has_first_token: bool = False
     # A resume's client may have this many tokens, so none is sent until they are checked.
     silent_until: int = 0
+    # A token counts only once its delta has come, since an attempt that is restored from it lacks its logprobs.
+    needs_deltas: bool = False
 
     # How it was admitted. Flex work keeps this standing if it must ask again before its first token.
     is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
