@@ -502,3 +502,17 @@ A model that had written none of these changes read them, through `fe038814`. Te
 | `test_nginx.py` sends 17 and 18 MB to be refused, and `test_dialects.py` reads our code from `error.type` | As strict, after a change of the product |
 | Many tests of the API run in virtual time | The same assertions, and they **cover less** of uvloop and real sockets |
 | The core campaign excuses a missed ending while no scheduler ran that its client may call | It applies only to the new requests that are bound to a geography |
+
+## The records' speed work, since 6b6e6315
+
+A model that had written none of these changes read those in `tests/records`, `tests/api` and `tools/audit/store`, through `7be0e94e`. Tests that were only added are left out.
+
+| Change | Verdict |
+|---|---|
+| The store audit's plan `last-copy-on-a-learner` ends with an operator's restore, if a node asks for one | **Looser about recovery:** the store used to have to open by itself. The manual asks for that restore, and it excuses no write. A store that stays shut without asking still fails |
+| The same audit reads archives when it works out which writes a wipe destroyed (`dc9ca1b7`) | **A wider excuse, by the old rule:** a write is excused only if the audit destroyed its last copy. It applies only after such a restore, and only to writes that were owed at it. A restored record that is on no disk before the wipe is still owed. But this plan no longer shows whether a restored archive reaches the other nodes in time |
+| `test_request_cost.py` has bounds on calls that are up to 2.7 times as high | Stricter, since the meter had missed message handlers, but the old and new figures cannot be compared. One later commit **raised** the pods' calls for a chat on servers by 5%, and says why |
+| Its idle second is counted once the pods rest | Its bounds on messages are far lower. It **covers less:** nothing bounds the five seconds before a pod rests |
+| `test_backlog.py` finds the totals that stand still by their second, and not by their index | As strict. It compares seconds 44 and 119 |
+| `test_expiry.py` loses an expected failure, and the model of a trio gains receipts, marks beside a backlog and two planted bugs | Stricter. One new case pins a limit: a late request within 0.25 s of dropped neighbours is not billed |
+| `test_settler.py` passes `round_bytes` where it patched a constant, and `test_overload.py` takes its client as an argument | As strict, with the same values |

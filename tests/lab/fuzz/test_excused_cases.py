@@ -1,12 +1,13 @@
-"""Two cases that the campaign through the API excuses. If either comes to pass, its excuse must go."""
+"""Cases that the campaign through the API excuses, or still fails on. If one comes to pass, its excuse must go."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
-from lanternfall_lab.fuzz.api.world import run_in_virtual_time
+from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
 from tests.api.test_resumes_after_restarts import long_client
-from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from
+from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_answer, read_from
 
 
 @pytest.mark.parametrize(("counts", "ending"), [(True, "completed"), (False, "resume_mismatch")])
@@ -37,3 +38,48 @@ def test_a_checked_resume_completes_after_two_recorders_lost_their_disks():
         return client.ending
 
     assert run_in_virtual_time(0, story) == "completed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="After 28 s it becomes a checked resume.")
+def test_so_does_a_latest_resume_that_could_not_be_saved_for_long():
+    """The campaign has no excuse for this, and fails on it with seed 263000079."""
+
+    async def story(world):
+        client, (one, *others) = long_client(world), world.schedulers
+        await read_from(client, one, None, 6 * TOKEN_S)
+        for name in others:
+            world.kill(name)
+            world.wipe(name)
+        world.far_side = {STORE}
+        reading = asyncio.create_task(read_from(client, one, -1, 120))
+        await asyncio.sleep(32)
+        world.far_side = set()
+        await asyncio.gather(*map(world.restart, others))
+        await reading
+        return client.ending
+
+    assert run_in_virtual_time(0, story) == "completed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its error disputes the completion.")
+def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_doubt():
+    """The campaign has no excuse for this, and fails on it with seed 12000050."""
+
+    async def story(world):
+        client, (one, other, _) = long_client(world), world.schedulers
+        client.body |= {"max_tokens": 12}
+        headers = client.headers(None, is_latest=True, tries=0)
+        call = world.call(one, "POST /v1/completions", headers, client.body)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.read(call, 0), 6 * TOKEN_S)
+        await asyncio.sleep(5)
+        for name in world.schedulers:
+            world.kill(name)
+            await world.restart(name)
+        await asyncio.sleep(23)
+        forget_replies(world)
+        await read_from(client, other, -1, 60)
+        await last_answer(client)
+        return client.answers[-1].get("usage_in_doubt")
+
+    assert not run_in_virtual_time(0, story)
