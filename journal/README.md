@@ -200,6 +200,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [starting-real-engines](starting-real-engines.md): a provider made of an operator's two commands, and how it is fenced.
 - [simulator-speed](simulator-speed.md): twice the speed in half the memory, and why not more.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
+- [what-the-checkers-check](what-the-checkers-check.md): the seeds, breaches and excuses of the campaigns and the audit.
+- [why-the-promises-hold](why-the-promises-hold.md): the argument for each promise, for the records and for the store.
 - [a-suite-for-two-cores](a-suite-for-two-cores.md): running the live tests side by side, and what made them flaky.
 - [three-flaky-live-tests](three-flaky-live-tests.md): a store with no id, a calibration with one sample, and a `publish` that named the wrong obstacle.
 - [audit-first](audit-first.md): the promises, checked from outside.

@@ -34,3 +34,18 @@ a limit too, and a deadline may be hours away. The test is in `tests/api/test_dr
 
 [A very late resume](bugs/bug-w11-end-of-reply-cannot-be-fetched.md) and [a lone scheduler's fast
 clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md) have entries of their own, whose arguments still hold.
+
+## The shipped client's timers
+
+- A silent connection is borne for up to 5 s more, or 10 s before its `200`, while its scheduler is heard on others, since the link may be full.
+  Event ids about double the bytes of a stream, so allow for that on a narrow link.
+- A call with no heartbeats, such as a count of tokens, leaves once another scheduler answers a probe that its own has missed.
+- A stream leaves a silent scheduler 0.1 s after a heartbeat is due. A new one waits 0.6 s for a first sign of life, and twice
+  as long at each further try. Behind a proxy, a request that waits at admission gives no such sign, so each try queues anew.
+  There an unstreamed call is sent once more after 10 s, and only if it has about a minute or more, and an earlier one has shown that the proxy does not hold answers back.
+- A scheduler that fails is ejected for 1 to 30 s, and until it answers `/health`. Retries and moves have budgets, so that
+  they cannot feed an overload (`client/endpoints.py`).
+- A call has one deadline, across schedulers and the SDK's retries. Just before it, the SDK raises `deadline_exceeded`,
+  even if no scheduler is left. A broken stream also raises after 60 s with no scheduler. An unstreamed call with several
+  prompts learns its default deadline only with its reply, so there the SDK's `timeout` alone applies.
+- A call that has had its `200` is resumed, or it raises: with `resume_refused` if a proxy has spoiled the resume.
