@@ -6,7 +6,9 @@ import msgspec
 import pytest
 
 from lanternfall.config.errors import InputError
+from lanternfall.records.holes import holes_in
 from lanternfall.records.log import PARTITIONS
+from lanternfall.records.marks import Coverage, Mark
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.usage import Hole, Query, Row, add_usage, export_usage, read_time_s
@@ -154,4 +156,24 @@ async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
         await holes_after(rig, minutes, to_s=NOON_S)
         == await holes_after(rig, minutes, from_s=NOON_S + 3600)
         == []
+    )
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_restore_may_have_taken_all_that_a_retired_trio_served_while_it_was_cut_off(is_back):
+    def mark(trio, from_ms, through_ms):
+        for name in trio:
+            coverage.add(Mark("+".join(trio), name, from_ms, from_ms, from_ms, through_ms))
+
+    coverage, (retired_ms, backup_ms, restored_ms) = Coverage(), (NOON_MS + n * HOUR_MS for n in (1, 2, 3))
+    mark(FAR, 0, NOON_MS)
+    coverage.add(retirement("x+y+z", retired_ms))
+    mark("abc", 0, backup_ms)
+    coverage.void()
+    for through_ms in restored_ms, restored_ms + HOUR_MS:
+        for trio in ["abc", FAR] if is_back else ["abc"]:
+            mark(trio, restored_ms, through_ms)
+    holes = holes_in(coverage)
+    assert (
+        any(after_ms <= retired_ms and backup_ms <= through_ms for after_ms, through_ms in holes) == is_back
     )

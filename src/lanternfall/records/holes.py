@@ -9,7 +9,7 @@ import msgspec
 
 from lanternfall.records.facts import pack
 from lanternfall.records.log import PARTITIONS, Table
-from lanternfall.records.marks import Coverage, Gap
+from lanternfall.records.marks import FOREVER_MS, Coverage, Gap
 from lanternfall.records.tasks import map_concurrently
 
 _YOUNGEST_MS = 60_000  # A later gap is most likely a restart's, or only the lag of the marks.
@@ -19,7 +19,18 @@ _decode = msgspec.msgpack.Decoder(list[Gap]).decode
 
 def holes_in(coverage: Coverage) -> list[Gap]:
     """A gap from the start of time is only where the marks that are still known begin."""
-    return sorted({gap for gap in coverage.gaps() if 0 < gap[0] < coverage.newest_ms - _YOUNGEST_MS})
+    gaps = [*coverage.gaps(), *_lost_while_retired(coverage)]
+    return sorted({gap for gap in gaps if 0 < gap[0] < coverage.newest_ms - _YOUNGEST_MS})
+
+
+def _lost_while_retired(coverage: Coverage) -> list[Gap]:
+    """A retired trio that comes back may only have been cut off, and a restore lacks what it still held."""
+    return [
+        (retired_ms, after_ms)
+        for _, retired_ms, back_ms in coverage.retirements()
+        for after_ms, _ in coverage.state().voids
+        if retired_ms < after_ms <= back_ms < FOREVER_MS
+    ]
 
 
 async def save_holes(table: Table, partition: int, holes: list[Gap], now_ms: int) -> None:
