@@ -78,3 +78,59 @@ for a guard. But a file that crashed pyarrow would then have taken the node down
 - `store backup` fetches through one connection, and is paced only by its round trips of 1 MiB.
 - A restore holds the tables in memory.
 - Files are never merged. A quiet store writes one small file a minute for each log that changed.
+
+## Details of archives and restores
+
+A process beside each store node writes `DISK/archive/STORE_ID/STREAM/FIRST-LAST.parquet` at least once a minute. `DISK` is the node's
+`--state`, or `DIR/disks/NAME` under `up`. A request can be looked up for as long as an archive has it.
+
+- Nothing leaves the store's log until two archives have it. If archiving stops, the log fills, and recorders keep the records.
+- An archive drops only settled requests, oldest first, when it passes `--archive-gib` (a quarter of its disk) or less than 1 GiB is
+  free. Usage totals are never dropped. Allow about 400 bytes for each request's facts, and room for its verdict.
+- An archive reads each of its files at least once a day, and fetches missing or damaged ones from a peer. A bad file becomes
+  `NAME.damaged`, and may be deleted. If no node has some messages, an empty `FIRST-LAST.lost` stands for them, and the requests
+  concerned settle as in doubt.
+- A node with peers fails `/healthz` while its archive lacks anything that has left the store's log.
+
+With `lanternfall store --archive URL`, each file is also uploaded, to `s3://`, `gs://`, `az://` or a directory. Credentials come
+from the cloud's usual variables or the machine's role, and must allow list, read, write and delete. Keep the bucket private: it has
+the hashes of keys, though no prompt or reply. Only a mock of S3 has been tested.
+
+- A node uploads again any of its files that the bucket loses, and drops only files that the bucket has.
+- To limit the bucket's size, give the prefix `STORE_ID/records-` a lifecycle rule. Give other streams none, not even for cold storage,
+  since their old files may have current keys.
+- `lanternfall_store_upload_age_seconds` says how long ago the bucket last had everything, and `DISK/archive.log` says what failed.
+
+    lanternfall store backup /mnt/backups
+
+The place is a directory or a bucket. The backup has every write that was confirmed when the command began, and needs a majority of
+the store. If the archives have dropped or lost records that the place lacks, it prints their numbers. If it cannot finish, it exits
+with 1.
+
+A later backup to the same place copies only what is new, missing or damaged there. To find that out, it reads every byte of a
+directory, and compares the ETags of a bucket. If all of the store's disks have been rolled back, backups and uploads go on in a new
+folder, `STORE_ID.history-2`. To restore the writes that the rollback undid, name the earlier folder instead.
+
+Keys, tenants, usage totals and unsettled records are restored first. Settled records follow, newest first, until they fill a quarter
+of the disk, or the `--archive-gib` that you give both to this command and to the nodes. Room is also kept for the live log. The command prints
+what it has `Left in the sources`. Those requests stay in the totals and are never billed again, and a look-up says `request_expired`.
+If some totals are lost, it also reads all the records that it leaves, to count them again.
+
+No unusable file stops a restore, whether it is damaged, gone, denied, in cold storage or not ours. After 100 such files of settled
+records in a row, the older ones are left. Each range that no source has is printed, with what it costs. A request that was open during one
+may settle as in doubt, and one that came after the sources' last write is in no total. If a bucket fails or stays silent for a file with
+keys or unsettled records, the rest is restored and the command exits with 1. You may run it again until you start the store.
+
+`python -m lanternfall_lab.studies.archiving --records 1000000`, live with three store nodes on three cores of an AMD EPYC, three
+runs. The largest archive that has been tried is 575 MB.
+
+| A million records (96 MB) | |
+|---|---|
+| Archiving, at each node | 2.4 to 2.9 s of CPU, in about 300 MB of memory |
+| `store backup`; `store restore` | 2.1 to 2.8 s; 2.1 to 2.4 s |
+| From starting the new store to its first answer | 8 to 14 s |
+
+## Copies that have no manifest
+
+Copies from
+before `replaces` and `manifest` existed restore whole, but cannot show that a table's file or a stream's last files were deleted.

@@ -62,3 +62,63 @@ attacks were running on the neighbouring cores during the later pair; I did not 
 A killed scheduler's sockets are closed by the kernel, and in HTTP/1.0 a close is the end of the reply. Sending chunks anyway would suit nginx and break
 real HTTP/1.0 clients; refusing HTTP/1.0 would break nginx's defaults. A zero linger time makes the kernel reset instead. Through nginx 1.22 with only `proxy_pass` set,
 the stock SDK now raises for 20 of 20 streams, after SIGKILL and after SIGTERM.
+
+## The rules of fair shares, and the bounds at each scheduler
+
+Fair sharing needs no configuring. Each model's lanes are divided by `weight`, and what one tenant leaves goes to the others.
+Schedulers add up their heaviest tenants' demand once a second.
+
+While another tenant is active, a tenant's share is 1.4 times its share by weight against the heaviest other: 70% between equals.
+Beyond that its new requests are *best effort*, which pods take only where they delay nobody. Once streams fill 70% of all lanes, it
+gets `429` for more, since a running stream cannot be made to wait. When the fleet is short of room, schedulers also throttle, and
+then shed, the costliest requests of the tenants that ask most for their weight.
+
+Some room is kept even for tenants that are not active. In a fleet of several, a tenant's new stream must leave as much free as that tenant
+holds already. That is at most 12% of a pod's memory and decode time, or 20% of the servers of a region that has a decode pool. So a
+tenant that holds little finds room, even when many others flood together.
+
+A resume that needs new work waits where a new request would be refused, unless its pod has failed. So hanging up and resuming gains
+nothing. A tenant's share goes to its resumes first. Once one has waited a second for room, that tenant's new requests for the same
+pods, usually one cell's, get `429`. If it waits because the tenant has too many streams, all its requests for that model do.
+
+### Floods
+
+A tenant *floods* when it asks for 1.4 times its share of lane time and far more than the others, while they are busy too. All its
+requests are then best effort, and long ones get `429` once it has what the others leave. The others are neither throttled nor shed,
+if the fleet could hold them alone. A flood's requests and prefill move no pod to its model, but its running streams keep theirs. A flood takes two to four seconds to notice,
+and longer in a pool of a few servers. One of long replies takes 10 to 20 s, and what it was granted by then can still delay others.
+
+Every queue, buffer and thread is charged to a tenant before any work is done. Callers with no key share one small quota.
+
+| | All tenants | One tenant, if there are several | Callers with no key |
+|---|---|---|---|
+| Connections | 22,000, within the limit on open files | Three quarters | 4,096 |
+| Request bodies, and unread passthrough deltas | 128 MiB | Half | 16 MiB |
+| Finished answers that are not yet read | 256 MiB | Half | 16 MiB |
+| Large headers | 64 MiB | Half | |
+| Prompts of open streams | 2 GiB | Three quarters | |
+| Look-ups under way | 2,048 | Half | |
+| CPU for placing new requests | What open streams leave | What others leave, the lightest first | |
+| CPU for reading requests, resumes and look-ups | | Half | 5%, and 5% for probes and scrapes |
+| CPU for writing tokens | | Half | |
+
+A caller that is out of CPU time waits, while its streams go on. After 5 s of that, or at another limit, it gets `429`, or `503` for a
+resume or a look-up. A reply that goes unread beyond the limit ends with `reply_not_read`, and can be resumed. A body's JSON may hold
+150,000 opening brackets, as many colons, 1.6 million digits and 65,536 fractional numbers.
+
+With all of this full, a scheduler with five tenants fits 16 GiB, half of it in the kernel's socket buffers. Other nodes' HTTP ports
+keep at most 1,024 connections that have shown no key, and every port at most 512 unfinished TLS handshakes.
+
+Live, on three cores of a busy 2.1 GHz Xeon VM:
+
+| Tenants | 1 | 10,000 | 100,000 |
+|---|--:|--:|--:|
+| A scheduler's memory, MB | 133 to 137 | 138 to 149 | 211 |
+| Its CPU for a request, ms | 2.88 | 2.95 | not measured |
+| `tenants add --from` | | 11 s | 85 s |
+
+A tenant that is removed [leaves only a small record](bugs/bug-new-departed-tenants-kept-threads.md), so that its name and keys are never used again.
+
+`python -m tools.audit.tenants` takes about seven minutes. It runs one attack after another beside an honest tenant, and then all at
+once while it kills a scheduler. The honest tenant must be 99% good in every round. Those attacks are on schedulers. For a flood of
+the GPUs while a region is also cut off, the aim is 97%.

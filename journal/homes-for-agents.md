@@ -5,7 +5,7 @@
 On coding agents, 18 tiered servers held 250 sessions, where their memory allows 369. Paused conversations were evicted while duplicates filled host memory,
 the decode pool followed time though memory binds, and warm turns waited 8 to 11 s at p99.
 
-The first design gave each conversation a home in the decode pool, sized that pool by memory, and put warm turns first. [The manual](../docs/agents.md) has its rules.
+The first design gave each conversation a home in the decode pool, sized that pool by memory, and put warm turns first. [The manual](../docs/architecture.md#coding-agents) has its rules.
 **The figures of the trials that led to it were lost.** Its ablations remain as policies (`no-homes`, `quick-split`, `no-vacating`, `no-warm-first`, `no-lending`,
 `few-tries` and `reserved-homes`), and we did not run them again, so what each rule gains alone is not known. This entry starts from that design.
 
@@ -52,3 +52,16 @@ Long documents were 100% good before and after, at load 0.7 on 18 servers, which
 
 Just past the limit, most misses are sessions that lost their context and are then refused turn after turn, since a prefill server queues only one cold prompt.
 The share of 15% is a constant that we chose on 18 servers. The pool finds its size only below that bound.
+
+## The rules, and what each needs of the engine
+
+| Rule | What it needs of the engine |
+|---|---|
+| **Each long conversation has one *home* in the decode pool,** which keeps it through pauses. A turn that finds its home full decodes elsewhere, and leaves no copy in that server's host memory | Host memory, KV events, and vLLM's `max_offload_tokens`, which needs a GPU and has not been tested |
+| After a reply of over 4,000 tokens, the server that decoded it becomes the home | A one-token request that allows offloading again. Only simulated engines send it, so on vLLM that context stays only until GPU memory evicts it |
+| **A home prefills its conversations' turns itself,** in the time by which its streams are ahead of their SLO. A turn may queue there for 0.7 s | Chunked prefill |
+| **The decode pool follows a 30 s average of memory,** and grows when it is three quarters full. It leaves 15% of the servers to prefill if they are needed | Nothing |
+| **Warm turns go first,** if the prefills that they overtake can wait | Nothing |
+| **Past the limit, new conversations are shed before those under way** | Nothing |
+
+A server whose streams fill its memory counts as busy, in `lane_time` and for the controller, however quick its steps are.

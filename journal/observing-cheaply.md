@@ -56,3 +56,8 @@ Debian builds Prometheus without Kubernetes discovery, and its promtool rejects 
 Debian also changes the default data directory to one for the whole machine. The live test at first shared it between runs, so 33 nodes were "up" in a
 cluster of 13, and old samples could have answered for a missing series. That came to light when one run found a rule unhealthy. The error's text was
 not kept, so the old samples are the likely cause and not a proven one. Each run now has its own directory, and the test prints a rule's error.
+
+## What it cost in the end
+
+Live, with one scheduler at 175 requests/s, all this took 0.7 to 0.9% of its CPU by default, and at most 2.5% when every request asked
+for a trace. A dead or hung collector changed no latency.

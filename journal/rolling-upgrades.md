@@ -39,3 +39,16 @@ second from the stock SDK with no retries. Link emulators are not restarted.
 
 The first run looked perfect, but its times showed three store nodes restarted within 1.2 s, and the next node then waiting 29 s for the store. `roll` had taken a new pid and an answer for health.
 It now waits until a store node greets clients and confirms a write, which takes 7 to 10 s.
+
+## A roll under load
+
+`python -m tests.cluster.test_roll` rolls `laptop` to another build and back, in two minutes each way. In one live run on three cores, with
+simulated pods, all 2,338 requests of a stock SDK with no retries were exact and good, and the bill matched.
+
+## What `migrate` does to old records
+
+- It copies about 12,000 requests a second, and may be killed and run again. No request is billed twice.
+- Final answers stay as they were. One that would have stayed `unknown` becomes final, with `usage_in_doubt`.
+- Old records name no tenant or model. A request counts under `(unknown)` if its tenant has left the fleet, and so does its model if
+  the fleet has adapters.
+- Nothing is deleted. A scheduler's old files move to `ledger.migrated`, which you may delete.

@@ -50,7 +50,6 @@ will keep it and once by the one that decodes. And the decode servers, a quarter
 (61% against 66%). The baselines, once tuned, keep their prefill servers over 85% busy and hit as often as we do, so 1.3× was never there to win by filling lanes.
 We have not traced the long prompts' misses at 288 pods. With 7% of lanes idle there, we suspect that the few servers which the planner samples all have a queue. ([That was wrong.](large-regions.md))
 
-
 ## Other traffic
 
 `servers` at scale 0.025 and seed 101, for 120 s after 180 s; traces whole. The baseline is the better of Mooncake and Dynamo, with
@@ -147,3 +146,12 @@ many seconds of slack, and to use all of it was the mistake.
 1. Keep one copy: let the decode server be the keeper, with its host memory, or let a prefill server drop what it has handed on. A stock engine takes no such advice.
 2. The tuned Mooncake gets 52.7% hits at its lower load, to our 51% at ours, by hardly ever making a second copy. Some of that may be ours to have.
 3. Before either: the margin for noise, since real engines have it.
+
+## What the two simulated engines offer
+
+| | `rack` | `server` |
+|---|---|---|
+| What is offloaded to host memory | What it keeps | All that it evicts, unless every request that used it asked otherwise |
+| A chunk of a long prompt | Its blocks stay pinned | A one-token request. Its blocks may be evicted before the next |
+| What can be exported | Anything that it holds | A finished request's KV cache, so a prefix first needs a one-token request |
+| Between two batches | Nothing | 1 ms, while the agent learns that one has ended |

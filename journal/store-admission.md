@@ -51,3 +51,13 @@ node that was merely down for minutes is held back needlessly, which costs nothi
 **Cost.** A new store on one machine is sealed by `up`, and starts as before. One that loses all three disks, or is founded on
 several machines, holds two elections: it was back in 3 to 19 s, median 11, over 64 runs on an overloaded machine.
 Kubernetes had run NATS directly, with a copy of its settings. It now runs `lanternfall store`, and the copy is gone.
+
+## When the store restores itself
+
+If the only whole disk is rolled back while the other nodes are copying from it, their half-made copies have writes that it lacks.
+Its node then restores the store from every disk and from its own `--archive`, and logs the numbers that
+`no disk has`. It needs room for a copy of each disk, and for the result, which has as many settled records as fit. Otherwise, or if the
+disks disagree, or a needed file cannot be fetched, the nodes wait for you.
+
+The result is a new store, into which no backup can be merged. So the nodes also wait for you if `store backup` has ever been run, or if
+a release before 0.3.1 founded the store, since that kept no note of backups. They cannot know of a copy of a disk. The old store's folder in `DISK/archive` stays until you delete it.

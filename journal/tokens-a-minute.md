@@ -22,3 +22,9 @@ thousands of ten-minute replies start for nothing. So replies are charged each s
 | None | 1.007 |
 | One aggregator killed | 1.007 |
 | One aggregator frozen | 1.020 |
+
+## How exact the count is
+
+The count is exact at one scheduler, and others learn of it within 3 s. So a burst at N schedulers can take up to N buckets, but
+that is a debt too, and the average holds. Each side of a partition allows the whole limit. A bucket starts full when its limit
+changes. Each scheduler saves the levels on its disk every second, so a restart forgives no debt. When a scheduler fails, the others may miss what was spent in the next 3 s. A region that restarts asks each other region for the levels until it has them, for up to 30 s. With over 400 limits in use at once, the least used are counted late.

@@ -50,3 +50,17 @@ No run had a wrong or lost reply, or broke a limit.
 - All three floods miss. Long replies are the worst: the flooder keeps 78% of its own requests good, while the others lose 15% of theirs.
 - These runs are shorter than a figure to publish, and all but `target` have one seed. The tiny flood is only 30 s long, with 18 s of darkness,
   because it sends 5,200 requests/s even at this scale.
+
+## The built-in workloads in detail
+
+In `peak`, conversations start from Zipf-popular system prompts and documents, and each turn contains the real reply to
+the last. The busiest region has three times the traffic of the quietest, and links wander between 1 and 20 Gb/s. A link
+declared outside that range, as `small-kv`'s are, wanders between 70% and 100% of its rate. An
+infinite cache would hit 70% of `peak`'s tokens. That is an assumption, which `--reusable` sets from 0.4 to 0.8.
+
+`target` is about 37% chat, 40% API calls, 12% tool calls, 6% questions about documents, 3% reasoning and 1.5% agents. `--seed`
+changes each share by about a quarter, but keeps the mean lengths and the 70% of hits, so tune on some seeds and report others.
+
+There are 10,000 tenants at any scale, with equal weights and one cache domain, and the top 100 send nearly 90% of requests.
+A dozen models follow a power law, and one climbs from 2% to 20% of requests in two minutes. Give the fleet `--models 12`,
+or their traffic goes to the models that it has. A run may end up to 25 minutes after its last request, with a 30,000-token reply.
