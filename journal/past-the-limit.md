@@ -141,3 +141,17 @@ of the fleet, [in the journal](past-the-limit.md#traffic-that-broke-it), where w
 **Below the limit.** At about 90% of goodput, on that fleet or on `laptop`, nothing was shed after the warm-up in ten runs of eleven. In the other, `long-documents` on racks, 0.01% was, as a cold start ended.
 
 **Live.** Six racks were offered 1.4 times `peak` with `--shed 0`, for 25 s after 10 s from cold, on a busy machine. 82% were good, all but 8 of the others were refused, and a request took 3.4 ms of scheduler CPU. At `30afe4a`, run once just after, it was 70% and 3.6 ms.
+
+## The rules for a fleet that is short of GPUs
+
+1. **Queues are bounded.** On a rack, a new prefill may join a queue of `ttft_base_ms`, or a longer one if it has the slack.
+   A server's queue is bounded by its memory.
+2. **Retries are throttled** (`scheduler/admission/waiting.py`). While over about a tenth of a tenant's requests find no room,
+   or the scheduler is saturated, a new request gets three offers and one wait, instead of six and four.
+3. **The costliest requests are shed** (`scheduler/admission/shedding.py`), before any plan is made.
+   - Shedding starts when requests have kept finding no room, which takes about four seconds at twice the load. It stops about ten seconds after a surge, and within a minute of any overload's end.
+   - A request costs the lane time that it would take, given what is cached. So new conversations go before those under way.
+   - The work comes off the tenants that ask most for their weight. One that is within its share loses nothing.
+   - Prompts of one length, to within a power of two, are not shed if they are being served less than 0.6 times as often as prompts in general.
+
+`--shed X` is the largest share of requests that may be shed, and 0 turns shedding off.

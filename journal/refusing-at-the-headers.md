@@ -62,3 +62,22 @@ A pod cannot tell its own work from its neighbours', so it may decline when that
 
 We read the two recorded misses of a 40 s deadline on overloaded servers with four tenants. Each had no token for 16 s, then lost its scheduler, and resumed in another region with 11 to 13 s left and without its text.
 That is [the known shortage](bugs/bug-a24-overloaded-servers-miss-deadlines.md), and nothing here changes it.
+
+## The thresholds for a node that is short of CPU
+
+With 100 streams or more, a scheduler wakes every 6 ms, and not for each packet. Each turn of its event loop writes all tokens that are due, and serves resumes and probes. New requests, `/tokenize` included, get what is left of 40 ms, and the
+rest wait in one queue (`api/overload.py`). The tenant that has lately used least CPU time for its weight goes first.
+
+- **A burst** of up to 1,024 requests waits, and is served whole unless more keep coming.
+- **An overload** begins when the queue is full, or still holds 32 after a second. The queue is then cut to about 0.12 s of work, and nothing stays in it for over 0.25 s.
+  Other new requests get `429` from their headers, and their bodies are thrown away. A lighter tenant's request takes the place of the heaviest's.
+- **Once it has lasted 2 s,** and while over a fifth of requests are refused, a `429` has `X-Should-Retry: false` beside its `Retry-After`. The stock SDKs then raise
+  the error at once, since their retries would triple the refusals.
+- **It ends** half a second after the last refusal.
+
+A refusal has `X-Move-To` only while most of the scheduler's neighbours say that they have room. It names their region, and is about that one request. `--shed` has no bearing on
+any of this. The cure is more schedulers, or more CPU for each.
+
+A pod's agent is *starved* once its timers have kept firing late for 0.25 s, by over a tenth of `ttft_base_ms`, while it has 16 requests or more (`pod/starvation.py`). It then declines
+new requests whenever it is late, and says so in its reports, so schedulers plan without it. It still takes streams that are failing over or migrating.
+`scheduler_declines{reason="cpu"}` counts these.

@@ -94,3 +94,51 @@ held too, but once with a minute at 95.1%, where 95% is the line. Four points of
 - Hand a retiring pod's cache to its neighbours.
 - Learn the cost of forwarding from the measured work, in place of the constant `θ`.
 - Forecast from yesterday, which a one-day workload cannot reward.
+
+## The terms of the rule, its limits and its bounds
+
+- **The square is kept.** Textbooks bound it by a constant, which leaves a rule that rents everything or nothing, by turns.
+- **Missed work** is the whole fleet's shortfall, since regions forward to each other. The expectation covers demand above
+  its forecast, and reclaims of spot pods. A reclaim strikes one region, so each further pod there needs more reserve
+  than the last. That spreads pods over regions and clouds, and now and then justifies one on demand.
+- **Switching** charges a third of a pod's rent to launch it, and about a quarter to retire it, so small gains move nothing.
+- **Capacity arrives before it leaves.** Orders are made for the demand forecast one boot ahead, counting pods that are
+  booting. Retirements are decided for the present, counting only pods that serve.
+
+The controller learns the work in a request, the usable share of a pod, `θ`, its forecast's error and each region's
+preemption rate as it runs (`controller/forecast.py`). `lanternfall status` shows the middle three as `usable`,
+`forwarding_cost` and `forecast_error`.
+
+The queues are also the planner's prices: a lane second costs more where `Q_r` is long, and delay costs more as `Z` grows.
+Spot prices act only by moving pods, which traffic then follows. So a plan's `cost_usd` is a score, and not a bill.
+
+On racks, roles are kept near three times as many decode pods as decode would fill, since a decode pod prefills on its
+spare lanes. A server does both jobs, and keeps its declared role.
+
+Suppose that demand and prices are independent from slot to slot, that decisions act at once and cost nothing, and that
+some stationary policy serves everything with slack `δ`. Let `c*` be the least cost that keeps the queues stable, `c_max`
+the cost of renting every quota, and `B` the largest second-order part of a slot's drift. Neely's bounds then hold:
+
+    average cost     ≤  c* + B/V
+    average backlog  ≤  (B + V·(c_max − c*)) / δ
+
+They say which way the knob turns, but guarantee nothing for a real fleet. A boot takes eight slots and is paid for, a
+request is late long before a pod boots, and pods are preempted or sold out. The queues are also capped, so that one
+outage is not paid for all day, which makes `miss_share` an aim and not a promise.
+
+Replicas hold a 6 s lease in the store. The leader writes what it means to do to the store, and only then does it. A pod's
+name is its launch id, so repeating an order is harmless, and a new leader carries on from what is stored. It counts
+whatever the provider lists, so no pod leaks. A deposed leader's writes fail, and the provider and the schedulers ignore
+its term. A leader that has had no usable listing for 30 s gives up its lease, and its `/health` is `503`.
+
+The controller has no connection to any pod. Schedulers send it their cells' load each second, and pass its orders on.
+
+## The four costs of dealing pods to models
+
+It is drift plus penalty again, with the rent already committed (`controller/sharing.py`). The pod counts minimise the sum of four costs:
+
+- **Missed work.** A model's load swings by about its square root, and it gets headroom in proportion. So one that needs 2
+  servers gets about 4, and one that needs 70 about 77. A model that misses more often than the fleet gets more.
+- **Forwarding** grows as the square of the demand that a region cannot serve, and of the round trip to the model's spare pods.
+- **Each pool** costs about two servers, in headroom, part-filled decode steps and copies of popular prefixes. A model with only one pool pays for the risk of losing it.
+- **Each change** has a price, which is higher if it opens or closes a pool. That is what stops thrashing.

@@ -327,3 +327,19 @@ that says little about herding in a large fleet.
     # At this scale, 89 schedulers a region become 20, and 4 become 1.
     sed 's/^schedulers = 8/schedulers = 89/' src/lanternfall/config/fleets/lanternfall.toml > replicas-120.toml
     lanternfall compare lanternfall --scale 0.05 --seed 11 --fleet replicas-120.toml
+
+## The main ablations
+
+| Policy | Change |
+|---|---|
+| `placement-first` | Chooses pods first, and only then how KV cache moves |
+| `exact-directory`, `bloom-directory`, `no-directory` | Index every block; use a Bloom filter from each pod; assign each prefix a pod by hashing |
+| `fresh-directory`, `trust-directory` | Know every change at once; start without confirming the planned hit. Run them on the workload `stale-directory` |
+| `lru-eviction` | A rack evicts the least recently used block |
+| `no-replicas` | Keeps no second copy of a running context |
+| `no-retry-throttle`, `no-back-off` | Go on offering a request in an overload; also go on sending prompts into a congested link |
+| `no-decode-pool`, `fixed-split` | Every server does both jobs; 27% of servers decode |
+| `no-fetch` | Never fetches a prefix from another server |
+| `spare-steps`, `fullest-first`, `always-lends` | Three ways to prefill on part-empty decode servers, none of which gained |
+| `whole-prompts`, `first-come` | A server prefills without chunks; in order of arrival |
+| `no-homes`, `quick-split`, `no-lending`, `no-warm-first` | Each leave out one of the rules for agents |
