@@ -17,6 +17,9 @@ from tests.engine.vllm.test_sized_engines import PROFILE
 from tests.providers.metadata import metadata_service
 
 CLOUDS = pytest.mark.parametrize(("cloud", "notice_s"), [("aws", 120), ("gcp", 30), ("azure", 45)])
+NO_YEAR = '{"EventType": "Preempt", "Resources": ["own"], "NotBefore": "1 May 99999999999 18:29:47 GMT"}'
+BROKEN = [(500, ""), (200, "<html>"), (200, "{}"), (200, ""), (302, "")]
+BROKEN += [(200, '{"x":' + "[" * 100_000), (200, f'{{"Events": [{NO_YEAR}]}}')]
 
 
 @asynccontextmanager
@@ -51,7 +54,7 @@ async def test_a_notice_gives_its_deadline_whatever_this_machines_clock_says(
 
 
 @CLOUDS
-@pytest.mark.parametrize("answer", [(500, ""), (200, "<html>"), (200, "{}"), (200, ""), (302, "")])
+@pytest.mark.parametrize("answer", BROKEN, ids=lambda answer: str(answer)[:30])
 async def test_a_broken_service_is_no_notice_and_is_asked_again(cloud, notice_s, answer, monkeypatch, caplog):
     async with following(cloud, monkeypatch) as (service, orders, poll):
         service.broken = answer
@@ -61,6 +64,49 @@ async def test_a_broken_service_is_no_notice_and_is_asked_again(cloud, notice_s,
         service.give_notice(notice_s)
         await poll()
         assert orders
+
+
+@CLOUDS
+async def test_a_page_in_place_of_a_token_or_a_name_is_not_kept(cloud, notice_s, monkeypatch, caplog):
+    async with following(cloud, monkeypatch) as (service, orders, _):
+        service.answer = lambda *request: (200, "<html>\n<p>Starting</p>")
+        await eventually(lambda: "cannot read notices" in caplog.text)
+        del service.answer
+        service.give_notice(notice_s)
+        await eventually(lambda: orders)
+
+
+@pytest.mark.parametrize("cloud", ["aws", "azure"])
+@pytest.mark.parametrize("within_s", [-86_400, 86_400])
+async def test_a_time_that_is_long_past_or_far_off_is_no_notice_and_hides_none(cloud, within_s, monkeypatch):
+    async with following(cloud, monkeypatch) as (service, orders, poll):
+        service.give_notice(within_s)
+        await poll()
+        assert not orders
+        service.give_notice(-5)
+        await poll()
+        assert orders == [0]
+
+
+@pytest.mark.parametrize("odd", [{"EventType": "Reboot", "Resources": ["neighbour"], "NotBefore": None}, {}])
+async def test_an_odd_event_on_azure_does_not_hide_a_notice(odd, monkeypatch):
+    async with following("azure", monkeypatch) as (service, orders, poll):
+        service.events.append(odd)
+        service.give_notice(30)
+        await poll()
+        assert orders
+
+
+async def test_a_notice_on_gcp_may_be_as_old_as_the_last_answer_without_one(monkeypatch):
+    async with following("gcp", monkeypatch) as (service, orders, poll):
+        await poll()
+        service.broken = (503, "")
+        await poll()
+        service.give_notice(30)
+        await asyncio.sleep(0.5)
+        service.broken = None
+        await poll()
+        assert orders[0] < 29.5
 
 
 async def test_only_a_nearer_end_is_passed_on_again(monkeypatch):

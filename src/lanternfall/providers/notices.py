@@ -6,6 +6,7 @@ AWS and Azure only publish a notice, and signal no process. So a pod that is tol
 import asyncio
 import logging
 import math
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -25,6 +26,8 @@ log = logging.getLogger(__name__)
 POLL_S = 1.0
 _TIMEOUT = aiohttp.ClientTimeout(total=3.0)
 _GCP_NOTICE_S = 30.0  # Its notice names no time.
+# The longest notice is Azure's 15 minutes. A time that is long past was called off, or this would not be running.
+_BELIEVED_S = 1200.0
 
 
 class _Metadata:
@@ -44,7 +47,8 @@ class _Metadata:
 
     def seconds_until(self, moment: datetime) -> float:
         """By the clock of the service's last answer, since this machine's may be wrong."""
-        return moment.timestamp() - self._unix_time
+        seconds = moment.timestamp() - self._unix_time
+        return seconds if abs(seconds) <= _BELIEVED_S else math.inf
 
 
 class _InstanceAction(Struct):
@@ -58,29 +62,35 @@ class _AwsReader:
 
     async def seconds_left(self, metadata: _Metadata) -> float:
         lifetime = {"X-aws-ec2-metadata-token-ttl-seconds": "21600"}
-        self._token = self._token or await metadata.ask("/latest/api/token", lifetime, "PUT")
+        token = self._token or await metadata.ask("/latest/api/token", lifetime, "PUT")
+        self._token = ""  # It is kept only while it works.
         try:
             action = await metadata.ask(
-                "/latest/meta-data/spot/instance-action", {"X-aws-ec2-metadata-token": self._token}
+                "/latest/meta-data/spot/instance-action", {"X-aws-ec2-metadata-token": token}
             )
         except aiohttp.ClientResponseError as error:
-            if error.status == 404:
-                return math.inf
-            self._token = ""  # It may have expired.
-            raise
+            if error.status != 404:
+                raise
+            self._token = token
+            return math.inf
         return metadata.seconds_until(msgspec.json.decode(action, type=_InstanceAction).time)
 
 
 class _GcpReader:
+    _calm_s = math.inf  # When it last had no notice. One that is read after an outage may be that old.
+
     async def seconds_left(self, metadata: _Metadata) -> float:
         answer = await metadata.ask("/computeMetadata/v1/instance/preempted", {"Metadata-Flavor": "Google"})
-        return {"TRUE": _GCP_NOTICE_S, "FALSE": math.inf}[answer.strip()]
+        if {"TRUE": True, "FALSE": False}[answer.strip()]:
+            return _GCP_NOTICE_S - max(time.monotonic() - self._calm_s - POLL_S, 0.0)
+        self._calm_s = time.monotonic()
+        return math.inf
 
 
 class _ScheduledEvent(Struct, rename="pascal"):
-    event_type: str
-    resources: list[str]
-    not_before: str = ""  # Empty once it has started.
+    event_type: str = ""
+    resources: list[str] = []
+    not_before: str | None = ""  # Empty once it has started.
 
 
 class _ScheduledEvents(Struct, rename="pascal"):
@@ -94,9 +104,8 @@ class _AzureReader:
 
     async def seconds_left(self, metadata: _Metadata) -> float:
         headers, own_name = {"Metadata": "true"}, "/metadata/instance/compute/name"
-        self._name = self._name or await metadata.ask(
-            f"{own_name}?api-version=2021-02-01&format=text", headers
-        )
+        if not re.fullmatch(r"[\w.-]+\s*", self._name):
+            self._name = await metadata.ask(f"{own_name}?api-version=2021-02-01&format=text", headers)
         answer = await metadata.ask("/metadata/scheduledevents?api-version=2020-07-01", headers)
         times_s = [
             metadata.seconds_until(parsedate_to_datetime(event.not_before)) if event.not_before else 0.0
@@ -145,7 +154,7 @@ async def follow_notices(source: NoticeSource, stop_within: Callable[[float], No
             try:
                 # A notice that names no time may be a poll old, and `Date` is rounded down to a second.
                 left_s = max(await reader.seconds_left(metadata) - POLL_S, 0.0)
-            except (aiohttp.ClientError, OSError, KeyError, ValueError) as error:
+            except (aiohttp.ClientError, OSError, KeyError, ValueError, OverflowError, RecursionError) as error:
                 if not is_failing:  # Not its `repr`, which would show the token.
                     log.warning("cannot read notices at %s: %s %s", source.url, type(error).__name__, error)
                 is_failing = True
