@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 
 import msgspec
+import psutil
 import pytest
 
 from lanternfall.controller.provider import list_prices
@@ -107,3 +108,25 @@ async def test_a_replica_that_leads_again_does_not_quote_what_was_set_when_it_la
     market.listing()
     market.stored = None
     assert not market.listing(after_s=60).quotes
+
+
+async def test_a_price_from_a_file_with_a_byte_order_mark_is_read(market):
+    await market.run(r"printf '\357\273\277600\r\n'")
+    assert market.spot() == (600, "")
+
+
+async def test_a_command_that_hangs_does_not_outlive_its_controller(market):
+    noted = market.folder / "pid"
+    running = asyncio.create_task(market.run("sleep 45 & echo $! > pid; wait"))
+    await eventually(lambda: noted.exists() and noted.read_text())
+    child = psutil.Process(int(noted.read_text()))
+    running.cancel()
+    await asyncio.wait([running])
+
+    def has_ended():
+        try:
+            return child.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    await eventually(has_ended)

@@ -80,7 +80,7 @@ def _write(access: "StoreAccess", region: str, pool: str, usd: float | None, hou
         prices.setdefault(region, {}).pop(pool, None)
         if usd is not None:
             if why := why_absurd(usd, usual[region][pool]):
-                raise InputError(f"{why}. If it is right, first publish a profile with a nearer price")
+                raise InputError(f"{why}. If it is right, publish a nearer price and restart the controllers")
             prices[region][pool] = SetPrice(usd, time.time() + hours * 3600)
         return await table.put(PRICES_KEY, msgspec.json.encode(prices), revision=entry.revision)
 

@@ -154,7 +154,14 @@ async def follow_notices(source: NoticeSource, stop_within: Callable[[float], No
             try:
                 # A notice that names no time may be a poll old, and `Date` is rounded down to a second.
                 left_s = max(await reader.seconds_left(metadata) - POLL_S, 0.0)
-            except (aiohttp.ClientError, OSError, KeyError, ValueError, OverflowError, RecursionError) as error:
+            except (
+                aiohttp.ClientError,
+                OSError,
+                KeyError,
+                ValueError,
+                OverflowError,
+                RecursionError,
+            ) as error:
                 if not is_failing:  # Not its `repr`, which would show the token.
                     log.warning("cannot read notices at %s: %s %s", source.url, type(error).__name__, error)
                 is_failing = True

@@ -81,7 +81,7 @@ class PriceFeed:
     async def read(self, region: str, usual_usd_per_hour: float, now_s: Callable[[], float]) -> None:
         own = {"LANTERNFALL_REGION": region, "LANTERNFALL_POOL": SPOT, "LANTERNFALL_MARKET": SPOT}
         result = await run_command(
-            self.command, self.directory, {**os.environ, **self.env, **own}, _COMMAND_S
+            self.command, self.directory, {**os.environ, **self.env, **own}, _COMMAND_S, outlives_us=False
         )
         try:
             usd_per_hour = float(result.output)

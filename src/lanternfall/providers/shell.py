@@ -27,7 +27,7 @@ class CommandResult(NamedTuple):
 
 
 async def run_command(
-    command: str, directory: Path, env: Mapping[str, str], within_s: float
+    command: str, directory: Path, env: Mapping[str, str], within_s: float, *, outlives_us: bool = True
 ) -> CommandResult:
     status = None
     try:
@@ -45,14 +45,22 @@ async def run_command(
             try:
                 status = await asyncio.wait_for(process.wait(), within_s)
             except TimeoutError:
-                with suppress(ProcessLookupError):
-                    os.killpg(process.pid, signal.SIGKILL)
-                await process.wait()
+                await _kill(process)
+            except asyncio.CancelledError:
+                if not outlives_us:
+                    await _kill(process)
+                raise
             return CommandResult(status, _end_of(output), _end_of(errors))
     except OSError as error:
         return CommandResult(status, "", str(error))
 
 
+async def _kill(process: asyncio.subprocess.Process) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    await process.wait()
+
+
 def _end_of(file: IO[bytes]) -> str:
     file.seek(max(file.seek(0, os.SEEK_END) - _KEPT_OUTPUT_BYTES, 0))
-    return file.read(_KEPT_OUTPUT_BYTES).decode(errors="replace")
+    return file.read(_KEPT_OUTPUT_BYTES).decode("utf-8-sig", errors="replace")
