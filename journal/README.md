@@ -137,6 +137,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [limits-on-a-body](limits-on-a-body.md): limits that follow the window, and count nothing inside strings.
 - [recording-first](recording-first.md): recorders in place of witnesses, what a batch of facts costs, and four bugs that seeded faults found.
+- [how-the-records-work](how-the-records-work.md): facts, shipping, marks and verdicts, and why a verdict misses no resume.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
 - [records-at-full-load](records-at-full-load.md): shipping each fact once, settling plain requests in bulk, and studies that play captured facts.
