@@ -146,6 +146,19 @@ async def test_a_taint_that_was_lifted_while_nodes_could_not_be_watched_ends_no_
     assert not (await leader.settle()).troubles
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A notice is timed from when it is first seen.")
+async def test_a_taint_that_is_seen_late_gives_its_pods_only_the_time_that_is_left(rig):
+    leader, pod = await rig.lead(1), "us-east-pod-0"
+    await leader.settle(order(0))
+    rig.east.hides_nodes = True
+    await relisted(rig.east)
+    rig.east.place(pod, "a", "karpenter.sh/disrupted")
+    leader.now_s += 10
+    rig.east.hides_nodes = False
+    await relisted(rig.east)
+    assert (await leader.settle()).notices[pod] <= FLEET.region_named["us-east"].preemption_notice_s - 10
+
+
 async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
     leader, rig.west.quota_pods = await rig.lead(1), 0
     await leader.settle(order(0), order(1), order(2), order(3, "eu-west"))
