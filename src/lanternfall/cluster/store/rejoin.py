@@ -15,7 +15,7 @@ with two left out. A node that is in only some groups runs a restricted server, 
 routes drop their messages), and which no client can find. A node with a blank disk, or with one that lacks messages
 which another has, copies everything before it counts as in. A store that starts from cold takes its terms from
 the clock, so that if it was restored, no disk of the history that it has left has a later log.
-`docs/guarantees.md` has the whole argument.
+`journal/why-the-promises-hold.md` has the whole argument.
 """
 
 import asyncio
