@@ -65,7 +65,7 @@ That prototype also made adding 10,000 tenants six times slower while it ticked.
 Its first version missed every message handler, because nodes had bound those before the meter was put in place. We saw that only when resting changed no call.
 
 **Raw recordings of replies would change with any timer.** The stories in `tests/api/transcripts` make tokens more slowly than frames, so each event has one, and clocks and signatures are masked. Recording runs five seeds, and refuses a story that differs among them.
-That found one race, which the stories now avoid. On engines that do not repeat themselves, a resume at the very instant of a hang-up can be broken off as superseded, and its client must resume once more.
+That found one race, which 0.3.1 has too. A resume that comes before its earlier connection's end is on record claims its attempt again once it is sure of what was sent. The pod dates a claim by its age and the link's usual delay, so a quicker second claim seemed older than the first, and the resume superseded itself. A pod now compares dates only between schedulers (`tests/api/test_hasty_resumes.py`).
 
 **The API's rig can run in virtual time,** over pipes in memory. Ten files took 34 s, where their versions of 0.3.1 took 316 s. A clock that jumps while real sockets are quiet was rejected, since a packet that the kernel delays would look like a long silence.
 Tests that use an SDK's own connections, threads or the kernel's buffers stay in real time.

@@ -400,10 +400,11 @@ class DecodeStreams:
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             resumed_s = self._io.now_s() - self._pod.delay_to_s(scheduler) - attach.age_s
-            if resumed_s < stream.resumed_s:
+            # One resume may claim twice, and its second claim may seem the older if it was the quicker to come.
+            if resumed_s < stream.resumed_s and scheduler != stream.scheduler:
                 self._io.send(scheduler, Claimed(attach.attempt))
                 return
-            stream.resumed_s = resumed_s
+            stream.resumed_s = max(stream.resumed_s, resumed_s)
             self._io.send(stream.scheduler, Claimed(stream.attempt))
             self._replays.cancel(stream.attempt)
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
