@@ -22,6 +22,9 @@ class EngineAbility(IntFlag):
     CONTINUES = 1  # It takes delivered tokens as a reply's own output: see `restoring`.
 
 
+MIXED_BLOCKS = -1  # A scheduler's `block_tokens` for a model whose engines cache in different ways.
+
+
 class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     """A model that an engine has been shown to serve."""
 

@@ -1,11 +1,14 @@
 """Engines that pass every check, but read chats in another way, fail them, or hide their cache hits."""
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.observe import stats
 from lanternfall.config.engines import HIDDEN_HITS
 from lanternfall.dashboard import snapshot
 from lanternfall.engine.remote import failures
+from lanternfall.protocol.identity import MIXED_BLOCKS
+from lanternfall.scheduler.state.models import ServedModels
 from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from tests.api.dialects import greeting
@@ -165,3 +168,23 @@ async def test_cache_writes_are_what_the_next_request_can_read(lone, stream, hab
         second = (await usage_of(site, RESPONSES, "plum " * 300, stream))["input_tokens_details"]
         assert second == {"cached_tokens": written, "cache_write_tokens": 0}
     assert "cache_creation_input_tokens" not in await usage_of(site, MESSAGES, "lime " * 300, stream)
+
+
+@pytest.mark.parametrize("habits", [{"block_tokens": 16}, {"caches_prefixes": False}])
+async def test_cache_writes_are_left_out_while_engines_cache_differently(rig, habits):
+    for name, value in habits.items():
+        setattr(rig.engines[1], name, value)
+    site = await rig.start()
+    usage = await usage_of(site, RESPONSES, "plum " * 300, stream=False)
+    assert usage["input_tokens_details"] == {"cached_tokens": 0}
+
+
+async def test_cache_writes_are_known_again_once_engines_agree(rig):
+    rig.engines[1].block_tokens = 16
+    await rig.start()
+    usual, odd = (pod.reporter.load() for pod in rig.pods)
+    models, sizes = ServedModels(), []
+    for load in usual, odd, usual, replace(usual, pod=odd.pod):
+        models.judge(load)
+        sizes.append(models.named[usual.model.name].block_tokens)
+    assert sizes == [usual.model.block_tokens, MIXED_BLOCKS, MIXED_BLOCKS, usual.model.block_tokens]

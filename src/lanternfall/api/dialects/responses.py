@@ -22,6 +22,7 @@ from lanternfall.api.options.conversation import (
 )
 from lanternfall.api.options.fields import MAX_MESSAGES
 from lanternfall.native.events import HOLE, NUMBER
+from lanternfall.protocol.identity import MIXED_BLOCKS
 from lanternfall.protocol.reply import Finish, ReplyEvent, Usage
 
 # Requests.
@@ -478,12 +479,10 @@ class ResponsesEncoder(BlockEncoder):
         if (
             usage.cached_tokens is not None
         ):  # Typed clients take a missing group of counts, but no null count.
-            block_tokens = self._options.block_tokens  # The cache keeps each whole block of a prompt.
-            written_tokens = block_tokens and max(read - read % block_tokens - usage.cached_tokens, 0)
-            used["input_tokens_details"] = {
-                "cached_tokens": usage.cached_tokens,
-                "cache_write_tokens": written_tokens,
-            }
+            details = used["input_tokens_details"] = {"cached_tokens": usage.cached_tokens}
+            if (block_tokens := self._options.block_tokens) != MIXED_BLOCKS:
+                kept_tokens = block_tokens and read - read % block_tokens  # A cache keeps only whole blocks.
+                details["cache_write_tokens"] = max(kept_tokens - usage.cached_tokens, 0)
         if reasoning_tokens is not None:
             used["output_tokens_details"] = {"reasoning_tokens": reasoning_tokens}
         why = b'{"reason":"max_output_tokens"}' if finish.reason == "length" else b"null"

@@ -4,10 +4,12 @@ Pods check their own engines against the store's record, so a scheduler only has
 disagree for a short while, after that record was lost or replaced. The identity with the highest rank then stands.
 """
 
+from collections import defaultdict
+
 from msgspec.structs import replace
 
 from lanternfall.protocol.control import Load
-from lanternfall.protocol.identity import ServedModel
+from lanternfall.protocol.identity import MIXED_BLOCKS, ServedModel
 from lanternfall.protocol.request import Request
 
 _OUTRANKED = "its engine was checked against another record of the model than the fleet now has"
@@ -16,17 +18,27 @@ _OUTRANKED = "its engine was checked against another record of the model than th
 class ServedModels:
     def __init__(self) -> None:
         self.named: dict[str, ServedModel] = {}  # Each has every adapter that any of its pods has had.
+        self._block_tokens = defaultdict[str, dict[str, int]](dict)  # By model and pod.
 
     def judge(self, load: Load) -> Load:
         """Learns from a report, and returns it without whatever has another identity than the fleet's."""
-        if (model := load.model) is None or model == (known := self.named.setdefault(model.name, model)):
+        if (model := load.model) is None:
+            return load
+        sizes = self._block_tokens[model.name]
+        if model == (known := self.named.setdefault(model.name, model)):
+            sizes[load.pod] = model.block_tokens
             return load
         if model.identity.rank > known.identity.rank:
+            sizes.clear()
             known = (
                 replace(model, adapters=known.adapters) if model.identity.id == known.identity.id else model
             )
         if model.identity.id != known.identity.id:
             return replace(load, open=False, fault=load.fault or _OUTRANKED, window_tokens=0)
+        block_tokens = known.block_tokens
+        if sizes.get(load.pod) != model.block_tokens:
+            sizes[load.pod] = model.block_tokens
+            block_tokens = model.block_tokens if len(set(sizes.values())) == 1 else MIXED_BLOCKS
         adapters = known.adapters | {
             name: identity
             for name, identity in model.adapters.items()
@@ -44,7 +56,7 @@ class ServedModels:
             abilities=model.abilities | known.abilities,  # Some of its engines have them.
             ignores_other_fields=model.ignores_other_fields and known.ignores_other_fields,
             needs_messages=model.needs_messages or known.needs_messages,
-            block_tokens=model.block_tokens,
+            block_tokens=block_tokens,
         )
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
