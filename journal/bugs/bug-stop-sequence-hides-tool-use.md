@@ -17,3 +17,5 @@
 **Cost.** A parsed stream of Messages keeps its text in memory, as one of Responses does. With stop strings it keeps its tokens too.
 
 **What I got wrong.** I first gave up on a whole call that omits an optional parameter, since the parser gives the same JSON for one that was cut, and drops its own markup. But the token ids still have that markup. They also show a call that was cut inside its last value, which has every parameter and was being run.
+
+**Markers inside a value.** Counting markers took a value's `</function>` for the end of its call, and fell back on the parameters when the counts differed. Both ran a cut call. The text is now scanned in order, and markers inside a value's tags or quotes are passed over. An unclosed value counts as cut, even if the model only forgot its tag. Where no markers can be read, a call that is cut in its last value still passes, and that is a known issue.

@@ -84,6 +84,18 @@ def test_a_call_is_run_after_a_stop_string_only_if_the_model_closed_it(cluster, 
     assert f'"stop_reason":"{reason}"' in httpx2.request(**request(cluster, MESSAGES, body)).text
 
 
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("value", ["</function>", "</function></tool_call>", "<function=delete></function>"])
+def test_a_call_that_is_cut_in_a_value_with_markers_is_not_to_be_run(cluster, stream, value):
+    schema = {"type": "object", "properties": {name: {"type": "string"} for name in ("path", "only")}}
+    body = {"messages": QUESTION, "max_tokens": 200, "stop_sequences": [".tmp"], "stream": stream}
+    body |= {
+        "structured_outputs": {"choice": [CALL.replace("*", f"{value} all")]},
+        "tools": [{"name": "delete", "input_schema": schema}],
+    }
+    assert '"stop_reason":"stop_sequence"' in httpx2.request(**request(cluster, MESSAGES, body)).text
+
+
 def test_cache_writes_are_the_engines_own(cluster, engines):
     def details(to, text):
         asked = request(to, RESPONSES, {"input": text * 1500, "max_output_tokens": 2})

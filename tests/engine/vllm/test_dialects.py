@@ -322,6 +322,7 @@ async def test_a_later_system_message_is_placed_as_the_engines_own_template_need
 
 
 XML_CALL = "<tool_call>\n<function=weather>\n"
+XML_CITY, JSON_CITY = XML_CALL + "<parameter=city>", '<tool_call>{"name": "weather", "arguments": {"city": "'
 CLOSED_OR_CUT = {
     "it omits an optional parameter": (XML_CALL + "</function>\n</tool_call>\nDone", "Done", "{}", True),
     "its closing marker is the stop": ("<tool_call>{}\n</tool_call>", "\n</tool_call>", "{}", True),
@@ -339,13 +340,36 @@ CLOSED_OR_CUT = {
         "{}",
         False,
     ),
+    **{
+        f"it is cut in a value that {name}": (f"{start}{value} Done", "Done", '{"city":"Os"}', False)
+        for name, start, value in [
+            ("has its closing marker", XML_CITY, "</function></tool_call>"),
+            ("has a call", XML_CITY, f"{XML_CITY}Os</parameter></function>"),
+            ("is JSON, with its closing marker", JSON_CITY, '\\"</tool_call>'),
+            ("has another model's call", JSON_CITY, "<function=f></function>"),
+            ("is an argument", "<tool_call>weather<arg_key>city</arg_key><arg_value>", "</tool_call>"),
+        ]
+    },
+    "a closed value has a marker": (f"{XML_CITY}<function=</parameter></function>Done", "Done", "{}", True),
+    "a closed string has a marker": (JSON_CITY + '<function="}}</tool_call>Done', "Done", "{}", True),
+    "prose quotes a marker": (f'Use "<tool_call>": {XML_CALL}</function>Done', "Done", "{}", True),
     "its markers are unknown": ("[CALL]weather{} Done", "Done", "{}", False),
 }
 
 
+CUT_UNSEEN = pytest.param(
+    *("[CALL]weather city=Os Done", "Done", '{"city":"Os"}', False),
+    id="it is cut in its last value, and its markers are unknown",
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has every parameter."),
+)
+
+
 @both
 @pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize(("text", "stop", "arguments", "is_run"), CLOSED_OR_CUT.values(), ids=CLOSED_OR_CUT)
+@pytest.mark.parametrize(
+    ("text", "stop", "arguments", "is_run"),
+    [*(pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()), CUT_UNSEEN],
+)
 async def test_after_a_stop_sequence_a_call_is_run_if_the_model_closed_it(
     rig, monkeypatch, path, stream, text, stop, arguments, is_run
 ):

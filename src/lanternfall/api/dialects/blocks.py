@@ -149,12 +149,16 @@ class BlockEncoder(ABC):
 
     def _is_whole(self, last: Block, text: str, finish: Finish) -> bool:
         """Some parsers close the JSON of a cut call. So unless its markers tell, it must have every parameter."""
+        if (is_closed := is_last_call_closed(self._said(RAW), str(finish.stop_reason))) is False:
+            return (
+                False  # A parser may have ended the call at a marker in its value, and made text of the rest.
+            )
         try:
             if last.kind is not Kind.CALL:
                 return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(self._said(Kind.CALL)))
             given = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
-            if (is_closed := is_last_call_closed(self._said(RAW), str(finish.stop_reason))) is not None:
-                return is_closed
+            if is_closed:
+                return True
             return given.keys() >= msgspec.convert(self._schema_of(last.name), _Schema).properties.keys()
         except (msgspec.DecodeError, RecursionError):
             return False

@@ -3,33 +3,49 @@
 An engine's parser drops those markers, and some close the JSON of a call that was cut. The tokens keep them.
 """
 
-# Where a model nests two pairs, the one around a single call comes first.
-_MARKERS = (
-    ("<function=", "</function>"),
-    ("<invoke name=", "</invoke>"),
-    ("<\uff5cDSML\uff5cinvoke", "</\uff5cDSML\uff5cinvoke>"),
-    ("<\uff5cDSML\uff5c invoke", "</\uff5cDSML\uff5c invoke>"),
-    ("<\uff5ctool▁call▁begin\uff5c>", "<\uff5ctool▁call▁end\uff5c>"),
-    ("<|tool_call_begin|>", "<|tool_call_end|>"),
-    ("<|tool_call_start|>", "<|tool_call_end|>"),
-    ("<|tool_call>", "<tool_call|>"),
-    ("<start_function_call>", "<end_function_call>"),
-    ("<ifm|tool_call>", "</ifm|tool_call>"),
-    ("<longcat_tool_call>", "</longcat_tool_call>"),
-    ("<tool_call>", "</tool_call>"),
+import re
+
+# Each opening marker, and its closing one. Where a model nests two pairs, the inner one decides.
+_MARKERS = {
+    "<function=": "</function>",
+    "<invoke name=": "</invoke>",
+    "<\uff5cDSML\uff5cinvoke": "</\uff5cDSML\uff5cinvoke>",
+    "<\uff5cDSML\uff5c invoke": "</\uff5cDSML\uff5c invoke>",
+    "<\uff5ctool▁call▁begin\uff5c>": "<\uff5ctool▁call▁end\uff5c>",
+    "<|tool_call_begin|>": "<|tool_call_end|>",
+    "<|tool_call_start|>": "<|tool_call_end|>",
+    "<|tool_call>": "<tool_call|>",
+    "<start_function_call>": "<end_function_call>",
+    "<ifm|tool_call>": "</ifm|tool_call>",
+    "<longcat_tool_call>": "</longcat_tool_call>",
+    "<tool_call>": "</tool_call>",
+}
+# Markers inside a value are only text. Some models put values between tags, and others in quotes.
+_VALUE_TAG = r"(?P<value><(?P<slash>/)?[^<>\s]{0,16}?(?: ?parameter[= >]|arg_value>))"
+_QUOTED = (
+    r"""[{\[(:,=]\s*(?P<quote>["'])(?:(?!(?P=quote))[^\\\n]|\\.?)*+(?:(?P=quote)|\Z)"""
+    r"""|(?P<fence><\|"\|>|<escape>)(?s:.*?)(?:(?P=fence)|\Z)"""
 )
+_TAG = re.compile("|".join([*map(re.escape, [*_MARKERS, *_MARKERS.values()]), _VALUE_TAG]))
+_TAG_OR_QUOTED = re.compile(f"{_TAG.pattern}|{_QUOTED}")
 
 
 def is_last_call_closed(text: str, stop: str) -> bool | None:
-    """`text` is that of all a reply's tokens, so it ends with the stop string. `None` if its markers do not say."""
+    """`text` is that of all a reply's tokens, so it ends with the stop string. `None` if it has no known marker."""
     if (stop_at := text.rfind(stop)) < 0:
         return None
     # The stop string may itself be the closing marker, or the space before it.
     closes_by = len(text) - len(text[stop_at:].lstrip())
-    for opening, closing in _MARKERS:
-        if opened := text.count(opening, 0, stop_at):
-            kept = text[: closes_by + len(closing)]
-            if closing not in kept[text.rfind(opening, 0, stop_at) :]:
-                return False
-            return True if kept.count(closing) == opened else None
-    return None
+    awaited: str | None = None  # The open call's closing marker. It is empty between calls.
+    at = open_values = 0
+    while found := (_TAG_OR_QUOTED if awaited and not open_values else _TAG).search(text, at):
+        if found.start() > closes_by:
+            break
+        at = found.end()
+        if awaited and found["value"]:
+            open_values = max(open_values + (-1 if found["slash"] else 1), 0)
+        elif not open_values and found[0] in _MARKERS and found.start() < stop_at:
+            awaited = _MARKERS[found[0]]
+        elif not open_values and found[0] == awaited:
+            awaited = ""
+    return None if awaited is None else not awaited
