@@ -159,6 +159,16 @@ async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
     )
 
 
+def test_the_hole_of_a_trio_that_never_returns_ends_at_its_retirement():
+    """The marks are the same whether it was dead by then, or served on while cut off."""
+    coverage, retired_ms = Coverage(), NOON_MS + HOUR_MS
+    for trio, through_ms in (FAR, NOON_MS), ("abc", retired_ms + HOUR_MS):
+        for name in trio:
+            coverage.add(Mark("+".join(trio), name, 0, 0, 0, through_ms))
+    coverage.add(retirement("x+y+z", retired_ms))
+    assert holes_in(coverage) == [(NOON_MS, retired_ms)]
+
+
 @pytest.mark.parametrize("is_back", [False, True])
 def test_a_restore_may_have_taken_all_that_a_retired_trio_served_while_it_was_cut_off(is_back):
     def mark(trio, from_ms, through_ms):
