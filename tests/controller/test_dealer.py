@@ -226,13 +226,15 @@ def test_prefill_pods_follow_their_models_decode_pods():
     assert min(good_share(rig, model, 300) for model in rig.mix) > 0.99
 
 
-def test_with_more_models_wanted_than_pods_none_is_taken_from_another():
+def test_with_more_models_wanted_than_pods_no_more_are_taken_than_the_turns_need():
     rig = dealt(
         {f"model-{n}": 1 / 9 for n in range(9)}, demand_pods=0.5, fleet=load_fleet("laptop"), seconds=300
     )
     changes = rig.launches.total()
-    rig.run(600)
-    assert (len(serving(rig, "decode")), rig.launches.total()) == (6, changes)
+    for _ in range(40):
+        rig.run(15)
+        assert len(serving(rig, "decode")) >= 3  # No more pods are loading than models are waiting.
+    assert rig.launches.total() - changes <= 3 * 600 / (120 + 40)  # A turn is a load and 40 s.
 
 
 def test_pods_are_rented_for_models_that_are_wanted_however_little_work_they_bring():
@@ -424,3 +426,30 @@ def test_no_model_takes_turns_while_the_fleet_has_a_pod_for_each():
     for _ in range(8):
         rig.run(15)
         assert serving(rig).keys() == rig.mix.keys()
+
+
+def six_servers(weights, demand_pods, sizer="fixed", seconds=400):
+    sizes = {"prefill_pods": 0, "min_prefill_pods": 0, "decode_pods": 3, "min_decode_pods": 0}
+    regions = tuple(replace(each, **sizes) for each in SERVERS.regions[:2])
+    names = {each.name for each in regions}
+    links = tuple(each for each in SERVERS.links if {each.source, each.target} <= names)
+    shares = {f"model-{n}": weight / sum(weights) for n, weight in enumerate(weights)}
+    return dealt(shares, sizer, demand_pods, replace(SERVERS, regions=regions, links=links), seconds)
+
+
+@pytest.mark.parametrize(
+    ("weights", "demand_pods"),
+    [([1] * 10, 0.3), ([1 / rank for rank in range(1, 13)], 0.5), ([10] * 6 + [3], 2)],
+    ids=["equal", "long tail", "busy"],
+)
+def test_models_that_are_not_rare_take_turns_too_if_they_would_leave_no_pod(weights, demand_pods):
+    rig, had_pods = six_servers(weights, demand_pods), set()
+    while had_pods != rig.mix.keys() and len(rig.seconds) < 2400:
+        rig.run(15)
+        had_pods |= serving(rig).keys()
+    assert (had_pods, rig.total()) == (rig.mix.keys(), 6)
+
+
+def test_pods_that_are_rented_for_models_without_one_start_with_those_models():
+    rig = six_servers([1] * 10, 0.3, "dpp", seconds=200)
+    assert serving(rig).keys() == rig.mix.keys()

@@ -95,10 +95,11 @@ class Dealer:
             barred=barred if barred.any() else None,
         )
         self._wanted = self._later  # Before any model is left out.
-        self._leave_out_rare_models(fleet, now_s)
+        self._candidates = self._candidates_for_turns(fleet, now_s)
+        self._later, self._left_out = self._without_those_that_wait(0)
+        self._may_be_resumed[self._left_out] = 0
 
-    def _leave_out_rare_models(self, fleet: Fleet, now_s: float) -> None:
-        """Takes from the table the demand of each model that must wait for its turn."""
+    def _candidates_for_turns(self, fleet: Fleet, now_s: float) -> Candidates:
         table, rows = self._wanted, np.flatnonzero(self._wanted.fewest > 0)
         names = [self._models[row] for row in rows]
         forecasts = [self._telemetry.popularity.of(name) for name in names]
@@ -112,7 +113,7 @@ class Dealer:
         )
         owed = [max(fleet.model_named[name].min_pods, name in bound) for name in names]
         has_just_waited = np.array([now_s - each.waiting_s < _TURN_S for each in forecasts], bool)
-        candidates = Candidates(
+        return Candidates(
             demand_pods=table.demand_pods[rows].sum(axis=1) / table.pod_capacity.mean(),
             must_have=np.maximum(owed, is_stranded),
             has_pod=has_pod,
@@ -121,17 +122,21 @@ class Dealer:
             waited_s=np.array([each.waited_s for each in forecasts]),
             is_its_turn=is_loading | (has_pod & has_just_waited),
         )
-        stays = np.ones(len(self._models))
-        self._left_out = rows[left_out(candidates, (table.movable + table.fixed).sum(), table.lanes)].tolist()
-        stays[self._left_out] = 0
-        self._may_be_resumed *= stays
-        self._later = replace(
+
+    def _without_those_that_wait(self, added_pods: int) -> tuple[Table, list[int]]:
+        """Returns the table without the demand of the models that must wait for their turns, and their rows."""
+        table, stays = self._wanted, np.ones(len(self._models))
+        pods = (table.movable + table.fixed).sum() + added_pods
+        rows = np.flatnonzero(table.fewest > 0)[left_out(self._candidates, pods, table.lanes)].tolist()
+        stays[rows] = 0
+        without = replace(
             table,
             demand_pods=table.demand_pods * stays[:, None],
             rise_pods=table.rise_pods * stays,
             fewest=table.fewest * stays,
             may_grow=table.may_grow * stays[:, None],
         )
+        return without, rows
 
     def changes(self) -> list[Change]:
         """Returns the pods that should change model now."""
@@ -198,7 +203,7 @@ class Dealer:
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
-        later = self._later
+        later, _ = self._without_those_that_wait(max(sum(growth.values()), 0))
         pods = later.movable + later.fixed
         added = np.multiply([growth.get(r, 0) for r in self._regions], self._telemetry.popularity.pod_sizes)
         steps = added / later.pod_capacity

@@ -40,10 +40,14 @@ def left_out(models: Candidates, pods: float, lanes: int) -> list[int]:
     order = np.argsort(demand, kind="stable")
     is_rare = np.empty(len(demand), bool)
     is_rare[order] = demand[order].cumsum() <= _RARE_SHARE * demand.sum()
-    is_rare &= (demand < _RARE_PODS) & (models.must_have == 0)
+    may_wait, is_light, one_each = models.must_have == 0, demand < _RARE_PODS, models.must_have.clip(min=1)
+    # If the others would leave no pod to take turns on, more must count as rare, or some would never be served.
+    choices = [is_rare & is_light & may_wait, is_light & may_wait, may_wait]
+    fitting = (each for each in choices if one_each.sum() <= pods or one_each[~each].sum() < pods)
+    is_rare = next(fitting, choices[0])
     needs = demand + _SPARE_PODS / lanes + _SWINGS * np.sqrt(demand / lanes)
     spare = pods - np.maximum(needs, models.must_have).clip(min=1)[~is_rare].sum()
-    least = min(max(_LEAST_SHARE * pods, _LEAST_PODS), pods - models.must_have.clip(min=1)[~is_rare].sum())
+    least = min(max(_LEAST_SHARE * pods, _LEAST_PODS), pods - one_each[~is_rare].sum())
     ranked = [row for row in np.argsort(-_claims_s(models), kind="stable").tolist() if is_rare[row]]
     return ranked[max(int(spare), int(least), 0) :][::-1]
 
