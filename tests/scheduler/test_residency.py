@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Attach, Declined, DeclineReason, Offer, Replay
+from lanternfall.protocol.sizing import Prices
 from lanternfall.scheduler.routing import constraints
 from lanternfall_lab.emulation.events import Kill
 from lanternfall_lab.policies import cores_for
@@ -54,6 +55,20 @@ def test_a_stream_outlives_one_region_inside_and_ends_with_an_error_when_all_are
     finish(rig)
     assert [each.outcome for each in (second, new, unbound)] == ["deadline_exceeded", "no_pods", "length"]
     assert new.ended_s - new.sent_s < 1
+
+
+@pytest.mark.parametrize(("changing_in", "outcome"), [("r1", "length"), ("r0", "no_pods")])
+def test_a_bound_request_waits_while_the_only_pods_inside_are_changing_model(changing_in, outcome):
+    rig = rig_of()
+    kill_pods(rig, "r1", "r2")  # A pod that is loading a model is as silent.
+    rig.run_for(30)
+    for scheduler in rig.schedulers():
+        scheduler.handlers[Prices]("controller", Prices(1, {}, deals=True, changing_in=(changing_in,)))
+    client = rig.ask(500, **EU)
+    rig.run_for(5)
+    rig.world.boot("loaded", "decode", "r1")
+    finish(rig)
+    assert client.outcome == outcome
 
 
 def test_a_full_geography_refuses_its_own_requests_and_no_others():

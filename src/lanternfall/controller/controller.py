@@ -109,6 +109,10 @@ class Leader:
         ]
         return {region: (*names, *others) for region, names in by_region.items()}
 
+    def changing_in(self) -> tuple[str, ...]:
+        pods = self._inventory.unsettled.values()
+        return tuple(sorted({pod.order.region for pod in pods if pod.is_changing_model}))
+
     def on_listing(self, listing: Listing) -> None:
         self.fence, self.listing = listing.term, listing
         self.give_way_to(listing.term)
@@ -430,7 +434,7 @@ class Controller(Node):
     def _publish(self, leader: Leader) -> None:
         # With one model, no pod means that the whole fleet is down, and clients should hear that at once.
         deals = _chooses_models(self.config.fleet) and len(self.config.fleet.model_named) > 1
-        prices = replace(leader.state.prices, term=leader.state.term, deals=deals)
+        prices = replace(leader.state.prices, term=leader.state.term, deals=deals, changing_in=leader.changing_in())
         for region, unheard in leader.unheard().items():
             self.io.broadcast(self.names_of("scheduler", region), replace(prices, unheard=unheard))
 

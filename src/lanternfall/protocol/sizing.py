@@ -152,6 +152,7 @@ class Prices(Message, tag="Prices"):
     # Pods that should report to this scheduler, and are silent to the controller.
     unheard: tuple[str, ...] = ()
     deals: bool = False  # Whether a model that is asked for, and has no pod, will be given one.
+    changing_in: tuple[str, ...] = ()  # The regions in which a pod is changing model.
 
 
 class Drain(Message, tag="Drain"):

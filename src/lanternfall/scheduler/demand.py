@@ -38,6 +38,8 @@ class DemandReporter:
             self._prices_term = prices.term
             self._asked_about = prices.unheard
             self._fleet_state.set_prices(prices)
+            for name in self._fleet_state.regions.keys() & prices.changing_in:
+                self._fleet_state.regions[name].expects_pod_until_s = self._io.now_s() + _PROMISE_S
             for model, pool in self._pools.items():
                 if prices.deals and model in self._node.config.fleet.model_named:
                     pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S

@@ -68,9 +68,12 @@ class UnservedQueue:
 
     def _is_server_coming(self, residency: Residency | None) -> bool:
         """A bound request's model can be dealt only a pod of its own regions."""
-        if residency and not any(each.pods for name, each in self._regions.items() if residency.allows(name)):
-            return False
-        return self._io.now_s() < self.promised_until_s and not self._availability.has_pods(residency)
+        now_s = self._io.now_s()
+        if residency:
+            inside = [each for name, each in self._regions.items() if residency.allows(name)]
+            if not any(each.pods or now_s < each.expects_pod_until_s for each in inside):
+                return False
+        return now_s < self.promised_until_s and not self._availability.has_pods(residency)
 
     def _poll(self) -> None:
         """Releases the oldest first, and only a few at a time, so that a new server can report in between."""

@@ -35,6 +35,7 @@ class RegionOverview:
     stall_s: float = 0.0
     links: dict[str, LinkState] = field(default_factory=dict)
     links_heard_s: float = float("-inf")
+    expects_pod_until_s: float = float("-inf")  # One that is changing model, and is silent meanwhile.
     backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
 
 
