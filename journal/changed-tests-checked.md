@@ -516,3 +516,14 @@ A model that had written none of these changes read those in `tests/records`, `t
 | `test_backlog.py` finds the totals that stand still by their second, and not by their index | As strict. It compares seconds 44 and 119 |
 | `test_expiry.py` loses an expected failure, and the model of a trio gains receipts, marks beside a backlog and two planted bugs | Stricter. One new case pins a limit: a late request within 0.25 s of dropped neighbours is not billed |
 | `test_settler.py` passes `round_bytes` where it patched a constant, and `test_overload.py` takes its client as an argument | As strict, with the same values |
+
+## The store's and the dealer's later changes
+
+A second model read the first three rows' changes, and wrote none of them. It made the last change itself, and nobody else has read that.
+
+| Change | Verdict |
+|---|---|
+| The pacer's tests count bytes in `Pace.charge`, and not `wait_to_send`, and run on uvloop | As strict. Both paths to a write call `charge`, and the limits are the same. They count what is charged, so a write that skipped it would show only in the total |
+| `test_stalled_readers.py` builds `RelayEnd`s | As strict. The sizes, the timeout and the assertion are the same |
+| The store audit looks in archives for a last copy | As strict. It does so only for writes that an operator's restore brought back, and on the surviving disks as well as the destroyed one. The `operator` step takes a node's word that it may have a last copy, but only one story has that step |
+| `test_dealer.py` demanded that no pod changes model when nine equal models have six pods | **Looser about changes,** since that left three models without a pod for ever. It now allows one change for each turn of each waiting model, and a new test demands that every model gets a pod. With ten equal models on six servers, the share of requests that the fluid fleet served without waiting fell from 0.60 to 0.44 |
