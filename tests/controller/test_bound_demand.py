@@ -1,5 +1,6 @@
 """The sizer and the dealer keep pods where bound requests can use them."""
 
+import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.models import Model
@@ -7,7 +8,7 @@ from lanternfall.protocol.sizing import BoundDemand, Demand
 from lanternfall_lab.emulation.cloud import SetPrice
 from lanternfall_lab.studies.sizing.fluid import STEP_S
 from tests.controller.rig import POD_S, Rig
-from tests.controller.test_dealer import dealt, homes, publish, serving
+from tests.controller.test_dealer import dealt, homes, publish, serving, six_servers
 
 EU = ("eu-north", "eu-west")
 
@@ -19,7 +20,7 @@ def bind(rig, model, regions, per_s):
 
         def on_demand(sender, demand, handle=handlers[Demand]):
             bound = (BoundDemand(model, regions, round(per_s * STEP_S)),) * (sender == "us-east-scheduler-0")
-            handle(sender, replace(demand, bound=bound))
+            handle(sender, replace(demand, bound=demand.bound + bound))
 
         handlers[Demand] = on_demand
 
@@ -69,3 +70,15 @@ def test_a_model_leaves_the_regions_that_it_may_not_run_in():
     rig.run(600)
     assert homes(rig, "small") <= set(EU)
     assert serving(rig)["small"] > 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Models with bound requests do not take turns")
+def test_more_bound_models_than_pods_inside_take_turns():
+    rig, had_pods = six_servers([1] * 4, 0.2, seconds=60), set()
+    region = rig.fleet.regions[1].name
+    for model in rig.mix:
+        bind(rig, model, (region,), 1 / STEP_S)
+    for _ in range(60):
+        rig.run(15)
+        had_pods |= {model for model in rig.mix if region in homes(rig, model)}
+    assert had_pods == rig.mix.keys()
