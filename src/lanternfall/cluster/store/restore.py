@@ -239,7 +239,7 @@ class Merge:
             if expected is None or least_revisions.get(write.subject, 0) <= expected < write.seq:
                 keys[write.subject] = replace(write, seq=result.last + 1)
                 result.note(keys[write.subject])
-                least_revisions[write.subject] = max(result.last, (expected or 0) + 1)
+                least_revisions[write.subject] = expected + 1 if expected else result.last
         held = merged([(applied + 1, result.last), *(each for copy in copies for each in copy.held)])
         result.last = max(result.last, self._end(table))
         if table != MEMBERS_TABLE:
