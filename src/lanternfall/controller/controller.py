@@ -434,7 +434,9 @@ class Controller(Node):
     def _publish(self, leader: Leader) -> None:
         # With one model, no pod means that the whole fleet is down, and clients should hear that at once.
         deals = _chooses_models(self.config.fleet) and len(self.config.fleet.model_named) > 1
-        prices = replace(leader.state.prices, term=leader.state.term, deals=deals, changing_in=leader.changing_in())
+        prices = replace(
+            leader.state.prices, term=leader.state.term, deals=deals, changing_in=leader.changing_in()
+        )
         for region, unheard in leader.unheard().items():
             self.io.broadcast(self.names_of("scheduler", region), replace(prices, unheard=unheard))
 
