@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from lanternfall.protocol.serving import PassthroughDeltas, Replay, TokenFrame
 from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
 from tests.api.test_resumes_after_restarts import long_client
 from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_answer, read_from
@@ -83,3 +84,24 @@ def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_do
         return client.answers[-1].get("usage_in_doubt")
 
     assert not run_in_virtual_time(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is sent a stopped attempt's token.")
+def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with_logprobs():
+    """The campaign has no excuse for this, and fails on it with seed 280600211."""
+
+    async def story(world):
+        def carry_slowly(sender, to, message):
+            delay_s = 0.1 * isinstance(message, TokenFrame | PassthroughDeltas | Replay)
+            world.clock.call_at(world.clock.now_s + delay_s, carry, sender, to, message)
+
+        client, (one, other, _) = long_client(world), world.schedulers
+        client.body |= {"logprobs": 1}
+        carry, world._carry = world._carry, carry_slowly
+        await read_from(client, one, None, TOKEN_S + 0.05)
+        if [position for _, position, *_ in client.events] != [0]:
+            pytest.fail("It must leave with an event id and no token.")
+        await read_from(client, other, -1, 120)
+        return client.ending
+
+    assert run_in_virtual_time(0, story) == "completed"
