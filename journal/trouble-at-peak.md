@@ -34,11 +34,21 @@ The shedder's pressure fell on a timer. Dropping it would leave the next pulse t
 | Good a second during 10 times, on those three seeds | 29, 44, 42 | 18, 48, 40 |
 | Good requests in seven pulses | 3,519 | 3,569 |
 
-The 18 was not traced. The floor is not in force during a surge, and two other variants gave 43 on that seed. What is left after a surge is mostly late, and not refused.
+What is left after a surge is mostly late, and not refused.
 Neither ending the fairness throttle at once nor forgiving retry debt sooner removed it.
 
 In the tests' model of one queue, letting go at once cost short pulses up to 9% of the requests served. Waiting 4 s removed that for lulls of 5 s, and ending the floor within
 the second halved it for tenfold pulses. Two shapes of eight still lose 7%, and two gain 4 and 9%. Waiting 7 s missed the goal even after twice the load.
+
+**The 18 was a real loss,** though we first took it for noise, since the floor is not in force during a surge. Eight new seeds showed it in seven. The tenfold surge comes 40 s after the fivefold one.
+From a calm start it got 42 good a second (six seeds, and the same with the floor on the two that we ran), so the loss came from what the last surge had left. On two seeds that we logged, the pressure was still at 2 and 3 of 4 when it began.
+The pressure is now dropped once a surge has ebbed for 20 s and requests find room. No other wait was tried, and we did not trace how the old pressure did its harm.
+
+| Simulated, mean of seeds 11 to 18 | No floor | The floor | The floor, and dropping the pressure |
+|---|--:|--:|--:|
+| Good a second during 10 times (worst seed) | 42 (34) | 33 (18) | 44 (38) |
+| Good from 10 to 20 s after it | 54% | 94% | 91% |
+| Good requests in the whole run | 8,440 | 8,820 | 9,020 |
 
 ## Scrapes
 

@@ -145,6 +145,13 @@ def test_it_lets_go_within_ten_seconds_of_a_surge(times):
     assert calm["served"] >= 0.99 * calm["all"]
 
 
+def test_a_surge_after_a_long_lull_is_met_as_the_first_was():
+    lanes = Lanes()
+    assert surge(lanes, 5, 1)["shed"] == 0 < surge(lanes, 5, 20)["shed"]
+    lanes.run(0.8, 28)
+    assert surge(lanes, 5, 1)["shed"] == 0
+
+
 def test_letting_go_costs_a_lasting_overload_nothing_and_a_pulsing_one_little(monkeypatch):
     def served(times, surge_s, lull_s):
         lanes = Lanes()

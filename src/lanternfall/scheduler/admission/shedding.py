@@ -31,6 +31,7 @@ _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed,
 # A surge has ebbed once the work asked for is below this share of its peak. Peaks fade, in case pods were lost.
 _EBBED, _PEAK_DECAY = 0.6, 0.99
 _DRAIN_S = 4  # It is over this much later, when queues have drained. A shorter lull is part of the surge.
+_FORGOTTEN_S = 20  # After so long a lull, the next surge is met afresh.
 
 _FULL_POOL = 0.88
 _FILL_PER_COST_S, _MAX_FILL_FOR_COST = 0.01, 0.2  # As memory frees, the cheapest conversations get in first.
@@ -133,7 +134,7 @@ class LoadShedder:
 
     *How much* is shed follows the requests that find no room. Each second they raise a pressure, which falls
     again when there are few. It takes seconds to build up, so a burst sheds nothing. A fleet with room does no
-    work here at all. The pressure outlasts a surge, ready for the next, but sheds no work that there is room for.
+    work here at all. The pressure outlasts a short lull, but sheds no work that there is room for.
 
     Where memory binds, a conversation's first turn costs no more than a later one, but dozens will follow it. So
     once a request has found no room, new conversations are also shed for as long as the decode pool is nearly full.
@@ -197,6 +198,8 @@ class LoadShedder:
         change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
         change -= _LEAK * self._excess()
         self._pressure = min(max(self._pressure + change, 0.0), self._directory.max_shed + _MAX_EXCESS)
+        if self._calm_s and self._surge.ebbed_s > _FORGOTTEN_S:
+            self._pressure = 0.0
         self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
         self._surge.review(self._totals)
         self._set_thresholds()
