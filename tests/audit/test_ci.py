@@ -30,5 +30,5 @@ def test_what_could_not_be_installed_is_named_last_and_fails_nothing(tmp_path, u
 
 
 def test_what_is_installed_is_not_named(tmp_path):
-    ran = run_ci(tmp_path, **dict.fromkeys(("make", "chromium", "prometheus", "promtool", "nginx"), ""))
+    ran = run_ci(tmp_path, **dict.fromkeys(("make", "chromium", "prometheus", "promtool", "nginx", "jq"), ""))
     assert ran.returncode == 0 and "missing" not in ran.stdout

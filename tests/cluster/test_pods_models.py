@@ -40,7 +40,7 @@ def test_a_pod_of_the_fleet_file_restarts_with_its_own_model_after_another_is_ad
 def test_a_pod_does_not_restart_for_a_model_that_only_its_own_older_settings_list(
     tmp_path, monkeypatch, own_serials, restarts_at
 ):
-    monkeypatch.setattr(pods, "_CHECK_MODEL_S", 0)
+    monkeypatch.setattr(pods, "_CHECK_MODEL_S", 0.001)
     setup, serials, seen, stops = setup_with(TWO, tmp_path), iter(own_serials), [], []
     pod = SimpleNamespace(
         config=replace(setup.config, fleet=THREE, pod_model="model-2"), model=TWO.default_model

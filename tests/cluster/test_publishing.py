@@ -425,6 +425,7 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
         url="",
         fleet_digest="",
         model_digest="of an earlier model",
+        ignores_geos=False,
     )
     records = [SimpleNamespace(member=dead, state="joined")]
     monkeypatch.setattr(publishing, "_read_all_members", AsyncMock(return_value=records))
