@@ -417,7 +417,8 @@ async def make_with_one_copy(store: Store) -> list[psutil.Process]:
     """As 0.2.0 did. It had no keepers, so they are frozen, and returned."""
     store.until_all_hold([])  # A node that has yet to open has no keeper to freeze.
     children = (psutil.Process(named(store.cluster, name).pid).children() for name in store.names)
-    keepers = [each for each in chain(*children) if "-I" not in each.cmdline()]
+    programs = {"watchdog.py", "monitor.py", "pacer.py"}  # The other children are forks of the node.
+    keepers = [each for each in chain(*children) if not programs & {Path(a).name for a in each.cmdline()}]
     for keeper in keepers:
         keeper.suspend()
     config = json.dumps(
