@@ -87,3 +87,7 @@ learner could copy it. The restore took that write for one that had lost its rac
 which is known to have been replaced.
 
 One failure was the audit's own. After a restore some records are only in archives, where it did not look when it destroyed a disk, so it went on owing them.
+
+A test of merging once failed because a record that no disk had was not reported as missing. A learner's Raft log begins at its snapshot, which its files may not
+reach. The restore gave the logged writes the numbers right after the files, so they covered the hole, wholly if there were enough of them. They now follow the
+snapshot. Their own numbers cannot simply be kept, since those also count refused writes. We first suspected the new pacer and the rule for swaps, but the fault was older.

@@ -213,10 +213,19 @@ class Merge:
                 raise Disagreement(first, source, f"have different streams named `{stream}`")
         return max((each for _, each in found), key=itemgetter("max_bytes"))
 
-    def _unapplied(self, result: Restored) -> list[Message]:
-        """A write is confirmed once most Raft logs have it, so the last few may be in no surviving stream."""
-        tails = [source.unapplied(result.stream, result.newest_at_ns) for source in self._sources]
-        return max(tails, key=lambda tail: tail[-1].at_ns if tail else 0)
+    def _unapplied(self, result: Restored) -> tuple[int, list[Message]]:
+        """A write is confirmed once most Raft logs have it, so the last few may be in no surviving stream.
+
+        Returns the number that those writes follow, and the writes. A half-made copy's Raft log begins at its
+        snapshot, which its files may not reach. The numbers between must stay empty, or the loss would not show.
+        """
+        tails = [source.unapplied(result.stream, result.newest_at_ns - 1) for source in self._sources]
+        tail = max(tails, key=lambda tail: tail[-1].at_ns if tail else 0)
+        writes = [each for each in tail if each.at_ns > result.newest_at_ns]
+        if not writes or len(writes) < len(tail):  # That log has the newest stored write too.
+            return result.last, writes
+        # A logged number also counts the writes that were refused, so it is only an upper bound.
+        return max(result.last, min(writes[0].seq - 1, self._end(result.stream))), writes
 
     def _merge_table(self, table: str, config: Config) -> Restored:
         result, keys = Restored(table, is_table=True), dict[str, Message]()
@@ -232,15 +241,17 @@ class Merge:
         keys = {name: each for name, each in keys.items() if each.seq > snapshot_last or name in in_snapshot}
         result.last = max(result.last, snapshot_last)
         applied = result.last
+        follows, writes = self._unapplied(result)
+        result.last = follows
         # A half-made copy may lack the revision that a write replaced, so only a stale one has lost its race.
         least_revisions = {subject: key.seq for subject, key in keys.items()}
-        for write in self._unapplied(result):
+        for write in writes:
             expected = int(stated[1]) if (stated := _EXPECTED_REVISION.search(write.headers)) else None
             if expected is None or least_revisions.get(write.subject, 0) <= expected < write.seq:
                 keys[write.subject] = replace(write, seq=result.last + 1)
                 result.note(keys[write.subject])
-                least_revisions[write.subject] = expected + 1 if expected else result.last
-        held = merged([(applied + 1, result.last), *(each for copy in copies for each in copy.held)])
+                least_revisions[write.subject] = expected + 1 if expected else applied + result.last - follows
+        held = merged([(follows + 1, result.last), *(each for copy in copies for each in copy.held)])
         result.last = max(result.last, self._end(table))
         if table != MEMBERS_TABLE:
             result.gaps = without([(origin_of(config), result.last)], held)
@@ -279,8 +290,9 @@ class Merge:
             used_bytes = sum(each.files.size_bytes for each in logs)
             log.copy_settled((room_bytes - used_bytes) // (len(logs) - done))
         for log, (name, config) in zip(logs, configs.items(), strict=True):
-            for write in filter(is_intact, self._unapplied(log.result)):
-                log.add(replace(write, seq=max(log.result.last + 1, origin_of(config))))
+            follows, writes = self._unapplied(log.result)
+            for seq, write in enumerate(filter(is_intact, writes), max(follows + 1, origin_of(config))):
+                log.add(replace(write, seq=seq))
             # One disk's usage table may be ahead of its log, and then shows that the log's end is missing.
             settled_through = checkpoint.through if (checkpoint := self._checkpoint(name)) else 0
             log.mark_what_is_missing(max(settled_through, self._end(name)), self._released_before(name))
