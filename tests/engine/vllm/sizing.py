@@ -9,7 +9,7 @@ import time
 import urllib.error
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
@@ -40,9 +40,10 @@ class Site:
 
     def engines(self) -> dict[str, str]:
         """The URL of each engine that the scripts have running, by its pod."""
-        slots = {
-            path.readlink().name: int(path.name.removeprefix("slot-")) for path in self.run_dir.glob("slot-*")
-        }
+        slots = {}
+        for path in self.run_dir.glob("slot-*"):
+            with suppress(FileNotFoundError):  # A `stop` may free the slot meanwhile.
+                slots[path.readlink().name] = int(path.name.removeprefix("slot-"))
         return {pod: f"http://127.0.0.1:{self.first_port + slot}" for pod, slot in slots.items()}
 
     def pod_of(self, reply: Reply) -> str:
