@@ -24,6 +24,7 @@ def small_bounds(monkeypatch):
     """Tables that are bounded by a count, and not by time, must be full before the last rounds."""
     monkeypatch.setattr("lanternfall.api.reply.claims._MAX_REMEMBERED", 20)
     monkeypatch.setattr("lanternfall.api.resume.resolver._MAX_COUNTED_REQUESTS", 20)
+    monkeypatch.setattr("lanternfall.engine.vllm.kv_events._RECENT_PROMPTS", 20)
 
 
 def held_by(*roots):
