@@ -527,3 +527,12 @@ A second model read the first three rows' changes, and wrote none of them. It ma
 | `test_stalled_readers.py` builds `RelayEnd`s | As strict. The sizes, the timeout and the assertion are the same |
 | The store audit looks in archives for a last copy | As strict. It does so only for writes that an operator's restore brought back, and on the surviving disks as well as the destroyed one. The `operator` step takes a node's word that it may have a last copy, but only one story has that step |
 | `test_dealer.py` demanded that no pod changes model when nine equal models have six pods | **Looser about changes,** since that left three models without a pod for ever. It now allows one change for each turn of each waiting model, and a new test demands that every model gets a pod. With ten equal models on six servers, the share of requests that the fluid fleet served without waiting fell from 0.60 to 0.44 |
+
+## Two tests of the lab that depended on one run's luck
+
+The model that made these changes wrote this section, and nobody else has read them.
+
+| Change | Verdict |
+|---|---|
+| `test_leaks.py` shrinks the table of recent prompts from 64 to 20, as it does other tables that are bounded by a count | As strict. Since `931fb2a7` the least used engine fills its table only in the last round. Over 14 rounds it stays at 64 from the eighth on. The test still fails if the bound is removed |
+| The test of lending in `test_engine_race.py` bounds the mean of five replays of the same requests, of which the first is the old run | The same limits, but **one replay may now exceed them.** Since `16f1db13` pods rest before the first request, which changes later random choices, and the old run went from 3 misses to 14 in a burst 140 s later. In 170 replays there were 342 misses before and 336 after, though four replays had more than 7, where none had. The test still fails without lending |

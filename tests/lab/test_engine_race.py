@@ -48,9 +48,15 @@ def test_it_shows_in_the_first_tokens_at_a_load_that_is_still_held():
 
 
 def test_streams_that_are_ahead_lend_their_time_to_prefill_and_stay_on_time(monkeypatch):
-    lending = predict(STAIRS, FLEET)
+    """A burst near the end tips a rare replay into a dozen misses, so the bounds are on the mean of several."""
+    replays = range(5)
+
+    def replayed():
+        return [step for replay in replays for step in predict(STAIRS, FLEET, replay=replay)]
+
+    lending = replayed()
     monkeypatch.setattr(PrefillScheduler, "_mixes_every_prefill", lambda _: False)
-    assert missed(predict(STAIRS, FLEET)) > 2 * missed(lending) + 10
+    assert missed(replayed()) > 2 * missed(lending) + 10 * len(replays)
     assert missed(lending) <= 0.01 * sum(step.offered for step in lending)
 
 

@@ -146,8 +146,11 @@ def goodput_per_s(steps: list[Result]) -> float:
     return 0.0
 
 
-def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise") -> list[Result]:
-    """With simulated servers of the same profile in place of the engines."""
+def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise", replay: int = 0) -> list[Result]:
+    """With simulated servers of the same profile in place of the engines.
+
+    Each `replay` has the same requests, but other noise and other random choices in the cluster.
+    """
     tallies = [ScoreCounters(0.0) for _ in stairs.rates_per_s]
 
     class ByStep(ScoreCounters):
@@ -170,7 +173,7 @@ def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise") -> 
     region = replace(fleet.regions[0], engines=(), max_pods=fleet.regions[0].pods)
     simulated = replace(fleet, regions=(region,), objectives=objectives)
     scenario = Scenario(simulated, stairs.seconds, lambda _: arrivals(stairs, fleet), tenants=(TENANT,))
-    options = Options(warmup_s=0, seed=stairs.seed, policy=policy, shed=0)
+    options = Options(warmup_s=0, seed=stairs.seed + replay, policy=policy, shed=0)
     Simulation(options, scenario=scenario, counters=ByStep(0.0)).run()
     return stairs.scored(tallies)
 
