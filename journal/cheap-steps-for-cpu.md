@@ -22,6 +22,22 @@ Each is one run, and the same code's idle cores differed by 40% between two of t
 
 The later columns also have every feature that was added since 0.3.1.
 
+## On a quiet machine
+
+`make bench` ran three times each on `130ed6e0` and `3f1f3f1d`, alternately, on a quiet machine of 32 cores. [The benchmarks](../docs/benchmarks.md#cpu-a-request) have each role's CPU in every run.
+By the medians, a scheduler took 0.90 of its CPU, the store 0.74 and the whole cluster 0.88. That includes [the store's own savings](what-the-store-spends.md), and not Python 3.14.
+
+| | `130ed6e0` | `3f1f3f1d` |
+|---|---|---|
+| The whole cluster, cores | 11.3, 10.9, 10.8 | 9.5, 9.6, 9.5 |
+| Not good, of 78,552 | 2, 0, 0 | 2, 7, 1 |
+| p99 first token, ms | 3,700, 3,695, 3,703 | 3,706, 3,738, 3,717 |
+| p99 gap, ms | 227, 212, 215 | 212, 219, 212 |
+| Load generator, ms a request | 2.03, 1.99, 1.92 | 1.86, 1.86, 1.88 |
+| Seconds that the cores waited for their host | 164, 71, 33 | 8, 62, 10 |
+
+The older commit's runs happened to wait more, and their load generator took more CPU too. The least gain between any two runs was 6% for a scheduler, and 11% for the cluster.
+
 ## What each step gains alone
 
 | Step | Gain | Measured | Cost |
