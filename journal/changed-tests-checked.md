@@ -535,4 +535,4 @@ The model that made these changes wrote this section, and nobody else has read t
 | Change | Verdict |
 |---|---|
 | `test_leaks.py` shrinks the table of recent prompts from 64 to 20, as it does other tables that are bounded by a count | As strict. Since `931fb2a7` the least used engine fills its table only in the last round. Over 14 rounds it stays at 64 from the eighth on. The test still fails if the bound is removed |
-| The test of lending in `test_engine_race.py` bounds the mean of five replays of the same requests, of which the first is the old run | The same limits, but **one replay may now exceed them.** Since `16f1db13` pods rest before the first request, which changes later random choices, and the old run went from 3 misses to 14 in a burst 140 s later. In 170 replays there were 342 misses before and 336 after, though four replays had more than 7, where none had. In about 70 further replays it was the other way round: none with resting, and two (8 and 13) with resting turned off. The test still fails without lending |
+| The test of lending in `test_engine_race.py` bounds the mean of five replays of the same requests, of which the first is the old run | The same limits, but **one replay may now exceed them.** Since `16f1db13` pods rest before the first request, which changes later random choices, and the old run went from 3 misses to 14 in a burst 140 s later. In 170 replays there were 342 misses before and 336 after, though four replays had more than 7, where none had. In 77 further replays it was the other way round: one (8) with resting, and two (8 and 13) with resting turned off. The test still fails without lending |
