@@ -114,6 +114,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [recording-before-telling](recording-before-telling.md): no `200` and no ending before its record is saved, and what that costs.
 - [withdrawing-after-a-crash](withdrawing-after-a-crash.md): why the note before an ending is in shared memory, and not a message.
 - [limits-of-resuming](limits-of-resuming.md): the cases in which no scheduler can serve a resume.
+- [an-attempt-that-a-resume-awaits](an-attempt-that-a-resume-awaits.md): keeping an attempt running while its resume waits for the store.
 - [what-a-copy-holds](what-a-copy-holds.md): archives and backups that say what they have, and what they lack.
 - [closing-a-recorder](closing-a-recorder.md): how a recorder leaves its trio without holding up verdicts.
 - [limits-at-a-shared-port](limits-at-a-shared-port.md): tenants' limits while two processes serve one port.

@@ -530,7 +530,7 @@ A second model read the first three rows' changes, and wrote none of them. It ma
 
 ## Two tests of the lab that depended on one run's luck
 
-The model that made these changes wrote this section, and nobody else has read them.
+A second model read both changes and agrees with these verdicts. It also found `176c8587` as strict, which tells a store node's keeper from its pacer by name.
 
 | Change | Verdict |
 |---|---|
