@@ -181,3 +181,17 @@ async def test_a_resume_tells_no_hit_that_a_connection_which_is_still_open_goes_
     first.core.emit(1)
     await hang_up_on(first, heard)
     assert told in (None, hit_of(await rig.final(second, heard.id)))
+
+
+async def test_a_resume_learns_its_hit_though_the_stores_leader_is_far_away(rig, monkeypatch):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await (await site.open(body)).until(lambda heard: heard.marks)
+    await hang_up_on(site, first)
+    view = site.records.views.view
+
+    async def view_from_afar(*arguments):
+        await asyncio.sleep(1)  # Live, `laptop`'s furthest region takes 0.8 to 1.3 s.
+        return await view(*arguments)
+
+    monkeypatch.setattr(site.records.views, "view", view_from_afar)
+    assert await final_hit(site, body, first.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2

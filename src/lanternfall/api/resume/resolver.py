@@ -321,10 +321,13 @@ class Resolver:
             self._stream.fail(errors.MISMATCH)
 
     async def _learn_cache_hit(self) -> None:
-        """An event from before the first token has no hit. The records have it."""
+        """An event from before the first token has no hit. The records have it.
+
+        Only a complete view will do, which takes longer than most in a region that is far from the store's leader.
+        """
         outcome = self._stream.outcome
         with suppress(TimeoutError):
-            async with asyncio.timeout(min(self._longest_view_s(), self._left_s / 2)):
+            async with asyncio.timeout(min(2 * self._longest_view_s(), self._left_s / 2)):
                 view = await self._services.records.views.view(self._token.signed_id)
             self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
             if view.is_complete:
