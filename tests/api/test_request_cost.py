@@ -1,7 +1,8 @@
 """Bounds what a request, and a second with none, ask of a cell's machines, so that CPU cannot creep back unseen.
 
-It runs in virtual time, so no count depends on this machine. `python -m tests.api.test_request_cost` prints a new
-table for `BOUNDS`. Lower a bound when you gain, and raise one only for a feature that is worth it.
+It runs in virtual time and in a fresh process, so no count depends on this machine or on an earlier test.
+`python -m tests.api.test_request_cost` prints a new table for `BOUNDS`, and with a case's name, that case's calls.
+Lower a bound when you gain, and raise one only for a feature that is worth it.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from math import sqrt
+from multiprocessing import get_context
 from statistics import fmean, stdev
 from unittest.mock import patch
 
@@ -67,6 +69,7 @@ class CostMeter:
         self._is_counting = False
         self._counts = Counter()
         self._instants = defaultdict(set)
+        self.callees = Counter()  # By kind and function.
 
     def run(self, story):
         """The wrappers are in place before any node starts, since nodes keep references to what they wrap."""
@@ -119,7 +122,9 @@ class CostMeter:
             sys.settrace(tracer)
 
     def _python_call(self, kind, frame, *_):
-        self._counts[kind] += frame.f_globals.get("__name__", "").startswith("lanternfall.")
+        if (module := frame.f_globals.get("__name__", "")).startswith("lanternfall."):
+            self._counts[kind] += 1
+            self.callees[kind, module, frame.f_code.co_qualname] += 1
 
 
 def engines():
@@ -181,15 +186,23 @@ CASES = {
 
 
 def counts_of(case, seeds):
-    """Returns each kind's count in each seed."""
+    """Returns each kind's count in each seed, and a line for each function with its calls, most first."""
     fleet, story = CASES[case]
-    runs = [CostMeter(World(seed, fleet(), repeats=True)).run(story) for seed in range(seeds)]
-    return {kind: [run[kind] for run in runs] for kind in KINDS}
+    runs, callees = [], Counter()
+    for seed in range(seeds):
+        runs.append((meter := CostMeter(World(seed, fleet(), repeats=True))).run(story))
+        callees += meter.callees
+    units = seeds * (IDLE_S if story is idle else REQUESTS)
+    lines = [f"{calls / units:8.2f} {' '.join(callee)}" for callee, calls in callees.most_common()]
+    return {kind: [run[kind] for run in runs] for kind in KINDS}, lines
 
 
 @pytest.mark.parametrize("case", CASES)
 def test_a_cell_stays_within_its_counts(case):
-    counts = {kind: fmean(each) for kind, each in counts_of(case, SEEDS).items()}
+    with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+        runs, callees = pool.submit(counts_of, case, SEEDS).result()
+    print(*callees[:40], sep="\n")  # Shown only if the test fails.
+    counts = {kind: fmean(each) for kind, each in runs.items()}
     bounds = dict(zip(KINDS, BOUNDS[case], strict=True))
     if describe_missing() or write_rows not in FALLBACK_OF:
         del bounds["scheduler calls"], bounds["pod calls"]
@@ -198,12 +211,14 @@ def test_a_cell_stays_within_its_counts(case):
 
 
 def row_of_bounds(case):
-    counts = counts_of(case, SEEDS_FOR_BOUNDS).values()
+    counts = counts_of(case, SEEDS_FOR_BOUNDS)[0].values()
     bounds = [SLACK * fmean(each) + 2 * stdev(each) / sqrt(SEEDS) for each in counts]
     cells = [f"{bound:7.{0 if bound > 100 else 1}f}" for bound in bounds]
     return f'    "{case}":'.ljust(26) + f"({','.join(cells)}),"
 
 
-if __name__ == "__main__":
+if __name__ == "__main__" and sys.argv[1:]:
+    print(*counts_of(sys.argv[1], SEEDS)[1], sep="\n")
+elif __name__ == "__main__":
     with ProcessPoolExecutor(len(CASES)) as pool:
         print(*pool.map(row_of_bounds, CASES), sep="\n")
