@@ -76,6 +76,7 @@ class PrefillChunk(Generic[S]):
     end_tokens: int  # A whole number of blocks, unless it is the whole context.
     is_last: bool  # The sequence will be exported or decoded next, so its KV cache must stay.
     on_layer: Callable[[int, int], None] | None = None  # Takes `end_tokens`, and the layer group just made.
+    crosses_link: bool = False  # If not, `on_layer` may be called only at the end, with `ALL_LAYERS`.
 
 
 class Progress(NamedTuple, Generic[S]):

@@ -386,7 +386,7 @@ class Jobs:
             capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
             task.on_chunk = partial(self._in_flight.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
-                task.on_layer = partial(self._send_layer, job)
+                task.on_layer, task.crosses_link = partial(self._send_layer, job), job.remote is not None
                 if capabilities.exports_at_once:
                     self.kv_sender.send_whole(job, sequence.cached_blocks)
             self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)

@@ -157,14 +157,14 @@ class KvSender:
         return self._fabric_free_s
 
     def send_layer(self, job: Job, end_tokens: int, layer_group: int) -> None:
-        """The engine has made one layer group of the chunk that ends at that token."""
+        """The engine has made one layer group, or all, of the chunk that ends at that token."""
         is_last = end_tokens == job.offer.context_tokens
         end_block = job.answer.supplies_blocks if is_last else end_tokens // BLOCK_TOKENS
         if job.phase is Phase.PREFILLING and end_block > job.sent_blocks:
             self.send_kv_chunk(
                 job, *self._engine.export(job.sequence, job.sent_blocks, end_block, layer_group)
             )
-            if layer_group == LAYER_GROUPS - 1:
+            if layer_group in (LAYER_GROUPS - 1, ALL_LAYERS):
                 job.sent_blocks = end_block
 
     def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:

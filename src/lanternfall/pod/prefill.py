@@ -255,7 +255,7 @@ class PrefillScheduler(LaneBudget):
             if not is_last:
                 self.enqueue(task)
             work_s += left_s - task.work_s
-            chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer))
+            chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer, task.crosses_link))
         if mixed:
             work_s += self.profile.request_s * len(chunks)
             self._mix_from_s = max(self._mix_from_s, now_s) + work_s / spare_s * self.step_target_s

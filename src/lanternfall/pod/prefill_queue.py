@@ -26,7 +26,8 @@ class Prefill:
     due_s: float
     on_done: Callable[[], None]  # Also called after a failure, which the sequence then shows.
     on_chunk: Callable[[], None] | None = None  # After each chunk but the last.
-    on_layer: Callable[[int, int], None] | None = None  # As in `PrefillChunk`.
+    on_layer: Callable[[int, int], None] | None = None  # This and the next are as in `PrefillChunk`.
+    crosses_link: bool = False
     urgent: bool = False  # It goes ahead of every task that is not urgent.
     needed_s: float | None = None  # A recovery that ends after this may miss its deadline.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.

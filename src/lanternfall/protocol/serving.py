@@ -207,6 +207,8 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     data: bytes
     checksum: int  # Covers the data and the blocks' hashes.
     cached_tokens: TokenCount | None = None  # The true cache hit of the prefill that made it, once known.
+    # How long ago its first layer was made, if it stands for layers that crossed the fabric one by one.
+    streamed_s: Seconds = 0.0
 
 
 class Blocks(Message, tag="Blocks"):

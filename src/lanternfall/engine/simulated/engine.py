@@ -13,7 +13,13 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import ALL_LAYERS, Engine, Occupancy, PrefillChunk, Progress, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks
-from lanternfall.engine.simulated.executor import CopyChannel, DecodeBatch, Lanes, SharedCopyChannel
+from lanternfall.engine.simulated.executor import (
+    EARLIER_LAYERS,
+    CopyChannel,
+    DecodeBatch,
+    Lanes,
+    SharedCopyChannel,
+)
 from lanternfall.engine.simulated.kv_cache_manager import Allocation, KvCacheManager
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.engine.simulated.prefix_cache import Lru, RadixNode
@@ -53,6 +59,7 @@ class SimulatedSequence(Sequence):
     rows: bytes = b""  # Its KV cache from the start. Once it decodes, only the last block's.
     computed_tokens: int = 0  # How many tokens `rows` covers.
     kv_receiver: kv_chunks.KvReceiver | None = None
+    streamed_s: float = 0.0  # As in `KvChunk`, while a chunk of its prefill is being exported.
 
     early: bytes | None = None  # The reply up to this engine's first token, from when decode is asked for.
     owner: int = 0
@@ -143,15 +150,17 @@ class SimulatedEngine(Engine[SimulatedSequence]):
     ) -> tuple[KvChunk, int]:
         rows = sequence.rows or self.memory.cache.rows_to(sequence.allocation.last_node)
         rows = rows[first_block * ROW_BYTES : end_block * ROW_BYTES]
-        kv_chunk = kv_chunks.cut(rows, sequence.hashes, first_block, layer_group)
+        kv_chunk = kv_chunks.cut(rows, sequence.hashes, first_block, layer_group, sequence.streamed_s)
         return kv_chunk, self._size_bytes(kv_chunk)
 
     def send_on_fabric(self, sequence: SimulatedSequence, size_bytes: int) -> float:
-        return self._fabric_out.carry(size_bytes, max(self.io.now_s(), sequence.allocation.settled_s))
+        start_s = max(self.io.now_s(), sequence.allocation.settled_s)
+        return self._fabric_out.carry(size_bytes, start_s, sequence.streamed_s)
 
     def receive(self, sequence: SimulatedSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
         now_s = self.io.now_s()
-        transfer = None if fabric_s is None else self._fabric_in.carry(self._size_bytes(kv_chunk), now_s)
+        size_bytes = self._size_bytes(kv_chunk)
+        transfer = None if fabric_s is None else self._fabric_in.carry(size_bytes, now_s, kv_chunk.streamed_s)
         earliest_s = max(now_s + (fabric_s or 0.0), sequence.allocation.settled_s)
         return self._kv_receiver_of(sequence).take(kv_chunk, earliest_s, transfer)
 
@@ -244,17 +253,23 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         # Loads overlap with the work by layer, so only the last layer's work must follow them.
         settled_s = max([each.sequence.settled_s for each in chunks])
         wait_s = max(settled_s - now_s - work_s * (1 - 1 / LAYER_GROUPS), 0.0)
-        ends_s = self.lanes.run(work_s, wait_s, partial(self._on_computed, chunks, on_done), mixed=mixed)
+        on_computed = partial(self._on_computed, chunks, now_s, on_done)
+        ends_s = self.lanes.run(work_s, wait_s, on_computed, mixed=mixed)
         for chunk in chunks:
-            if chunk.on_layer and not chunk.sequence.failure:
+            if chunk.on_layer and chunk.crosses_link and not chunk.sequence.failure:
                 for group in range(LAYER_GROUPS):
                     at_s = now_s + (ends_s - now_s) * (group + 1) / LAYER_GROUPS - _LAYER_LEAD_S
                     self.io.call_at(at_s, chunk.on_layer, chunk.end_tokens, group)
 
     def _on_computed(
-        self, chunks: list[PrefillChunk[SimulatedSequence]], on_done: Callable[[], None]
+        self, chunks: list[PrefillChunk[SimulatedSequence]], began_s: float, on_done: Callable[[], None]
     ) -> None:
         for chunk in chunks:
+            if chunk.on_layer and not (chunk.crosses_link or chunk.sequence.failure):
+                # One message stands for all its layers. See journal/what-a-wake-up-costs.md.
+                chunk.sequence.streamed_s = (self.io.now_s() - began_s) * EARLIER_LAYERS
+                chunk.on_layer(chunk.end_tokens, ALL_LAYERS)
+                chunk.sequence.streamed_s = 0.0
             chunk.sequence.kv_receiver = None
             if chunk.sequence.is_open:
                 self._after_chunk(chunk)

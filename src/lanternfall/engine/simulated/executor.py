@@ -5,6 +5,7 @@ model as a rate, and the tokens of all streams are computed together when they a
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -17,7 +18,10 @@ from lanternfall.native.decoding import ATTEMPT, CONTEXT, OWNER, ROOM, Endings, 
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.reference import MASK, Tokens, mix, stops_naturally, term
 from lanternfall.protocol.serving import Reply
-from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED, grown
+from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, LAYER_GROUPS, STOPPED, grown
+
+EARLIER_LAYERS = 1 - 1 / LAYER_GROUPS  # The share of a chunk's layers that are made before its end.
+_MAX_GAPS = 32
 
 
 @dataclass(slots=True, eq=False)
@@ -212,6 +216,33 @@ def _ending_of(reply: Reply) -> tuple[int, int, bool]:
     return reply.max_tokens, AT_LENGTH, not (reply.ignore_eos or reply.sim_output_tokens)
 
 
+class IdleGaps:
+    """The times at which a channel lately stood idle.
+
+    A chunk's layers leave as they are made, but are accounted for together, after the last. The earlier ones then
+    take the time that was free meanwhile, and no other chunk can have it again.
+    """
+
+    def __init__(self) -> None:
+        self._gaps: deque[tuple[float, float]] = deque(maxlen=_MAX_GAPS)
+
+    def left_s(self, own_s: float, free_s: float, now_s: float, streamed_s: float) -> float:
+        """Returns how much of a transfer has still to cross. The channel was busy until `free_s`."""
+        gaps, since_s, last_s = self._gaps, now_s - streamed_s, own_s * (1 - EARLIER_LAYERS)
+        if free_s < now_s:
+            gaps.append((free_s, now_s))
+        while own_s > last_s and gaps and gaps[-1][1] > since_s:
+            start_s, end_s = gaps.pop()
+            room_s = end_s - max(start_s, since_s)
+            if room_s > own_s - last_s:
+                gaps.append((start_s, end_s - (own_s - last_s)))
+                return last_s
+            own_s -= room_s
+            if start_s < since_s:
+                gaps.append((start_s, since_s))
+        return own_s
+
+
 @dataclass(slots=True)
 class CopyChannel:
     """One direction of a pod's fabric or host link, on which transfers take turns.
@@ -221,10 +252,12 @@ class CopyChannel:
 
     bytes_per_s: float
     free_s: float = 0.0
+    gaps: IdleGaps = field(default_factory=IdleGaps)
 
-    def carry(self, size_bytes: float, start_s: float) -> float:
+    def carry(self, size_bytes: float, start_s: float, streamed_s: float = 0.0) -> float:
         """When a transfer that is ready at `start_s` will be through."""
-        self.free_s = max(self.free_s, start_s) + size_bytes / self.bytes_per_s
+        left_s = self.gaps.left_s(size_bytes / self.bytes_per_s, self.free_s, start_s, streamed_s)
+        self.free_s = max(self.free_s, start_s) + left_s
         return self.free_s
 
 
@@ -240,10 +273,14 @@ class SharedCopyChannel:
     bytes_per_s: float
     transfers: list[Copy] = field(default_factory=list)  # Soonest to end first.
     busy_s: float = 0.0  # Its total busy time.
+    gaps: IdleGaps = field(default_factory=IdleGaps)
 
-    def carry(self, size_bytes: float, now_s: float) -> Copy:
+    def carry(self, size_bytes: float, now_s: float, streamed_s: float = 0.0) -> Copy:
         """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
-        own_s = size_bytes / self.bytes_per_s
+        self.busy_s += (whole_s := size_bytes / self.bytes_per_s)
+        own_s = self.gaps.left_s(
+            whole_s, self.transfers[-1].ends_s if self.transfers else 0.0, now_s, streamed_s
+        )
         others = [each for each in self.transfers if each.ends_s > now_s]
         transfer, left_s, since_s = Copy(now_s + own_s), 0.0, now_s
         for index, other in enumerate(others):
@@ -251,6 +288,5 @@ class SharedCopyChannel:
             since_s = other.ends_s
             other.ends_s += min(left_s, own_s)
             transfer.ends_s += min(left_s, own_s)
-        self.busy_s += own_s
         self.transfers = sorted([*others, transfer], key=attrgetter("ends_s"))
         return transfer

@@ -53,10 +53,13 @@ def state_after(rows: bytes) -> int:
 _LAYER_BYTES = 16
 
 
-def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> KvChunk:
+def cut(
+    rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS, streamed_s: float = 0.0
+) -> KvChunk:
     """Makes a chunk to send. `rows` are those of the blocks from `first_block` on."""
     data = rows if layer_group == ALL_LAYERS else as_table(rows)[:, [0, 1 + layer_group]].tobytes()
-    return KvChunk(first_block, layer_group, data, _checksum(hashes, first_block, layer_group, data))
+    checksum = _checksum(hashes, first_block, layer_group, data)
+    return KvChunk(first_block, layer_group, data, checksum, streamed_s=streamed_s)
 
 
 def blocks_in(layer_group: int, data: bytes) -> int:
@@ -123,7 +126,7 @@ class KvReceiver:
                     self._arrived[group] |= (1 << end_block) - (1 << kv_chunk.first_block)
             self._earliest_s = max(self._earliest_s, earliest_s)
             self._transfers += [transfer] if transfer else []
-            self.is_by_layer |= kv_chunk.layer_group != ALL_LAYERS
+            self.is_by_layer |= kv_chunk.layer_group != ALL_LAYERS or kv_chunk.streamed_s > 0
         return True
 
     def passes(self, kv_chunk: KvChunk) -> bool:
@@ -137,8 +140,12 @@ class KvReceiver:
 
     def whole_rows(self) -> bytes:
         """The leading blocks that have every layer."""
-        if len(self._kv_chunks) == 1 and (kv_chunk := self._kv_chunks.get((self.first_block, ALL_LAYERS))):
-            return kv_chunk.data
+        in_order, next_block = [], self.first_block
+        while kv_chunk := self._kv_chunks.get((next_block, ALL_LAYERS)):
+            in_order.append(kv_chunk.data)
+            next_block += len(kv_chunk.data) // ROW_BYTES
+        if len(in_order) == len(self._kv_chunks):
+            return b"".join(in_order)
         table = np.zeros((self._max_blocks + 1, ROW_WORDS), np.uint64)
         landed = np.zeros(table.shape, np.bool_)
         for kv_chunk in self._kv_chunks.values():
