@@ -10,6 +10,7 @@ from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.pod.agent import Pod
 from lanternfall.runtime.process import rest_in_step
+from lanternfall.runtime.rpc import SocketIO
 from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
@@ -17,6 +18,7 @@ from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 log = logging.getLogger(__name__)
 
 _AUDIT_S = 0.25
+_IDLE_AUDIT_S = 1.0
 
 
 class Holding(Struct):
@@ -30,6 +32,7 @@ class PodAuditor:
     def __init__(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> None:
         self._pod, self._line = pod, line
         self._counters_file = setup.directory("tallies") / pod.io.me.name
+        self._counters, self._role, self._due_s = read_counters(self._counters_file), pod.io.me.role, 0.0
         self._slowdowns: list[float] = []
         admin.offer("slow", self._slow, Slow)
         admin.offer("evict", self._evict, Evict)
@@ -37,16 +40,24 @@ class PodAuditor:
         admin.offer("usage", pod.usage)
 
     async def run(self) -> None:
-        pod, role, counters = self._pod, self._pod.io.me.role, read_counters(self._counters_file)
+        """Memory changes only in the core's turns. So an audit just before one sees what a timer would have."""
+        assert isinstance(self._pod.io, SocketIO)
+        self._pod.io.before_turn = self._audit_if_due
         while True:
-            await rest_in_step(_AUDIT_S)
-            if is_over_its_memory(pod.hardware):
-                log.error("over the memory limit")
-                counters.violations += 1
-                counters.write(self._counters_file)
-            if pod.role != role:
-                role = pod.role
-                self._line.report("role", role)
+            await rest_in_step(_IDLE_AUDIT_S)
+            self._audit_if_due()
+
+    def _audit_if_due(self) -> None:
+        if (now_s := monotonic()) < self._due_s:
+            return
+        self._due_s = (now_s // _AUDIT_S + 1) * _AUDIT_S
+        if is_over_its_memory(self._pod.hardware):
+            log.error("over the memory limit")
+            self._counters.violations += 1
+            self._counters.write(self._counters_file)
+        if self._pod.role != self._role:
+            self._role = self._pod.role
+            self._line.report("role", self._role)
 
     def _holding(self) -> Holding:
         receivers = [each.kv_receiver for each in self._pod.hardware.contexts if not each.rows]

@@ -68,7 +68,7 @@ class _Tagged(Struct, array_like=True):
 _TAGS = frozenset(kind.__struct_config__.tag for kind in all_kinds())
 
 
-def is_of_a_newer_kind(encoded: memoryview) -> bool:
+def is_of_a_newer_kind(encoded: bytes | memoryview) -> bool:
     """Whether these bytes are a well-formed message whose tag this release does not know."""
     try:
         return msgspec.msgpack.decode(encoded, type=_Tagged).tag not in _TAGS

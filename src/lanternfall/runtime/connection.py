@@ -12,7 +12,7 @@ import os
 import socket
 import struct
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import islice
 from time import monotonic
 from typing import cast
@@ -34,6 +34,8 @@ MAX_MEANINGS = 24  # A greeting has room for so many beside the longest names.
 _HEADER = struct.Struct("<I")
 _HEADER_BYTES = _HEADER.size
 _PADDING_BIT = 1 << 31
+
+Bodies = Iterable[bytes | memoryview]
 
 
 class ProtocolError(Exception):
@@ -65,8 +67,15 @@ class FrameReader:
         self._needed_bytes = 0  # How long `_partial` must grow before it is worth another look.
         self._skip_bytes = 0
 
-    def feed(self, data: bytes) -> Iterator[memoryview]:
-        """Each body that is now whole. Unless a frame spans reads, nothing is copied."""
+    def feed(self, data: bytes) -> Bodies:
+        """Each body that is now whole. Most reads are of exactly one frame."""
+        size = len(data) - _HEADER_BYTES
+        is_one_frame = 0 <= size <= self.max_frame_bytes and _HEADER.unpack_from(data)[0] == size
+        if is_one_frame and not (self._partial or self._skip_bytes):
+            return (data[_HEADER_BYTES:],)
+        return self._cut(data)
+
+    def _cut(self, data: bytes) -> Iterator[memoryview]:
         if self._partial:
             self._partial += data
             if len(self._partial) < self._needed_bytes:
@@ -193,7 +202,7 @@ _TCP_THIN_LINEAR_TIMEOUTS = 16
 
 
 class Channel(asyncio.Protocol):
-    """One end of a connection. After the handshake, each frame goes to `on_frame`, which may raise `ProtocolError`.
+    """One end of a connection. After the handshake, each read goes to `on_frames`, which may raise `ProtocolError`.
 
     Messages flow one way, from the caller to the listener. One way is simpler than two: nodes that dial each
     other at once need not agree on which connection to keep.
@@ -203,11 +212,11 @@ class Channel(asyncio.Protocol):
         self,
         handshake: Handshake,
         on_proven: Callable[["Channel", Member], None],
-        on_frame: Callable[[str, memoryview], None],
+        on_frames: Callable[[str, Bodies], None],
         on_lost: Callable[["Channel", Exception | None], None],
     ) -> None:
         self.handshake, self._on_proven = handshake, on_proven
-        self._on_frame, self._on_lost = on_frame, on_lost
+        self._on_frames, self._on_lost = on_frames, on_lost
         self._reader = FrameReader(MAX_GREETING_BYTES)
         self._why_dropped: Exception | None = None
         self.transport: asyncio.Transport | None = None
@@ -225,13 +234,13 @@ class Channel(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.heard_at_s = monotonic()
-        peer, on_frame = self.peer, self._on_frame
+        bodies = iter(self._reader.feed(data))
         try:
-            for body in self._reader.feed(data):
-                if peer is None:
-                    peer = self._shake(bytes(body))
-                else:
-                    on_frame(peer.name, body)
+            while self.peer is None:
+                if (body := next(bodies, None)) is None:
+                    return
+                self._shake(bytes(body))
+            self._on_frames(self.peer.name, bodies)
         except ProtocolError as error:
             # A copy has no traceback, which would be a reference cycle that holds the data.
             self.drop(ProtocolError(*error.args))
@@ -246,7 +255,7 @@ class Channel(asyncio.Protocol):
         if self.transport:
             self.transport.abort()
 
-    def _shake(self, body: bytes) -> Member | None:
+    def _shake(self, body: bytes) -> None:
         assert self.transport
         self.transport.write(self.handshake.receive(body))
         self.peer = self.handshake.peer
@@ -254,7 +263,6 @@ class Channel(asyncio.Protocol):
             self._deadline.cancel()
             self._reader.max_frame_bytes = MAX_FRAME_BYTES
             self._on_proven(self, self.peer)
-        return self.peer
 
 
 def set_tcp_timeouts(sock: socket.socket) -> None:

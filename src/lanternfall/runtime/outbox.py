@@ -12,6 +12,7 @@ from time import monotonic
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.connection import (
     HANDSHAKE_S,
+    Bodies,
     Channel,
     Handshake,
     ProtocolError,
@@ -119,7 +120,7 @@ class Outbox:
             started_at_s=caller.started_at_s,
             meanings=caller.meanings(),
         )
-        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
+        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frames, self._on_lost)
         sock = None
         try:
             async with asyncio.timeout(HANDSHAKE_S):
@@ -165,5 +166,6 @@ class Outbox:
             self._caller.on_down(self.peer.name)
 
 
-def _refuse_frame(sender: str, body: memoryview) -> None:
-    raise ProtocolError("a listener spoke after the handshake")
+def _refuse_frames(sender: str, bodies: Bodies) -> None:
+    if list(bodies):
+        raise ProtocolError("a listener spoke after the handshake")

@@ -249,8 +249,8 @@ def stop_if_cancelled() -> None:
 
 
 _CHECK_S = 0.25
-# A process that has used this little CPU since the last check is left asleep for longer.
-_IDLE_CPU_S = 0.01
+# A process that has used this little of a core since the last check is left asleep for longer.
+_IDLE_CORES = 0.04
 _IDLE_CHECK_S = 1.0
 MIN_ALLOWANCE_BYTES = 16 * 2**20
 _ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
@@ -286,13 +286,12 @@ class GrowthWatch:
         self._process = psutil.Process()
         self._floor_bytes = self._process.memory_info().rss  # The least since the last collection.
         self._objects_at_start = sys.getallocatedblocks()
-        self._cpu_s = 0.0
+        self._cpu_s, self._period_s = 0.0, _CHECK_S
 
     def keep_checking(self) -> None:
         before_s, self._cpu_s = self._cpu_s, time.process_time()
-        is_idle = self._cpu_s - before_s < _IDLE_CPU_S
-        wait_s = _until_next_step_s(_IDLE_CHECK_S if is_idle else _CHECK_S)
-        asyncio.get_running_loop().call_later(wait_s, self.keep_checking)
+        self._period_s = _IDLE_CHECK_S if self._cpu_s - before_s < _IDLE_CORES * self._period_s else _CHECK_S
+        asyncio.get_running_loop().call_later(_until_next_step_s(self._period_s), self.keep_checking)
         with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
             self.check()
 

@@ -25,6 +25,7 @@ from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
     MAX_FRAME_BYTES,
     MAX_MEANINGS,
+    Bodies,
     Channel,
     Handshake,
     ProtocolError,
@@ -35,13 +36,12 @@ from lanternfall.runtime.member_list import MemberList, Start
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES, Caller, Outbox, Route, split_address
 from lanternfall.runtime.registry.scope import Scope
 from lanternfall.runtime.timers import Timers
-from lanternfall.runtime.tls import Tls, key_for, listen, signed_line
+from lanternfall.runtime.tls import LOOPS_READ_BYTES, Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)
 
 # Connections that have not finished the handshake. Beyond this the oldest is dropped.
 _MAX_UNAUTHENTICATED = 1024
-_READ_BYTES = 256 * 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _LOOK_UP_S = 1.0
 _MAX_LOOK_UPS = 256
@@ -59,8 +59,8 @@ class IdleLimits:
 class SocketIO:
     """The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
 
-    This is the hot path. A send is one encode and a list append; each peer then gets one write for each turn of
-    the loop, however many messages that turn produced. A core's exception is logged and counted, since one bad
+    This is the hot path. A send is one encode and a list append; each peer then gets one write at the end of the
+    core's *turn*, which is one read or the timers that are due. A core's exception is logged and counted, since one bad
     message must not end every stream on the node.
     """
 
@@ -90,10 +90,11 @@ class SocketIO:
         self._fleet, self._via, self._tls = config.fleet, via or {}, tls
         self._secret = config.secret
         self._loop = asyncio.get_running_loop()
-        # Messages are flushed before timers run, so that an answer never waits for a timer's work.
-        self._timers = Timers(self._on_core_error, self._flush)
+        self._timers = Timers(self._on_core_error, self._begin_turn, self._flush)
+        self.call_at = self._timers.call_at
+        self.before_turn: Callable[[], None] | None = None  # For an observer that must not wake the node.
         self._encode = msgspec.msgpack.Encoder().encode
-        self._decode: Callable[[memoryview], Message] = message_decoder().decode
+        self._decode: Callable[[bytes | memoryview], Message] = message_decoder().decode
         key = key_for("peers", config.secret).encode()
         self._caller = Caller(
             me,
@@ -119,6 +120,7 @@ class SocketIO:
             for region in remote_regions
         }
         self._unflushed: list[Outbox] = []
+        self._is_flush_due = False
         self._unauthenticated: dict[Channel, None] = {}
         self._callers: dict[str, set[Channel]] = {}
         self._stated_counts: set[tuple[int, ...]] = set()
@@ -132,7 +134,9 @@ class SocketIO:
         """Listens, and starts the core. Until then no peer is heard."""
         self._node = node
         port, tls = split_address(self.me.address)[1], self._tls.for_peers if self._tls else None
-        self._server, _ = await listen(self._accept, bind_host, port, tls, _MAX_UNAUTHENTICATED, _READ_BYTES)
+        self._server, _ = await listen(
+            self._accept, bind_host, port, tls, _MAX_UNAUTHENTICATED, LOOPS_READ_BYTES
+        )
         node.on_members(dict(self.member_list.members))
         node.start()
         self._close_idle()
@@ -149,9 +153,6 @@ class SocketIO:
             *(c for channels in self._callers.values() for c in channels),
         ):
             channel.drop(ConnectionAbortedError())
-
-    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
-        self._timers.call_at(at_s, callback, *args)
 
     def send(self, to: str, message: Message) -> None:
         self.broadcast((to,), message)
@@ -300,7 +301,8 @@ class SocketIO:
             self.troubles["full_queue"] += 1
             return
         if not outbox.frames:  # Otherwise a flush is due already, or follows the handshake.
-            if not self._unflushed:
+            if not self._is_flush_due:
+                self._is_flush_due = True
                 self._loop.call_soon(self._flush)
             self._unflushed.append(outbox)
         outbox.frames.append(framed)
@@ -314,8 +316,15 @@ class SocketIO:
         if outbox.takes_pieces:
             self._post(outbox, framed[start:end])
 
+    def _begin_turn(self) -> None:
+        if self._unflushed:  # What was sent outside a turn must not wait for this one's work.
+            self._flush()
+        if self.before_turn:
+            self.before_turn()
+        self._is_flush_due = True
+
     def _flush(self) -> None:
-        unflushed, self._unflushed = self._unflushed, []
+        unflushed, self._unflushed, self._is_flush_due = self._unflushed, [], False
         if not self._closed:
             for outbox in unflushed:
                 outbox.flush()
@@ -341,7 +350,7 @@ class SocketIO:
         handshake = Handshake(
             self._caller.key, self.me, successor_of=self._successor_of, meanings=self._meanings()
         )
-        channel = Channel(handshake, self._on_caller_proven, self._on_frame, self._on_caller_lost)
+        channel = Channel(handshake, self._on_caller_proven, self._on_frames, self._on_caller_lost)
         self._unauthenticated[channel] = None
         return channel
 
@@ -404,19 +413,24 @@ class SocketIO:
             self.troubles["protocol_error"] += 1
             log.warning("dropped a connection: %s", why, extra={"peer": channel.peer and channel.peer.name})
 
-    def _on_frame(self, sender: str, body: memoryview) -> None:
+    def _on_frames(self, sender: str, bodies: Bodies) -> None:
+        self._begin_turn()
         try:
-            message = self._decode(body)
-        except (ValueError, RecursionError) as error:
-            if is_of_a_newer_kind(body):  # It is as if lost, which any message may be.
-                self.troubles["unknown_kind"] += 1
-                return
-            raise ProtocolError(f"a malformed message ({type(error).__name__})") from None
-        self.received_messages += 1
-        try:
-            self._node.on_message(sender, message)
-        except Exception:
-            self._on_core_error()
+            for body in bodies:
+                try:
+                    message = self._decode(body)
+                except (ValueError, RecursionError) as error:
+                    if not is_of_a_newer_kind(body):
+                        raise ProtocolError(f"a malformed message ({type(error).__name__})") from None
+                    self.troubles["unknown_kind"] += 1  # It is as if lost, which any message may be.
+                    continue
+                self.received_messages += 1
+                try:
+                    self._node.on_message(sender, message)
+                except Exception:
+                    self._on_core_error()
+        finally:
+            self._flush()
 
     def _on_open(self, outbox: Outbox, held: list[bytes]) -> None:
         peer = outbox.peer

@@ -19,10 +19,13 @@ class Timers:
     """
 
     def __init__(
-        self, on_error: Callable[[], None], before_ringing: Callable[[], None] = lambda: None
+        self,
+        on_error: Callable[[], None],
+        before_ringing: Callable[[], None] = lambda: None,
+        after_ringing: Callable[[], None] = lambda: None,
     ) -> None:
         self._loop = asyncio.get_running_loop()
-        self._on_error, self._before_ringing = on_error, before_ringing
+        self._on_error, self._before_ringing, self._after_ringing = on_error, before_ringing, after_ringing
         self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._scheduled = 0
         self._alarm: asyncio.Handle | None = None
@@ -43,25 +46,23 @@ class Timers:
         if self._alarm:
             self._alarm.cancel()
         self._alarm_at_s = at_s
-        wait_ms = math.ceil(min(max(at_s - monotonic(), 0.0), 3600.0) * 1000)
-        self._alarm = self._loop.call_later(wait_ms / 1000, self._ring)
+        wait_s, now_s = 0.0, monotonic()
+        if at_s > now_s:  # The loop counts from its own clock, which lags. To wake early is to wake twice.
+            wait_s = math.ceil(min(at_s - min(now_s, self._loop.time()), 3600.0) * 1000) / 1000
+        self._alarm = self._loop.call_later(wait_s, self._ring)
 
     def _ring(self) -> None:
         heap, now_s, last = self._heap, monotonic(), self._scheduled
         self._alarm, self._alarm_at_s = None, -math.inf  # No alarms are set while the callbacks run.
-        self._run(self._before_ringing, ())
-        # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
-        while heap and heap[0][0] <= now_s and heap[0][1] <= last:
-            _, _, callback, args = heappop(heap)
-            self._run(callback, args)
-            if monotonic() - now_s > _MAX_TURN_S:
-                break
+        try:
+            self._before_ringing()
+            # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
+            while heap and heap[0][0] <= now_s and heap[0][1] <= last and monotonic() < now_s + _MAX_TURN_S:
+                _, _, callback, args = heappop(heap)
+                callback(*args)
+        except Exception:
+            self._on_error()
         self._alarm_at_s = math.inf
         if heap:
             self._set_alarm(heap[0][0])
-
-    def _run(self, callback: Callable[..., None], args: tuple[Any, ...]) -> None:
-        try:
-            callback(*args)
-        except Exception:
-            self._on_error()
+        self._after_ringing()

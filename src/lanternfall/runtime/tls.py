@@ -22,6 +22,7 @@ from lanternfall.runtime.inlet import RECORD_BYTES, HandshakeQueue, Inlet, TlsIn
 
 _HANDSHAKE_S = 10.0
 MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 310 KB for each.
+LOOPS_READ_BYTES = 256 * 1024  # The event loop reads no more at a time, so this limit needs no `Inlet`.
 _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
@@ -201,6 +202,8 @@ class Acceptor:
                 client.close()
             elif self._ssl:
                 await self._shake_hands(client, self._ssl)
+            elif len(self._buffer) == LOOPS_READ_BYTES:
+                await self._loop.connect_accepted_socket(self._accept, client)
             else:
                 await self._loop.connect_accepted_socket(
                     lambda: Inlet(self._accept(), self._buffer, client), client

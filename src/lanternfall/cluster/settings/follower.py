@@ -40,7 +40,7 @@ from lanternfall.config.settings import (
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import POD_ROLES, Node, StoreEntry
 from lanternfall.protocol.settings import AskSettings, TellSettings
-from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.process import rest, rest_in_step, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 
 log = logging.getLogger(__name__)
@@ -218,20 +218,24 @@ class SettingsFollower:
         """Neither a silent store nor a slow disk holds up the other ways."""
         is_store_answering = True
 
+        async def pause(least: float) -> None:
+            """A pod that checks no keys is in no hurry, and shares the wake-up of its other housekeeping."""
+            await (rest(_POLL_S * (least + random())) if self._checks_keys else rest_in_step(_POLL_S * 4 / 3))
+
         async def follow_store() -> None:
             nonlocal is_store_answering
             while True:
                 is_store_answering = await self.catch_up()
                 if self._is_overtaken():
                     self._on_other_model()
-                await rest(_POLL_S * (0.5 + random()))
+                await pause(0.5)
 
         async def follow_peers() -> None:
             while True:
                 if self._core.io.me.role == "scheduler" or not is_store_answering:
                     self.ask_peers()
                 await self.hear_peers_out()
-                await rest(_POLL_S * (0.2 + random()))
+                await pause(0.2)
 
         async with asyncio.TaskGroup() as group:
             for job in follow_store(), follow_peers(), self._keep_saved():
