@@ -5,7 +5,7 @@ import pytest
 from pytest import approx
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.engine.simulated.executor import SharedCopyChannel
+from lanternfall.engine.simulated.executor import CopyChannel, SharedCopyChannel
 from lanternfall.protocol.sizing import Drain
 from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
@@ -155,6 +155,25 @@ def test_the_audit_catches_a_pod_that_overfills_its_host_memory():
         rig.ask(2500, 2)
         rig.run_for(0.5)
     assert rig.world.limit_violations > 0
+
+
+@pytest.mark.parametrize(("size", "chunks"), [(10, 1), (10, 2), (25, 4), (400, 1), (100, 8)])
+def test_layers_that_are_accounted_together_land_as_if_each_had_left_when_it_was_made(size, chunks):
+    one_by_one, together = CopyChannel(100), CopyChannel(100)
+    for made_s in 5.25, 5.5, 5.75, 6.0:
+        for _ in range(chunks):
+            one_by_one.carry(size / 4, made_s)
+    for _ in range(chunks):
+        together.carry(size, 6.0, streamed_s=0.75)
+    assert together.free_s == approx(one_by_one.free_s)
+
+
+def test_earlier_layers_take_only_the_time_that_the_receivers_fabric_had_free():
+    fabric = SharedCopyChannel(bytes_per_s=100)
+    fabric.carry(80, 5.0)
+    assert fabric.carry(100, 6.0, streamed_s=0.75).ends_s == approx(6.8)
+    assert fabric.carry(100, 6.0, streamed_s=0.75).ends_s == approx(7.8)
+    assert fabric.busy_s == approx(2.8)
 
 
 def test_transfers_that_arrive_together_share_the_fabric_equally():

@@ -41,10 +41,11 @@ class PodAuditor:
 
     async def run(self) -> None:
         """Memory changes only in the core's turns. So an audit just before one sees what a timer would have."""
-        assert isinstance(self._pod.io, SocketIO)
-        self._pod.io.before_turn = self._audit_if_due
+        period_s = _AUDIT_S
+        if isinstance(self._pod.io, SocketIO):  # Otherwise it has a door, which calls the core at any time.
+            self._pod.io.before_turn, period_s = self._audit_if_due, _IDLE_AUDIT_S
         while True:
-            await rest_in_step(_IDLE_AUDIT_S)
+            await rest_in_step(period_s)
             self._audit_if_due()
 
     def _audit_if_due(self) -> None:

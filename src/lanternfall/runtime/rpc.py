@@ -60,8 +60,8 @@ class SocketIO:
     """The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
 
     This is the hot path. A send is one encode and a list append; each peer then gets one write at the end of the
-    core's *turn*, which is one read or the timers that are due. A core's exception is logged and counted, since one bad
-    message must not end every stream on the node.
+    core's *turn*, which is one read or the timers that are due. A core's exception is logged and counted, since
+    one bad message must not end every stream on the node.
     """
 
     def __init__(
