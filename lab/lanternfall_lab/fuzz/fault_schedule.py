@@ -238,3 +238,30 @@ class CellFaultSchedule(WideFaultSchedule):
         for name in names:
             self._stage.faults.strike(name, event)
         return f"{event} {' '.join(names)}"
+
+
+class WatcherFaultSchedule(CellFaultSchedule):
+    """Also kills, freezes and cuts off the scheduler that hears a cell's pods for the others, or a follower."""
+
+    def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
+        super().__init__(stage, rng, seconds)
+        for _ in range(rng.choice((1, 3, 6))):
+            stage.clock.call_at(self._ends_s - rng.uniform(0, seconds), self._loose, self._strike_watcher)
+
+    def _strike_watcher(self, for_s: float) -> str:
+        rng, faults = self._rng, self._stage.faults
+        members = [host.me for host in self._stage.cluster.hosts.values() if host.running]
+        if not (cells := schedulers_by_cell(members, self._home)):
+            return "no watcher to strike"
+        watcher, *followers = rng.choice(list(cells.values()))
+        if rng.random() < 0.5:
+            faults.strike(watcher, event := rng.choice((Kill, Pause))(for_s=for_s))
+            return f"{event} the watcher {watcher}"
+        pods = [each.name for each in members if each.role in POD_ROLES and each.region == self._home]
+        follower = rng.choice(followers or [watcher])
+        one, others = rng.choice(((watcher, pods), (watcher, followers), (follower, pods)))
+        ways = rng.choice(((1,), (-1,), (1, -1)))
+        for other in others:
+            for way in ways:
+                faults.cut(*[one, other][::way], for_s)
+        return f"cut {one} from {' '.join(others)} {ways=} {for_s=}"

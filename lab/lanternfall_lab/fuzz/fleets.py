@@ -69,6 +69,14 @@ def draw_fleet_of_cells(rng: Random) -> Fleet:
     return replace(fleet, regions=(*regions, *fleet.regions[len(regions) :]), cell_pods=rng.choice((1, 2)))
 
 
+def draw_fleet_of_watchers(rng: Random) -> Fleet:
+    """A wide fleet whose first region has one or two cells, each with a watcher and several followers."""
+    fleet, cells = draw_wide_fleet(rng), rng.choice((1, 1, 2))
+    first = replace(fleet.regions[0], prefill_pods=0, decode_pods=cells * 4, max_pods=cells * 6)
+    first = replace(first, schedulers=cells * rng.choice((3, 4, 5)))
+    return replace(fleet, regions=(first, *fleet.regions[1:]), cell_pods=4)
+
+
 def with_other_settings(rng: Random, fleet: Fleet) -> Fleet:
     """Draws all that can be published to a running cluster."""
     tpot_ms, interval_ms = rng.choice((30, 50, 50, 100)), rng.choice((50, 200, 200, 600))

@@ -19,9 +19,15 @@ from lanternfall_lab.fuzz.fault_schedule import (
     MAX_LATE_S,
     CellFaultSchedule,
     FaultSchedule,
+    WatcherFaultSchedule,
     WideFaultSchedule,
 )
-from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
+from lanternfall_lab.fuzz.fleets import (
+    draw_fleet,
+    draw_fleet_of_cells,
+    draw_fleet_of_watchers,
+    draw_wide_fleet,
+)
 from lanternfall_lab.fuzz.geos import draw_geos_fleet, draw_geos_traffic, has_geos
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
@@ -65,9 +71,11 @@ class _Scope:
 # Lower seeds draw just what they always have, so that one which once showed a bug still has that case.
 FIRST_WIDE_SEED = 1_000_000
 SEEDS_OF_CELLS = range(5_000_000, 6_000_000)  # Their regions have several cells, in either campaign.
+SEEDS_OF_WATCHERS = range(15_000_000, 16_000_000)
 _NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
 _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
+_WATCHERS = _Scope(draw_fleet_of_watchers, draw_wide_traffic, WatcherFaultSchedule, DriftingHost, 20.0)
 _AGENTS = _Scope(draw_agents_fleet, draw_agents_traffic, WideFaultSchedule, DriftingHost, 40.0)
 _MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, DriftingHost, 20.0)
 _RARE_MODELS = _Scope(
@@ -84,6 +92,8 @@ class SeedReport:
 
 
 def _scope_of(seed: int) -> _Scope:
+    if seed in SEEDS_OF_WATCHERS:
+        return _WATCHERS
     if seed in SEEDS_OF_AGENTS:
         return _AGENTS
     if seed in SEEDS_OF_RARE_MODELS:

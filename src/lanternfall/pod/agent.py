@@ -5,6 +5,7 @@ from what it knows to be true, so any number of schedulers can share a pod witho
 drives every kind of engine.
 """
 
+from collections import deque
 from collections.abc import Callable, Mapping
 from itertools import islice
 from math import inf
@@ -24,6 +25,7 @@ from lanternfall.pod.listeners import Listeners
 from lanternfall.pod.resting import RestPolicy
 from lanternfall.pod.state import BuildEngine, PodNode
 from lanternfall.protocol.attempts import AwaitAttempt
+from lanternfall.protocol.cells import ReportVia
 from lanternfall.protocol.control import (
     MAX_SLACK_S,
     MAX_STATUS_GAP_S,
@@ -74,6 +76,7 @@ USAGE_INTERVAL_S = RESTING_STATUS_GAP_S
 _LATE_S = 0.03  # A pod whose timer is later than this does not rest.
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
+_STATUSES_KEPT = 8  # For a scheduler whose watcher has not passed them on.
 _REFIT_RETRY_S = 0.1
 _MIGRATION_S = 8.0  # A pod that is told to stop spreads its migrations over this long.
 
@@ -85,6 +88,7 @@ class StatusReporter:
         self._pod, self._io, self._has_jobs = pod, pod.io, has_jobs
         self._started_s = pod.io.now_s()
         self._number = 0
+        self._recent: deque[Status] = deque(maxlen=_STATUSES_KEPT)
         self._sent_s = float("-inf")
         self._due_s = self._started_s  # Of the one timer that counts. There is none while it rests.
         self.rest = RestPolicy(pod)
@@ -147,15 +151,22 @@ class StatusReporter:
         self._fabric_fill += _FABRIC_SMOOTHING * (
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
-        names = self.listeners.names()
-        names = names + [name for name in self._followers.current() if name not in names]
+        names = self.listeners.direct_names()
+        names += [name for name in self._followers.current() if name not in names]
         load, changes = self.load(), self._pod.kv_publisher.take_changes()
         self.rest.note_status(load, has_work=bool(changes) or self._has_jobs())
         if self._may_rest():
             load, self._due_s = replace(load, is_resting=True), inf
         elif self.is_resting:
             self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
-        self._io.broadcast(names, Status(self._number, load, changes))
+        self._recent.append(status := Status(self._number, load, changes))
+        self._io.broadcast(names, status)
+
+    def on_report_via(self, scheduler: str, via: ReportVia) -> None:
+        self.listeners.report_via(scheduler, via.watcher)
+        for status in () if via.watcher else self._recent:
+            if status.number > via.heard:
+                self._io.send(scheduler, status)
 
     def on_follow(self, scheduler: str, _: Follow) -> None:
         self._followers.add(scheduler)
@@ -212,7 +223,7 @@ class StatusReporter:
             if self._io.now_s() > self._sent_s + RESTING_STATUS_GAP_S + _LATE_S:
                 self.rest.note_activity()
             self.send_status()
-        self._io.broadcast(self.listeners.names(), usage)
+        self._io.broadcast(self.listeners.direct_names(), usage)
 
     def usage(self, jobs: int, term: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
@@ -268,7 +279,11 @@ class Pod(PodNode):
         self._refitting = False
         self._offer_assembler = OfferAssembler()
         self.handlers = self._handlers()
-        self._waking_kinds = self.handlers.keys() - {Listening, LinkReport}  # Those two come all the time.
+        self._waking_kinds = self.handlers.keys() - {
+            Listening,
+            LinkReport,
+            ReportVia,
+        }  # They come all the time.
 
     def _handlers(self) -> dict[type, Callable[[str, Any], None]]:
         """Every message that a pod handles."""
@@ -295,6 +310,7 @@ class Pod(PodNode):
             CacheTargets: self._cache_handover.on_targets,
             Resync: self.reporter.on_resync,
             Follow: self.reporter.on_follow,
+            ReportVia: self.reporter.on_report_via,
             # From another pod, about KV cache that outlives its request.
             Keep: streams.on_keep,
             KeepWanted: self._cache_handover.on_keep_wanted,

@@ -2,8 +2,9 @@
 
 from collections.abc import Mapping
 from math import inf
+from typing import NamedTuple
 
-from lanternfall.protocol.cells import counterparts, nearest_schedulers
+from lanternfall.protocol.cells import EXCUSED_S, counterparts, nearest_schedulers
 from lanternfall.protocol.node import Member, Node, NodeIO
 from lanternfall.protocol.serving import TokenFrame
 
@@ -12,6 +13,12 @@ _DOWN_S = 10.0  # Longer than the wait before a refused connection is tried agai
 _ASK_AFTER_S = 5
 _GONE_AFTER_S = 10
 _HANDOVER_S = 3.0  # For the rest of the region to begin following a cell whose schedulers are back.
+
+
+class _Excuse(NamedTuple):
+    watcher: str
+    incarnation: int
+    until_s: float
 
 
 class _Audience:
@@ -65,6 +72,30 @@ class Listeners:
         self._tried = 0
         self._former: list[str] = []
         self._former_until_s = -inf
+        self._excused: dict[str, _Excuse] = {}  # By scheduler.
+
+    def direct_names(self) -> list[str]:
+        """Leaves out those that hear of this pod from a watcher, as long as it reports to that."""
+        names = self.names()
+        direct = [name for name in names if name not in self._excused]
+        return [name for name in names if name in direct or self._excused[name].watcher not in direct]
+
+    def report_via(self, scheduler: str, watcher: str) -> None:
+        self._excused.pop(scheduler, None)
+        if watcher:
+            incarnation = self._pod.incarnation_of(scheduler)
+            self._excused[scheduler] = _Excuse(watcher, incarnation, self._io.now_s() + EXCUSED_S)
+
+    def _review_excuses(self, down: str = "") -> None:
+        """A scheduler that has restarted may be of an older release."""
+        now_s, incarnation_of = self._io.now_s(), self._pod.incarnation_of
+        self._excused = {
+            name: each
+            for name, each in self._excused.items()
+            if down not in (name, each.watcher)
+            and now_s < each.until_s
+            and each.incarnation == incarnation_of(name)
+        }
 
     def names(self) -> list[str]:
         self._read_members()
@@ -80,6 +111,7 @@ class Listeners:
         return sorted({*self._own.names, *self._adopter.names})
 
     def on_peer_down(self, name: str) -> None:
+        self._review_excuses(name)
         for audience in self._audiences():
             audience.on_peer_down(name)
 
@@ -89,6 +121,7 @@ class Listeners:
 
     def check(self, turn: int) -> None:
         """Called each second."""
+        self._review_excuses()
         for audience in self._audiences():
             audience.check(turn)
 
@@ -103,6 +136,7 @@ class Listeners:
         schedulers = [each for each in members.values() if each.role == "scheduler"]
         if schedulers == self._schedulers:
             return
+        self._review_excuses()
         me, self._schedulers = self._io.me, schedulers
         last_resort = counterparts(schedulers, me)
         own, *others = nearest_schedulers(schedulers, me) or [last_resort]

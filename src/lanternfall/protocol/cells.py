@@ -14,9 +14,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control import KeyChanges, Load
+from lanternfall.protocol.control import KeyChanges, Load, Status
 from lanternfall.protocol.message import Amount, Id, Message, Quantity
 from lanternfall.protocol.node import Member
+from lanternfall.protocol.sizing import Usage
+
+EXCUSED_S = 30.0  # How long a `ReportVia` lasts. Renewing it keeps the connections open both ways.
 
 
 def cell_of(fleet: Fleet, region: str, name: str) -> int:
@@ -60,6 +63,20 @@ def counterparts(members: Iterable[Member], node: Member) -> list[str]:
         cells = schedulers_by_cell(schedulers, region)
         names += cells.get(node.cell) or list(cells.values())[node.cell % len(cells)]
     return sorted(names)
+
+
+class RelayedReports(Message, tag="RelayedReports"):
+    """What a cell's pods have just sent its watcher, for the cell's other schedulers."""
+
+    statuses: list[tuple[Quantity, Status]]  # Each with how long the watcher has held it.
+    usages: dict[str, Usage]  # By pod.
+
+
+class ReportVia(Message, tag="ReportVia"):
+    """Tells a pod to leave the sender out of its reports, since that watcher relays them. Or, with none, not to."""
+
+    watcher: str = ""
+    heard: Id = 0  # With none: the number of the last status that the sender has. It wants the later ones.
 
 
 class RelayedLoad(Struct, frozen=True, array_like=True, gc=False):

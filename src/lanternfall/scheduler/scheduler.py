@@ -11,7 +11,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.protocol.cells import CellDigest, MissedKeys
+from lanternfall.protocol.cells import CellDigest, MissedKeys, RelayedReports
 from lanternfall.protocol.control import (
     AllKeys,
     AskHealth,
@@ -154,12 +154,13 @@ class Scheduler(Node):
             AllKeys: self.state_sync.on_all_keys,
             AskCacheTargets: self.state_sync.on_ask_cache_targets,
             LinkReport: self.state_sync.on_link_report,
-            Usage: self.demand.on_usage,
+            Usage: self._on_usage,
             Prices: self.demand.on_prices,
             AskRoster: self.demand.on_ask_roster,
             DrainPods: self.demand.on_drain_pods,
             # From other schedulers.
             Follow: self.state_sync.on_follow,
+            RelayedReports: self._on_relayed_reports,
             CellDigest: self.state_sync.on_digest,
             MissedKeys: self.state_sync.siblings.on_missed_keys,
             Summary: self.state_sync.on_summary,
@@ -322,6 +323,15 @@ class Scheduler(Node):
         if not len(frame.rows) % ROW_BYTES:
             self.pod_health.on_frame(sender, frame.rows)
             self.frame_batcher.add(sender, frame.rows)
+
+    def _on_usage(self, pod: str, usage: Usage) -> None:
+        self.demand.on_usage(pod, usage)
+        self.state_sync.relay.pass_on_usage(pod, usage)
+
+    def _on_relayed_reports(self, watcher: str, reports: RelayedReports) -> None:
+        self.state_sync.relay.on_statuses(watcher, reports.statuses)
+        for pod, usage in reports.usages.items():
+            self.demand.on_usage(pod, usage)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         stream = self.sequencer.find(granted.attempt)

@@ -9,7 +9,7 @@ from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
 from lanternfall_lab.fuzz.models import FIRST_MODELS_SEED, SEEDS_OF_RARE_MODELS, has_several_models
-from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, run_seed
+from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, SEEDS_OF_WATCHERS, run_seed
 
 RARE_PATHS = (
     "resumes",
@@ -45,6 +45,12 @@ def test_regions_of_several_cells_keep_every_promise_and_survive_forgeries():
     reports = [run_seed(seed) for seed in SEEDS_OF_CELLS[:15]]
     assert failures(reports + [run_seed(seed, hostile=True) for seed in SEEDS_OF_CELLS[15:18]]) == {}
     assert all(report.seen["CellDigest"] for report in reports)
+
+
+def test_cells_whose_watchers_are_lost_frozen_or_cut_off_keep_every_promise_and_survive_forgeries():
+    reports = [run_seed(seed) for seed in SEEDS_OF_WATCHERS[:10]]
+    assert failures(reports + [run_seed(seed, hostile=True) for seed in SEEDS_OF_WATCHERS[10:12]]) == {}
+    assert all(report.seen["RelayedReports"] and report.seen["ReportVia"] for report in reports)
 
 
 def test_pods_whose_models_the_controller_changes_during_faults_keep_every_promise():

@@ -35,7 +35,7 @@ class PrefillCopy(ReplicaHolders):
 class _TrustingScheduler(PodHealth):
     """Only a whole second of silence counts against a pod."""
 
-    def on_status(self, load: Load) -> Load:
+    def on_status(self, load: Load, now_s: float) -> Load:
         return load
 
 

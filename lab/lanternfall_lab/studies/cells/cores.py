@@ -184,7 +184,7 @@ class _CellScheduler(Scheduler):
 
 
 class _JudgedByAggregator(PodHealth):
-    def on_status(self, load: Load) -> Load:
+    def on_status(self, load: Load, now_s: float) -> Load:
         return load
 
 

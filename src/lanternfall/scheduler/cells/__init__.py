@@ -1,5 +1,6 @@
 """How a scheduler learns of the pods that do not report to it. See docs/cells.md.
 
+- `relay` lets one scheduler of a cell hear its pods for the others.
 - `subscription` follows one scheduler of a group, and turns to another when that one fails.
 - `siblings` exchanges digests with the other cells of its region.
 - `working_set` chooses the pods of the region that new work is planned on.

@@ -118,6 +118,7 @@ class Offers:
             self._add_rival(offer, stream, routing)
         self._counters.offers += 1
         for pod in route:
+            pod.offered_s = now_s
             if pod.load.is_resting:
                 self._pod_health.question(pod)
         if region.is_local or len(pieces := for_a_link(offer)) == 1:

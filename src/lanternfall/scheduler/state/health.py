@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from lanternfall.config.objectives import Objectives
+from lanternfall.protocol.cells import EXCUSED_S, ReportVia
 from lanternfall.protocol.control import MAX_STATUS_GAP_S, Load
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.serving import QUESTION
@@ -18,10 +19,15 @@ from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import PodState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import Stream
 
 _TICK_S = 0.1
 _JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
 _MIN_GRACE_S = 0.1  # How far overdue a status may be on a quiet machine.
+_ASK_AHEAD_S = (
+    0.04  # A pod that reports through a watcher is asked directly this long before it is suspected.
+)
+_ASK_AGAIN_S, _EXCUSED_AT_MOST_S = 1.0, EXCUSED_S + 5.0
 _DIAL_ROUND_TRIPS = 6  # For a question and its answer, if a connection must be made each way.
 _USUAL_LATENESS_LASTS_S = 20.0
 _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, but always at least one.
@@ -56,6 +62,7 @@ class HealthRecord:
     # The attempts that are being timed, each with its position at the last status, once there has been one.
     sampled: dict[int, int | None] = field(default_factory=dict)
     sampled_s: float = float("-inf")
+    has_frame: bool = False  # Since its last status.
     behind_s: float = 0.0
     gap_s: float = MAX_STATUS_GAP_S  # Its next status is due this long after its last.
     fault: str = ""  # Why it is ejected, while it is.
@@ -121,6 +128,7 @@ class PodHealth:
             counters,
         )
         self._on_silent = on_silent
+        self.relayed_s = float("-inf")  # When the cell's watcher last passed statuses on to this scheduler.
         self._records: dict[str, HealthRecord] = {}
         self._awaited: OrderedDict[str, HealthRecord] = OrderedDict()  # The longest unheard first.
         self._resting: dict[str, HealthRecord] = {}  # Those are not awaited.
@@ -139,14 +147,18 @@ class PodHealth:
         self._tick_due_s = self._io.now_s()
         self._tick()
 
-    def on_status(self, load: Load) -> Load:
-        """Returns the load as this scheduler, and those that it informs, should take it."""
-        name, now_s = load.pod, self._io.now_s()
+    def on_status(self, load: Load, now_s: float) -> Load:
+        """Returns the load as this scheduler, and those that it informs, should take it.
+
+        `now_s` is when it reached this scheduler, or the watcher that passed it on.
+        """
+        name = load.pod
         stood_still_s = self._stood_still_s + max(now_s - self._tick_due_s, 0.0)
         if (record := self._records.get(name)) is None:
             record = self._records[name] = HealthRecord(now_s, stood_still_s)
         late_s = now_s - record.heard_s - record.gap_s - (stood_still_s - record.stood_still_s)
         record.heard_s, record.stood_still_s, record.gap_s = now_s, stood_still_s, load.status_gap_s
+        record.has_frame = False
         self._awaited.pop(name, None)
         self._resting.pop(name, None)
         (self._resting if load.is_resting else self._awaited)[name] = record
@@ -166,7 +178,10 @@ class PodHealth:
     def on_frame(self, sender: str, rows: bytes) -> None:
         """Samples a few of the pod's streams to time, in place of any that have ended."""
         record, count = self._records.get(sender), len(rows) // ROW_BYTES
-        if record and len(record.sampled) < min(count, _SAMPLED_STREAMS):
+        if not (record and count):
+            return
+        record.has_frame = True
+        if len(record.sampled) < min(count, _SAMPLED_STREAMS):
             for row in (0, count // 2, count - 1):
                 record.sampled.setdefault(attempt_of(rows, row), None)
 
@@ -180,6 +195,29 @@ class PodHealth:
         return [*self._awaited.values(), *self._resting.values()]
 
     # Silence.
+
+    def believes(self, pod: PodState, *, has_doubts: bool) -> bool:
+        """Whether a status that a watcher has passed on will do. It cannot show that the pod reaches here."""
+        if (record := self._records.get(pod.name)) is None or not pod.up:
+            return False
+        if record.has_frame:
+            return True
+        return not (has_doubts or pod.is_deaf or (record.sampled and any(map(self._running, record.sampled))))
+
+    def _running(self, attempt: int) -> Stream | None:
+        stream = self._sequencer.find(attempt)
+        return stream if stream and stream.live == attempt and not stream.pending else None
+
+    def ask_directly(self, pod: PodState) -> None:
+        pod.asked_s = self._io.now_s()
+        self._io.send(pod.name, ReportVia(heard=pod.status_number))
+
+    def ask_if_excused(self, pod: PodState, now_s: float) -> bool:
+        """For a pod whose status is overdue or lost, which may be the watcher's doing. Says whether it asked."""
+        is_asked = pod.asked_s > max(pod.heard_s, now_s - _ASK_AGAIN_S)
+        if asks := now_s < pod.excused_s + _EXCUSED_AT_MOST_S and not is_asked:
+            self.ask_directly(pod)
+        return asks
 
     def question(self, pod: PodState) -> None:
         """Asks a resting pod of any cell whether it is there, since a request is about to depend on it."""
@@ -223,17 +261,29 @@ class PodHealth:
 
     def _suspect_the_silent(self, now_s: float) -> float:
         """Returns how soon the next pod could be overdue. Those over the limit are left to `StateSync`."""
-        while self._awaited:
-            name, record = next(iter(self._awaited.items()))
-            overdue_s = now_s - record.heard_s - MAX_STATUS_GAP_S
-            if overdue_s < _MIN_GRACE_S:
-                return _MIN_GRACE_S - overdue_s
-            if overdue_s < (grace_s := self._grace_s(now_s)):
-                return grace_s - overdue_s
-            del self._awaited[name]
+        ahead_s = _ASK_AHEAD_S if now_s < self.relayed_s + _EXCUSED_AT_MOST_S else 0.0
+        wait_s, grace_s, silent = _TICK_S, 0.0, []
+        for name, record in self._awaited.items():
+            if not grace_s and now_s >= record.heard_s + MAX_STATUS_GAP_S + _MIN_GRACE_S - ahead_s:
+                grace_s = max(self._grace_s(now_s), _MIN_GRACE_S)
+            due_s = record.heard_s + MAX_STATUS_GAP_S + (grace_s or _MIN_GRACE_S)
+            if now_s < due_s - ahead_s:
+                wait_s = min(wait_s, due_s - ahead_s - now_s)
+                break
             if pod := self._fleet_state.pods.get(name):
+                self.ask_if_excused(pod, now_s)
+                if record.heard_s < pod.asked_s < due_s + grace_s:
+                    # If the watcher is silent too, only the question says anything about the pod.
+                    due_s = max(due_s, pod.asked_s + (ahead_s if self.relayed_s > pod.asked_s else grace_s))
+            if now_s < due_s:
+                wait_s = min(wait_s, due_s - now_s, _ASK_AHEAD_S)
+            else:
+                silent.append((name, pod))
+        for name, pod in silent:
+            self._awaited.pop(name, None)
+            if pod:
                 self._suspect(pod, now_s)
-        return _TICK_S
+        return wait_s
 
     def _grace_s(self, now_s: float) -> float:
         """Half as much again as the second worst node's lateness, so that one bad pod cannot raise it."""
@@ -278,7 +328,7 @@ class PodHealth:
         made: list[int] = []
         sampled, record.sampled = record.sampled, {}
         for attempt, before in sampled.items():
-            if (stream := self._sequencer.find(attempt)) and stream.live == attempt and not stream.pending:
+            if stream := self._running(attempt):
                 position = record.sampled[attempt] = self._sequencer.position(stream)
                 if before is not None:
                     made.append(position - before)

@@ -113,6 +113,9 @@ class PodState:
     has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
     answered_s: float = float("-inf")  # When it last answered this scheduler itself.
     probed_s: float = float("-inf")
+    offered_s: float = float("-inf")
+    excused_s: float = float("-inf")  # When it was last told to report through the cell's watcher.
+    asked_s: float = float("-inf")  # And when it was last told not to.
     is_deaf: bool = False  # It reports, but what this scheduler sends does not reach it.
     load_for_others: Load | None = None  # While it is deaf, since other schedulers may reach it all the same.
     # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.
@@ -273,8 +276,12 @@ class ClusterState:
             self.waking.discard(pod.name)
         pod.load, pod.heard_s, pod.up = load, now_s, True
         pod.unread = b""
+        occupancy, wait_s, decode_fill, slack_s = pod.occupancy, pod.wait_s, pod.decode_fill, pod.slack_s
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         pod.timing.read_load(pod)
+        if pod.offered_s > now_s:  # The report was on its way, so it leaves that work out.
+            pod.occupancy, pod.wait_s = max(pod.occupancy, occupancy), max(pod.wait_s, wait_s)
+            pod.decode_fill, pod.slack_s = max(pod.decode_fill, decode_fill), min(pod.slack_s, slack_s)
         if load.is_starved:
             self.starved[pod.name] = now_s
         elif self.starved:

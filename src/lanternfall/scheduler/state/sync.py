@@ -22,6 +22,7 @@ from lanternfall.protocol.links import LinkReport
 from lanternfall.protocol.node import POD_ROLES, Member, Node
 from lanternfall.protocol.serving import AskCacheTargets, CacheTargets
 from lanternfall.scheduler.cells.regions import RemoteRegions, SummaryPublisher
+from lanternfall.scheduler.cells.relay import Relay
 from lanternfall.scheduler.cells.siblings import DigestPublisher, PodEvents, Siblings, extent_of
 from lanternfall.scheduler.cells.subscription import FOLLOW_INTERVAL_S, SILENT_S, Extent
 from lanternfall.scheduler.cells.working_set import WorkingSet
@@ -35,6 +36,7 @@ _SUMMARY_INTERVAL_S = 0.4
 _BAD_NEWS_S = 0.02  # Pods that were lost together go in one message.
 _POD_SILENT_S = 1.0
 _OVERDUE_S = _POD_SILENT_S - MAX_STATUS_GAP_S
+_ASK_AFTER_S = 0.35  # Overdue. A watcher holds a resting pod's status for less.
 _FORGET_POD_S = 120.0
 _FORGET_HEARSAY_S = 600.0  # Such a pod is heard of only when its keys change, and they can last this long.
 _MIN_RESYNC_INTERVAL_S = 20.0
@@ -57,6 +59,7 @@ class StateSync:
         self._on_ejected = on_ejected
         events = PodEvents(self._mark_down, on_ejected, self._on_keys)
         self.siblings = Siblings(io, fleet_state, events)
+        self.relay = Relay(node, fleet_state, pod_health, self._take_status)
         self._working_set = WorkingSet(fleet_state, self.siblings, io.me.cell, io.rng)
         self._digests = DigestPublisher(io, fleet_state.fleet.cells_in(io.me.region), self.own_pods)
         self._remotes = RemoteRegions(node, fleet_state, events)
@@ -122,29 +125,40 @@ class StateSync:
     def on_status(self, sender: str, status: Status) -> None:
         fleet_state, now_s = self._fleet_state, self._io.now_s()
         known = fleet_state.pods.get(sender)
+        if sender != status.load.pod:
+            return
+        self.relay.pass_on_status(sender, status, now_s)
         if known and known.load.incarnation == status.load.incarnation:
-            if status.number <= known.status_number:
-                return
-            region = fleet_state.regions[known.region.spec.name]
-        elif (member := self._node.members.get(sender)) and sender == status.load.pod:
-            region = fleet_state.regions[member.region]
+            if status.number > known.status_number:
+                self._take_status(known.region.spec.name, status, now_s)
+        elif member := self._node.members.get(sender):
             if known:
                 self.lose(known, is_certain=True)
                 self._pod_health.forget(sender)
-        else:
-            return
-        load = self._pod_health.on_status(status.load) if region is fleet_state.local else status.load
-        pod = self._direct[region.spec.name][sender] = fleet_state.report(region.spec.name, load, now_s)
+            self._take_status(member.region, status, now_s)
+
+    def _take_status(self, region: str, status: Status, now_s: float) -> None:
+        fleet_state, load = self._fleet_state, status.load
+        sender, is_local = load.pod, region == self._io.me.region
+        known = fleet_state.pods.get(sender)
+        if (
+            known
+            and status.number > known.status_number + 1
+            and self._pod_health.ask_if_excused(known, now_s)
+        ):
+            return  # It will come again, after those that were lost.
+        load = self._pod_health.on_status(load, now_s) if is_local else load
+        pod = self._direct[region][sender] = fleet_state.report(region, load, now_s)
         pod.knowledge = Knowledge.REPORTS
         pod.is_far = False
-        if region is fleet_state.local:
+        if is_local:
             self._digests.note_keys(status.changes)
         else:
             self._direct_s[sender] = now_s
         if load.ejected and load.streams:
             self._on_ejected(pod)
         if pod is not known and not pod.region.pods:
-            self._rank(region.spec.name)
+            self._rank(region)
         if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _MIN_RESYNC_INTERVAL_S:
             pod.resynced_s = now_s
             self._io.send(sender, Resync())
@@ -220,10 +234,10 @@ class StateSync:
             for pod in list(self._direct[name].values()):
                 if pod.knowledge is Knowledge.DIGEST:
                     self._stop_watching(pod)
-                elif (
-                    now_s - pod.heard_s > pod.load.status_gap_s + _OVERDUE_S + STALLS_ALLOWED * region.stall_s
-                ):
-                    self.lose(pod)
+                elif (overdue_s := now_s - pod.heard_s - pod.load.status_gap_s) > _ASK_AFTER_S:
+                    self._pod_health.ask_if_excused(pod, now_s)
+                    if overdue_s > _OVERDUE_S + STALLS_ALLOWED * region.stall_s:
+                        self.lose(pod)
             self._rank(name)
 
     def _rank(self, region: str) -> None:
@@ -254,7 +268,9 @@ class StateSync:
         schedulers = [each for each in self._members.values() if each.role == "scheduler"]
         self._schedulers = {name: schedulers_by_cell(schedulers, name) for name in self._fleet_state.regions}
         self._listed_pods = Counter([each.region for each in pods])
-        self._digests.listed_pods = sum([each.region == me.region and each.cell == me.cell for each in pods])
+        own = {each.name for each in pods if each.region == me.region and each.cell == me.cell}
+        self._digests.listed_pods = len(own)
+        self.relay.set_cell(self._schedulers[me.region].get(me.cell, []), own)
 
     def _forget_the_gone(self) -> None:
         now_s = self._io.now_s()
