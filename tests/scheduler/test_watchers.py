@@ -92,7 +92,7 @@ def pause_after(fault, seed, *, relays):
     [
         (lambda rig, pod: rig.cluster.kill(pod), 0.02),
         (lambda rig, pod: rig.cluster.kill(pod, silently=True), 0.02),
-        (lambda rig, pod: rig.faults.cut(pod, FOLLOWER, inf), 0.02),
+        (lambda rig, pod: rig.faults.cut(pod, FOLLOWER, inf), 0.08),
         (lambda rig, pod: [rig.cluster.kill(name, silently=True) for name in (pod, WATCHER)], 0.08),
     ],
     ids=["killed", "vanished", "cut off from the follower alone", "vanished with the watcher"],

@@ -263,5 +263,6 @@ class WatcherFaultSchedule(CellFaultSchedule):
         ways = rng.choice(((1,), (-1,), (1, -1)))
         for other in others:
             for way in ways:
-                faults.cut(*[one, other][::way], for_s)
+                sender, receiver = [one, other][::way]
+                faults.cut(sender, receiver, for_s)
         return f"cut {one} from {' '.join(others)} {ways=} {for_s=}"

@@ -17,7 +17,7 @@ _HANDOVER_S = 3.0  # For the rest of the region to begin following a cell whose 
 
 class _Excuse(NamedTuple):
     watcher: str
-    incarnation: int
+    member: Member | None
     until_s: float
 
 
@@ -77,24 +77,23 @@ class Listeners:
     def direct_names(self) -> list[str]:
         """Leaves out those that hear of this pod from a watcher, as long as it reports to that."""
         names = self.names()
-        direct = [name for name in names if name not in self._excused]
-        return [name for name in names if name in direct or self._excused[name].watcher not in direct]
+        excused, direct = self._excused, set(names).difference(self._excused)
+        return [name for name in names if name in direct or excused[name].watcher not in direct]
 
     def report_via(self, scheduler: str, watcher: str) -> None:
         self._excused.pop(scheduler, None)
         if watcher:
-            incarnation = self._pod.incarnation_of(scheduler)
-            self._excused[scheduler] = _Excuse(watcher, incarnation, self._io.now_s() + EXCUSED_S)
+            member = self._pod.members.get(scheduler)
+            self._excused[scheduler] = _Excuse(watcher, member, self._io.now_s() + EXCUSED_S)
 
     def _review_excuses(self, down: str = "") -> None:
         """A scheduler that has restarted may be of an older release."""
-        now_s, incarnation_of = self._io.now_s(), self._pod.incarnation_of
+        now_s, members = self._io.now_s(), self._pod.members
         self._excused = {
             name: each
             for name, each in self._excused.items()
-            if down not in (name, each.watcher)
-            and now_s < each.until_s
-            and each.incarnation == incarnation_of(name)
+            if down not in (name, each.watcher) and each.watcher in members
+            if now_s < each.until_s and each.member == members.get(name)
         }
 
     def names(self) -> list[str]:

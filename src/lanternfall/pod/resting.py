@@ -6,7 +6,7 @@ lateness of its statuses. A scheduler that offers work to a resting pod asks whe
 """
 
 from lanternfall.protocol.control import Load
-from lanternfall.protocol.node import Node
+from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.serving import Listening, TokenFrame
 
 _IDLE_STATUSES = 24  # In a row, before it rests: five seconds, which seldom pass between two requests.
@@ -17,9 +17,8 @@ class RestPolicy:
     def __init__(self, pod: Node) -> None:
         self._pod = pod
         self._idle_statuses = 0
-        self._answers: dict[
-            str, tuple[int, bool]
-        ] = {}  # By scheduler: its incarnation, and if it gave leave.
+        # By scheduler: the incarnation that answered, and whether it gave leave.
+        self._answers: dict[str, tuple[Member | None, bool]] = {}
 
     def note_activity(self) -> None:
         self._idle_statuses = 0
@@ -33,28 +32,24 @@ class RestPolicy:
         if self._idle_statuses < _IDLE_STATUSES or not listeners:
             return False
         members, here = self._pod.members, self._pod.io.me.region
-        return all(self._answer_of(name) and members[name].region == here for name in listeners)
+        for name in listeners:
+            member, gave_leave = self._answers.get(name, (None, False))
+            if not (gave_leave and member and member == members.get(name) and member.region == here):
+                return False
+        return True
 
     def ask_for_leave(self, listeners: list[str]) -> None:
         """Called each second."""
         if self._idle_statuses >= _IDLE_STATUSES // 2:
-            unasked = [name for name in listeners if self._answer_of(name) is None]
-            self._answers = {name: self._answers[name] for name in listeners if name not in unasked}
-            if unasked:
+            members = self._pod.members
+            self._answers = {
+                name: each for name, each in self._answers.items() if each[0] == members.get(name)
+            }
+            if unasked := [name for name in listeners if name not in self._answers]:
                 self._pod.io.broadcast(unasked, TokenFrame(b"", wants_answer=True))
 
     def on_listening(self, scheduler: str, listening: Listening) -> None:
-        self._answers[scheduler] = self._pod.incarnation_of(scheduler), listening.allows_rest
+        self._answers[scheduler] = self._pod.members.get(scheduler), listening.allows_rest
 
     def on_peer_down(self, name: str) -> None:
         self._answers.pop(name, None)
-
-    def _answer_of(self, scheduler: str) -> bool | None:
-        """Returns None until the scheduler's present incarnation has answered."""
-        incarnation, gave_leave = self._answers.get(scheduler, (0, False))
-        member = self._pod.members.get(scheduler)
-        return (
-            gave_leave
-            if scheduler in self._answers and member and member.incarnation == incarnation
-            else None
-        )

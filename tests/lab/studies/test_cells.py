@@ -12,6 +12,6 @@ def test_two_cells_serve_a_region_and_each_scheduler_hears_half_of_its_pods(desi
     assert figures["broken_promises"] == 0
     assert figures["good"] > 0.97
     received = figures["received_per_scheduler_s"]
-    assert received["Usage"] == pytest.approx(36, rel=0.1)  # One from each pod, whether or not it rests.
-    assert received["Status"] < 36 * 5 * 1.1
+    assert 18 <= received["Usage"] < 24  # One from each pod, which soon goes only to the cell's watcher.
+    assert received["Status"] < 24 * 5
     assert 0.3 < figures["between_schedulers_per_request"]["handed on"] < 0.7
