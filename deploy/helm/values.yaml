@@ -54,6 +54,9 @@ engine:
   args: []
   env: {}
   plugin: true # Puts lanternfall-vllm, from `image`, on vLLM's PYTHONPATH.
+  # Gain: KV cache can cross regions. Why off: it takes that much of the pod's memory, and a release has one region.
+  # Turn on: with `fleet.kv_crosses_regions`, to make the pods of a larger fleet. See journal/the-shelf.md.
+  shelfGB: 0
   device: gpu
   resources:
     limits: { nvidia.com/gpu: 1 }

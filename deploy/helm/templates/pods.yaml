@@ -10,6 +10,10 @@
 {{- if $hasPlugin }}
 {{- $_ := set $env "PYTHONPATH" (list (get $env "PYTHONPATH") "/run/engine/plugin" | compact | join ":") }}
 {{- end }}
+{{- with $engine.shelfGB }}
+{{- if not $hasPlugin }}{{ fail "`engine.shelfGB` needs `engine.plugin`" }}{{ end }}
+{{- $_ := set $env "LANTERNFALL_SHELF_GB" (toString .) }}
+{{- end }}
 {{- $flagsDigest := include "flagsDigest" $engine.args }}
 {{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
 ---
@@ -104,6 +108,9 @@ template:
           {{- include "mounts" $ | nindent 10 }}
           - { name: models, mountPath: /models, readOnly: true }
           - { name: engine, mountPath: /run/engine }
+          {{- if $engine.shelfGB }}
+          - { name: shm, mountPath: /dev/shm }
+          {{- end }}
     volumes:
       {{- include "secretVolume" $ | nindent 6 }}
       {{- include "modelVolume" $ | nindent 6 }}

@@ -21,7 +21,7 @@ from zlib import crc32
 
 from aiohttp import web
 
-from lanternfall_lab.emulation import fake_plugin
+from lanternfall_lab.emulation import fake_plugin, fake_shelf
 from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
@@ -202,6 +202,7 @@ class FakeVllm:
         )
         self.block_tokens = BLOCK_TOKENS
         self.has_plugin, self.follows_seeds = False, True  # The second is about replies that it continues.
+        self.shelf: fake_shelf.FakeShelf | None = None
         self.replay_token_s = 0.0  # What its parsers take for each delivered token.
         self.version = ""  # As it shows it.
         self.has_rust_frontend = False  # It then shows no settings of its cache.
@@ -385,6 +386,12 @@ class FakeVllm:
         body |= fake_plugin.fields_in(body) if self.has_plugin else {}
         if fake_plugin.is_a_trial(body):
             return web.json_response(fake_plugin.answer_to_trial(body, follows_seeds=self.follows_seeds))
+        if (
+            self.shelf
+            and fake_shelf.order_in(body) is not None
+            and body["cache_salt"].startswith(b"probe".hex())
+        ):
+            return web.json_response(self.shelf.answer_to_trial(body))
         if "logit_bias" in body and body.get("max_tokens") == 1:
             forced = [int(token) for token in body["logit_bias"]]
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
@@ -438,7 +445,7 @@ class FakeVllm:
         if body.get("min_tokens", 0) > body["max_tokens"]:
             complaint = f"min_tokens must be less than or equal to max_tokens={body['max_tokens']}"
             return web.json_response(_error(complaint), status=400)
-        prompt, is_probe = body["prompt"], body["prompt"] == [0]
+        is_probe = body["prompt"] == [0]
         self.calls += [] if is_probe else [body]
         while self.is_hung:
             await asyncio.sleep(0.01)
@@ -449,15 +456,7 @@ class FakeVllm:
         if is_probe and body.get("stream"):
             return web.Response()
         if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
-            failure = _error("Internal server error", code=500)
-            if body.get("stream"):
-                opening = {
-                    "choices": [{"index": 0, "delta": {"role": "assistant"}}],
-                    "prompt_token_ids": prompt,
-                }
-                events = [opening] * ("messages" in body) + [failure]
-                return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in events))
-            return web.json_response(failure, status=500)
+            return _failed_fetch(body)
         async with self.slots:
             return await self._run(http, body)
 
@@ -471,9 +470,21 @@ class FakeVllm:
         if rank >= self.ranks:
             return web.json_response(_error(f"data_parallel_rank {rank} is out of range"), status=400)
         cached_tokens = max((end for end in ends if (rank, *prompt[:end]) in self._cached), default=0)
+        order = fake_shelf.order_in(body) or {}
+        if self.shelf and "load" in order:
+            if (loaded_tokens := self.shelf.load(body, cached_tokens)) is None:
+                return _failed_fetch(body)
+            cached_tokens = loaded_tokens
         self.prefilled_tokens += 0 if is_probe else len(prompt) - cached_tokens
         step_tokens = await self._prefill(len(prompt) - cached_tokens)
-        if self.prompt_token_s:
+        if self.shelf and "save" in order:
+            async with self._lane:
+                for layer in range(fake_shelf.LAYERS):
+                    await asyncio.sleep(
+                        self.prompt_token_s * (len(prompt) - cached_tokens) / fake_shelf.LAYERS
+                    )
+                    self.shelf.save(body, layer)
+        elif self.prompt_token_s:
             async with self._lane:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
@@ -625,6 +636,15 @@ def _race_of_two_tokens(body: dict[str, Any]) -> dict[str, Any]:
     second = one if is_greedy and lead > 0 else other
     logprobs = {"token_logprobs": [-1.0, top[f"token_id:{second}"]], "top_logprobs": [top, top]}
     return {"token_ids": [one, second], "logprobs": logprobs}
+
+
+def _failed_fetch(body: dict[str, Any]) -> web.Response:
+    failure = _error("Internal server error", code=500)
+    if not body.get("stream"):
+        return web.json_response(failure, status=500)
+    opening = {"choices": [{"index": 0, "delta": {"role": "assistant"}}], "prompt_token_ids": body["prompt"]}
+    events = [opening] * ("messages" in body) + [failure]
+    return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in events))
 
 
 def _one_event(event: object) -> web.Response:

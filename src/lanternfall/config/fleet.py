@@ -191,12 +191,21 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # requests there pass no scheduler, so they are neither recorded nor billed. Turn on: for such a comparison.
     # See journal/real-routers-on-our-pods.md.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
+    # Gain: real engines' KV cache is shipped and streamed between regions where that beats computing it again. Why
+    # off: gates then measure idle links with real bytes, 0.5% of each, which is billed as egress. Turn on: if the
+    # engines have a shelf, and the links are cheap. See journal/the-shelf.md.
+    kv_crosses_regions: bool = False
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
     # `publish` fills in these two as well. The models, newest first, are kept for their last streams' resumes.
     removed_models: tuple[RemovedModel, ...] = ()
     alias_splits: dict[str, Split] = field(default_factory=dict)
+
+    @property
+    def bulk_shrink(self) -> int:
+        """How many bytes a link is charged for each real byte of KV cache or of a probe."""
+        return 1 if self.kv_crosses_regions else self.cache_shrink
 
     @property
     def top_level_model(self) -> Model:

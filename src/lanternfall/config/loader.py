@@ -162,6 +162,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield from _engine_problems(fleet)
     elif any(model.adapters or model.engines_parse_reasoning for model in fleet.served_models):
         yield "`adapters` and `engines_parse_reasoning` need real engines"
+    elif fleet.kv_crosses_regions:
+        yield "`kv_crosses_regions` is for real engines: simulated ones need no such setting"
     yield from _unmeetable_objectives(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"
@@ -250,7 +252,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
         if (
             fleet.rents_engines
             and (region.prefill_pods or region.min_prefill_pods)
-            and not region.engines_hand_off
+            and not (region.engines_hand_off or fleet.kv_crosses_regions)
         ):
             yield f"`regions[{index}]` can have no prefill pods without `engines_hand_off`"
         if fleet.discovers_engines and (fleet.rents_engines or fleet.controllers or region.engines):

@@ -39,12 +39,12 @@ ALL_LAYERS = -1  # In place of a layer group's number.
 
 @dataclass(frozen=True, kw_only=True)
 class Capabilities:
-    transfers: bool  # It can export KV cache to another engine, and receive it.
+    transfers: bool  # It can export KV cache to another engine of its region, and receive it.
     by_layer: bool  # It can export each layer of a prefill as soon as that layer is computed.
     # It can export whatever it holds at once. Otherwise only a finished request's KV cache can leave, so a
     # cached prefix or a running context must first have a one-token request run on it.
     exports_at_once: bool
-    crosses_links: bool = True  # Its exports pass through the agent, which can meter them onto a link.
+    crosses_links: bool = True  # It can do so with another region, by layer too, through the agent.
     knows_hits: bool = True  # Otherwise a cache hit is only an estimate until its reply ends.
     queues_prefills: bool = False  # A prefill may wait inside it for a free slot, for any length of time.
     stores_blocks: bool = True  # It can be given KV cache outside any request, with `store`.
@@ -114,10 +114,37 @@ class Replication(ABC, Generic[S]):
     def release(self, key: int) -> None: ...
 
 
+class ByteSource(ABC):
+    """Real KV cache that is to cross a link. It can be cut anywhere, so that each piece fits a send credit."""
+
+    size_bytes: int
+    on_ready: Callable[[int], None]  # The agent sets this. It is told how many of the bytes exist so far.
+
+    @abstractmethod
+    def read(self, start: int, end: int) -> bytes: ...
+
+
+class Shelf(ABC, Generic[S]):
+    """Host memory through which a real engine's KV cache crosses links, in place of `export` and `receive`."""
+
+    @abstractmethod
+    def open_outgoing(self, sequence: S, first_block: int, end_block: int) -> ByteSource | None:
+        """Has the sequence's prefill put those blocks there. `None` if there is no room."""
+
+    @abstractmethod
+    def open_incoming(self, sequence: S) -> bool:
+        """Makes room for the blocks that the sequence lacks, if it can."""
+
+    @abstractmethod
+    def receive(self, sequence: S, start: int, data: bytes) -> bool:
+        """Takes a piece of a `ByteSource`, in any order. False if it is spoiled."""
+
+
 class Engine(ABC, Generic[S]):
     profile: Profile
     capabilities: Capabilities
     replication: Replication[S] | None = None
+    shelf: Shelf[S] | None = None
     # If it turns text into prompts itself, this takes a scheduler's name and question, and sends the answer.
     on_render: Callable[[str, Render], None] | None = None
     fault = ""  # Why it cannot serve now, if it cannot.

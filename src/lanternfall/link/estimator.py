@@ -64,6 +64,7 @@ class CapacityEstimator:
         self.needs_measuring = True  # Something suggests that the estimate is wrong, so measure again.
         self.suspected_bytes_per_s: float | None = None
         self.flying_bytes = 0
+        self.max_credit_bytes = ceiling_bytes_per_s * CREDIT_S
         self._ceiling_bytes_per_s = ceiling_bytes_per_s
         self._flying: dict[Hashable, _Parcel] = {}  # In the order sent.
         self._round_trips_s = deque([round_trip_s], maxlen=12)
@@ -76,7 +77,7 @@ class CapacityEstimator:
     def credit_bytes(self) -> int:
         """The size of a send credit. Noisy acks need larger ones, up to the limit that `CreditPacer` allows for."""
         wire_s = min(max(CREDIT_S, 4 * self._jitter_s), 4 * CREDIT_S)
-        return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * CREDIT_S))
+        return int(min(self.sizing_bytes_per_s * wire_s, self.max_credit_bytes))
 
     @property
     def sizing_bytes_per_s(self) -> float:

@@ -14,6 +14,7 @@ from lanternfall.link.pacer import SPAN_S, CreditPacer
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.links import (
+    MAX_PARCEL_BYTES,
     URGENT_S,
     Ack,
     CreditAsk,
@@ -40,6 +41,8 @@ class OutboundLink:
     def __init__(self, io: NodeIO, fleet: Fleet, link: Link, owned: Callable[[], bool]) -> None:
         self.backlog = Backlog()
         self.capacity = self.capacity_kind(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
+        if fleet.kv_crosses_regions:
+            self.capacity.max_credit_bytes = min(self.capacity.max_credit_bytes, MAX_PARCEL_BYTES)
         self._io, self._link, self._owned = io, link, owned
         self._credit_pacer = CreditPacer(fleet, link, io.now_s())
         self._probing = Probing(self.capacity)

@@ -33,7 +33,7 @@ class CreditPacer:
     """
 
     def __init__(self, fleet: Fleet, link: Link, now_s: float) -> None:
-        self._framing_bytes = _FRAMING_REAL_BYTES * fleet.cache_shrink
+        self._framing_bytes = _FRAMING_REAL_BYTES * fleet.bulk_shrink
         spare_bytes = _SPARE_CREDITS * link.reserved_bytes_per_s * CREDIT_S + self._framing_bytes
         span_bytes = LinkQuotas(fleet, link).leased_bytes_per_s - spare_bytes
         self._max_bytes_per_s = max(span_bytes / (SPAN_S + _CATCH_UP_S), 1.0)

@@ -148,12 +148,23 @@ class Jobs:
         pod, capabilities = self._pod, self._engine.capabilities
         if offer.model != pod.model.name or (offer.residency and not self._is_inside(downstream, offer)):
             return False
-        if self._engine.fault or not (capabilities.transfers or (offer.reply and len(offer.route) == 1)):
+        transfers_anywhere = capabilities.transfers and capabilities.crosses_links
+        if self._engine.fault or not (transfers_anywhere or self._reaches_neighbours(downstream, offer)):
             return False
         if offer.reply:
             return pod.open and pod.decodes and not would_be_stranded(pod, offer)
-        is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._io.me.region
-        return is_in_reach and (pod.open or not offer.route[0].computes)
+        return pod.open or not offer.route[0].computes
+
+    def _reaches_neighbours(self, downstream: str, offer: Offer) -> bool:
+        """Whether its engine can exchange KV cache with the pods on either side of it."""
+        capabilities, names = self._engine.capabilities, [hop.pod for hop in offer.route[1:2]]
+        names += [] if offer.reply else [downstream]
+        return all(
+            capabilities.crosses_links if self._is_far(name) else capabilities.transfers for name in names
+        )
+
+    def _is_far(self, name: str) -> bool:
+        return self._pod.region_of(name) not in ("", self._io.me.region)
 
     def _is_inside(self, downstream: str, offer: Offer) -> bool:
         """Whether the content may be here, and at the one node to which this job would send KV cache or tokens."""
@@ -254,7 +265,10 @@ class Jobs:
             self._finish(job)
 
     def _pass_on(self, job: Job, onward: tuple[Hop, ...]) -> None:
-        offer = job.offer
+        offer, shelf = job.offer, self._engine.shelf
+        if shelf and self._is_far(onward[0].pod) and not shelf.open_incoming(job.sequence):
+            self._fail(job, DeclineReason.LINK)
+            return
         job.phase, job.upstream = Phase.ASKING, onward[0].pod
         job.upstream_attempt = offer.attempt if onward[0].computes else offer.attempt | _SOURCE_BIT
         own_s = self._prefills.alone_s(job.task) + offer.route[0].transfer_s if job.task else 0.0
@@ -303,14 +317,22 @@ class Jobs:
         if job.offer.reply or region == self._io.me.region or blocks <= 0:
             self._answer(job)
             return True
+        shelf = self._engine.shelf
+        source = (
+            shelf.open_outgoing(job.sequence, job.sent_blocks, job.answer.supplies_blocks) if shelf else None
+        )
+        if shelf and not source:
+            self._fail(job, DeclineReason.LINK)
+            return False
         job.remote = RemoteTransfer(
             job.offer.attempt,
             job.downstream,
-            blocks * BLOCK_TOKENS * self._engine.profile.kv_bytes_per_token,
+            source.size_bytes if source else blocks * BLOCK_TOKENS * self._engine.profile.kv_bytes_per_token,
             on_granted=partial(self._answer, job),
             on_arrived=partial(self._close, job),
             on_refused=partial(self._fail, job, DeclineReason.LINK),
             residency=job.offer.residency,
+            source=source,
         )
         now_s = self._io.now_s()
         head_start_s = 0.0
@@ -339,7 +361,11 @@ class Jobs:
         """The gate measures its link by acks, so even bytes that nobody wants any more get one."""
         ack = Ack(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._io.now_s())
         self._io.send(blocks.gate, ack)
-        self._receive(sender, blocks.attempt, blocks.kv_chunks, None)
+        job, shelf = self._supplied_by(sender, blocks.attempt), self._engine.shelf
+        if job and shelf and not shelf.receive(job.sequence, blocks.start, blocks.data):
+            self._fail(job, DeclineReason.BROKEN, blame=sender)
+        else:
+            self._receive(sender, blocks.attempt, blocks.kv_chunks, None)
 
     def _receive(self, sender: str, attempt: int, kv_chunks: list[KvChunk], fabric_s: float | None) -> None:
         if not (job := self._supplied_by(sender, attempt)):

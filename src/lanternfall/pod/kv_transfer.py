@@ -5,6 +5,8 @@ goes straight over the fabric. Between regions it goes only as fast as the link'
 link's reserved share holds however many pods are sending.
 """
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import ALL_LAYERS
@@ -45,6 +47,8 @@ class RemoteKvSender:
         if self._io.now_s() - self._gate_heard_s > _GATE_SILENT_S:
             return False
         transfer.gate = self._gate
+        if transfer.source:
+            transfer.source.on_ready = partial(self._on_ready, transfer)
         self._io.ready_for_bulk(transfer.receiver)  # Connects while the gate and the prefill do their work.
         self._transfers[transfer.attempt] = transfer
         self._io.send(
@@ -53,10 +57,13 @@ class RemoteKvSender:
         return True
 
     def add(self, transfer: RemoteTransfer, kv_chunk: KvChunk, size_bytes: int) -> None:
-        if not transfer.kv_chunks:
+        transfer.kv_chunks.append((transfer.ready_bytes + size_bytes, kv_chunk))
+        self._on_ready(transfer, transfer.ready_bytes + size_bytes)
+
+    def _on_ready(self, transfer: RemoteTransfer, ready_bytes: int) -> None:
+        if transfer.sent_bytes == transfer.ready_bytes < ready_bytes:
             transfer.asked_s = None  # The last request for credit had no bytes waiting, so ask again.
-        transfer.ready_bytes += size_bytes
-        transfer.kv_chunks.append((transfer.ready_bytes, kv_chunk))
+        transfer.ready_bytes = ready_bytes
         self._ask(transfer)
 
     def close(self, transfer: RemoteTransfer) -> None:
@@ -115,14 +122,22 @@ class RemoteKvSender:
             return
         if self._io.now_s() - transfer.asked_s < CREDIT_VALID_S:
             size_bytes = min(granted.size_bytes, transfer.ready_bytes - transfer.sent_bytes)
-            transfer.sent_bytes += size_bytes
+            start, transfer.sent_bytes = transfer.sent_bytes, transfer.sent_bytes + size_bytes
+            data = transfer.source.read(start, transfer.sent_bytes) if transfer.source else b""
             kv_chunks = []
             while transfer.kv_chunks and transfer.kv_chunks[0][0] <= transfer.sent_bytes:
                 kv_chunks.append(transfer.kv_chunks.popleft()[1])
             self._io.send(
                 transfer.receiver,
                 RemoteBlocks(
-                    size_bytes, transfer.attempt, kv_chunks, gate, granted.number, transfer.residency
+                    size_bytes,
+                    transfer.attempt,
+                    kv_chunks,
+                    gate,
+                    granted.number,
+                    transfer.residency,
+                    data,
+                    start,
                 ),
             )
         transfer.asked_s = None
@@ -148,6 +163,8 @@ class KvSender:
 
     def send_whole(self, job: Job, end_block: int) -> float:
         """Sends every layer of the unsent blocks before `end_block`. Returns when the fabric is done with them."""
+        if job.remote and job.remote.source:  # It says by itself when it has bytes.
+            return self._fabric_free_s
         stride = _REMOTE_KV_CHUNK_BLOCKS if job.remote else max(end_block, 1)
         for first in range(job.sent_blocks, end_block, stride):
             self.send_kv_chunk(

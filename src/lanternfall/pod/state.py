@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from lanternfall.config.abilities import Recovery
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall.engine.interface import Engine, Sequence
+from lanternfall.engine.interface import ByteSource, Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
@@ -40,6 +40,7 @@ class RemoteTransfer:
     on_arrived: Callable[[], None]
     on_refused: Callable[[], None]  # Also called if the gate revokes its grant.
     residency: Residency | None = None
+    source: ByteSource | None = None  # A real engine has this, and no chunks.
     gate: str = ""
     granted: bool = False
     # The chunks that wait to be sent, each with the transfer's byte count at its end.

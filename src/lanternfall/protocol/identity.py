@@ -20,6 +20,7 @@ class EngineAbility(IntFlag):
     """What `lanternfall-vllm` adds to an engine. It is sent as a plain number, so that a release can add more."""
 
     CONTINUES = 1  # It takes delivered tokens as a reply's own output: see `restoring`.
+    SHELF = 2  # Its KV cache can cross regions: see `engine.remote.shelf_files`.
 
 
 MIXED_BLOCKS = -1  # A scheduler's `block_tokens` for a model whose engines cache in different ways.
@@ -45,6 +46,7 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     hides_hits: bool = False  # It does not say what a request found in its cache.
     rejects_chats: bool = False
     fault: str = ""  # What it keeps failing, though its pod still takes work.
+    kv_layout: int = 0  # KV cache crosses regions only between engines that have the same.
 
     @property
     def ability_names(self) -> tuple[str, ...]:

@@ -229,6 +229,8 @@ class RemoteBlocks(Bulk, tag="RemoteBlocks"):
     gate: str
     number: Id
     residency: Residency | None = None
+    data: bytes = b""  # In place of chunks, from a real engine: its transfer's bytes from `start` on.
+    start: Amount = 0
 
 
 class Keep(Message, tag="Keep"):

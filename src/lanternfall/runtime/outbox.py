@@ -1,9 +1,12 @@
 """The queue of messages for one peer, and the connection that is dialled to send them."""
 
 import asyncio
+import fcntl
 import logging
 import socket
 import ssl
+import sys
+import termios
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import random
@@ -23,6 +26,13 @@ log = logging.getLogger(__name__)
 
 MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
 _FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
+
+
+def unacked_bytes(descriptor: int) -> int:
+    """The end of the stream counts as one."""
+    if sys.platform != "linux":
+        return 0
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 @dataclass(frozen=True)
@@ -83,6 +93,13 @@ class Outbox:
         if self._transport and not self.frames:
             self.queued_bytes = self._transport.get_write_buffer_size()
         return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
+
+    def bytes_in_flight(self) -> float:
+        """All that was posted and that the peer's machine has not acked. Infinite if nothing could leave now."""
+        if not self._transport or self._transport.is_closing():
+            return float("inf")
+        unsent_bytes = self.queued_bytes if self.frames else self._transport.get_write_buffer_size()
+        return unsent_bytes + unacked_bytes(self._transport.get_extra_info("socket").fileno())
 
     def flush(self) -> None:
         self.idle_s = 0.0

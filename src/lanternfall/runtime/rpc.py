@@ -19,6 +19,7 @@ import msgspec
 
 from lanternfall.config.catalog import mark_of, meaning_marks
 from lanternfall.link.pacer import Pacer, QuotaLease
+from lanternfall.protocol.links import MAX_PARCEL_BYTES
 from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
 from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
@@ -45,6 +46,9 @@ _MAX_UNAUTHENTICATED = 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _LOOK_UP_S = 1.0
 _MAX_LOOK_UPS = 256
+# A connection carries a window for each round trip, and Linux's largest send buffer is by default 4 MiB. So real KV
+# cache takes as many connections as its link needs. See journal/the-shelf.md.
+_WINDOW_BYTES, _MAX_BULK_CONNECTIONS = 3 * 2**20, 32
 _MAX_HELD_FRAMES = 16  # For each pod whose address is being looked up.
 
 
@@ -111,7 +115,10 @@ class SocketIO:
             set()
         )  # Schedulers that have another version of one of this node's models.
         self._outboxes: dict[str, Outbox] = {}
-        self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind KV cache.
+        # Apart, so that tokens never wait behind KV cache. Each of these tables has one connection to a peer.
+        self._bulk_outboxes: list[dict[str, Outbox]] = [
+            {} for _ in range(_MAX_BULK_CONNECTIONS if self._fleet.kv_crosses_regions else 1)
+        ]
         remote_regions = self._fleet.region_named.keys() - {me.region}
         self._crowding = 1.0  # The region's pods, for each that its links have a quota for.
         self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
@@ -146,7 +153,7 @@ class SocketIO:
         self._closed = True
         self._timers.close()
         self._server.close()
-        for outbox in (*self._outboxes.values(), *self._bulk_outboxes.values()):
+        for outbox in self._all_outboxes():
             outbox.close()
         for channel in (
             *self._unauthenticated,
@@ -188,10 +195,10 @@ class SocketIO:
         self.troubles["withheld_content"] += 1
 
     def ready_for_bulk(self, to: str) -> bool:
-        outbox = self._bulk_outbox(to)
-        if outbox is not None:
+        outboxes = self._bulk_outboxes_to(to)
+        for outbox in outboxes:
             outbox.dial()
-        return outbox is not None and outbox.is_open
+        return any(outbox.is_open for outbox in outboxes)
 
     def dial(self, to: str) -> None:
         """Makes this node known to a member, by the handshake alone."""
@@ -200,8 +207,10 @@ class SocketIO:
 
     @property
     def connections(self) -> int:
-        outboxes = (*self._outboxes.values(), *self._bulk_outboxes.values())
-        return sum(outbox.is_open for outbox in outboxes) + sum(map(len, self._callers.values()))
+        return sum(outbox.is_open for outbox in self._all_outboxes()) + sum(map(len, self._callers.values()))
+
+    def _all_outboxes(self) -> list[Outbox]:
+        return [outbox for outboxes in (self._outboxes, *self._bulk_outboxes) for outbox in outboxes.values()]
 
     def unreached(self) -> set[str]:
         """Returns the members that this node has lately had something for, and has no connection to."""
@@ -220,7 +229,7 @@ class SocketIO:
         if self._changes_told == self.member_list.changes:
             return
         self._changes_told, members = self.member_list.changes, self.member_list.members
-        for outboxes in (self._outboxes, self._bulk_outboxes):
+        for outboxes in (self._outboxes, *self._bulk_outboxes):
             for name in [name for name, outbox in outboxes.items() if outbox.peer != members.get(name)]:
                 outboxes.pop(name).close()
         for name in self._callers.keys() - members.keys():
@@ -254,7 +263,7 @@ class SocketIO:
         limits = self._idle_limits
         now_s = monotonic()
         self.call_at(now_s + limits.sweep_s, self._close_idle)
-        for outboxes in (self._outboxes, self._bulk_outboxes):
+        for outboxes in (self._outboxes, *self._bulk_outboxes):
             for name, outbox in list(outboxes.items()):
                 outbox.idle_s += limits.sweep_s
                 limit_s = limits.unused_s
@@ -262,7 +271,7 @@ class SocketIO:
                 if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
                     outboxes.pop(name).close()
         for name in self.member_list.outsiders().difference(
-            self._outboxes, self._bulk_outboxes, self._callers
+            self._outboxes, *self._bulk_outboxes, self._callers
         ):
             self.member_list.forget(name)
         self.notify_members()
@@ -283,13 +292,23 @@ class SocketIO:
             for pacer in self.pacers.values():
                 pacer.make_room_for(counts, crowding)
 
-    def _bulk_outbox(self, name: str) -> Outbox | None:
-        outboxes = self._bulk_outboxes
-        return outboxes.get(name) or self._new_outbox(name, outboxes, weight=self._fleet.cache_shrink)
+    def _bulk_outboxes_to(self, name: str) -> list[Outbox]:
+        fleet, peer, count = self._fleet, self.member_list.members.get(name), 1
+        if peer and fleet.kv_crosses_regions and self.me.role in POD_ROLES:
+            link = fleet.link_between[self.me.region, peer.region]
+            count += int(link.reserved_bytes_per_s * fleet.rtt_s(link.source, link.target) / MAX_PARCEL_BYTES)
+        found = [
+            each.get(name) or self._new_outbox(name, each, fleet.bulk_shrink)
+            for each in self._bulk_outboxes[:count]
+        ]
+        return [outbox for outbox in found if outbox]
 
     def _post_bulk(self, name: str, framed: bytes, charged_bytes: int) -> None:
-        shrink = self._fleet.cache_shrink
-        outbox = self._bulk_outbox(name)
+        """Takes the first connection whose window has room, since one that is seldom used starts slowly."""
+        shrink, outboxes = self._fleet.bulk_shrink, self._bulk_outboxes_to(name)
+        outbox = min(
+            outboxes, key=lambda each: max(each.bytes_in_flight() + len(framed), _WINDOW_BYTES), default=None
+        )
         if outbox and outbox.has_room(charged_bytes // shrink):
             self._post(outbox, padded(framed, charged_bytes // shrink))
         else:
@@ -434,7 +453,7 @@ class SocketIO:
 
     def _on_open(self, outbox: Outbox, held: list[bytes]) -> None:
         peer = outbox.peer
-        is_bulk = self._bulk_outboxes.get(peer.name) is outbox
+        is_bulk = any(outboxes.get(peer.name) is outbox for outboxes in self._bulk_outboxes)
         usual_dial_s = _DIAL_ROUND_TRIPS * self._fleet.rtt_s(self.me.region, peer.region) + _DIAL_SLACK_S
         for framed in held:
             if is_bulk and self.now_s() - outbox.dialled_at_s > usual_dial_s:

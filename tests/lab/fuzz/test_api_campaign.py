@@ -7,6 +7,7 @@ from typer.testing import CliRunner
 
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.cli.main import app
+from lanternfall.engine.remote import shelf_files
 from lanternfall.records import lookups, settler, settling
 from lanternfall.records.answers import answer_of
 from lanternfall.records.courier import Courier
@@ -29,6 +30,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_ODD_ENGINES,
     SEEDS_OF_OVERLOAD,
     SEEDS_OF_PLUGINS,
+    SEEDS_OF_SHELVES,
     run_api_seed,
 )
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
@@ -78,6 +80,12 @@ def test_every_promise_is_kept_while_replies_are_continued_by_the_plugin():
     assert sum(report.seen["continued"] for report in reports)
 
 
+def test_every_promise_is_kept_while_kv_cache_crosses_between_shelves():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_SHELVES[:8]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    assert sum(report.seen["tokens from shelves"] for report in reports)
+
+
 def test_every_bill_is_true_for_other_kinds_of_calls_and_while_trios_change():
     reports = [run_api_seed(FIRST_MIXED_SEED + number) for number in range(6)]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
@@ -119,6 +127,11 @@ async def read_nothing(*_):
     return Contents([], [], is_whole=True)
 
 
+class AnyChecksum(int):
+    def __ne__(self, _):
+        return False
+
+
 PLANTED = {
     "a resume is sent other tokens": ("wrong", CALM, ResponseStream, "take", spoil_resumes),
     "a greedy reply moves as if sampled": (
@@ -134,6 +147,13 @@ PLANTED = {
         recovery,
         "way_to_continue",
         lambda *_, **__: Way.RESTORED,
+    ),
+    "a shelf's checksums are ignored": (
+        "wrong",
+        SEEDS_OF_SHELVES[:40],
+        shelf_files,
+        "crc32",
+        lambda _: AnyChecksum(),
     ),
     "an ending is never sent": ("lost", CALM, ResponseStream, "_write_ending", lambda _: None),
     "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),

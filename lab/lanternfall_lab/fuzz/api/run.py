@@ -3,6 +3,7 @@
 import asyncio
 import time
 import traceback
+from contextlib import nullcontext
 from functools import partial
 from itertools import permutations
 from random import Random
@@ -20,12 +21,13 @@ from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
 from lanternfall.records.spool import SpoolLimits
 from lanternfall_lab.emulation.fake_vllm import prompt_for
-from lanternfall_lab.fuzz.api import bills, checks
+from lanternfall_lab.fuzz.api import bills, checks, shelves
 from lanternfall_lab.fuzz.api.callers import Caller, draw_caller
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.floods import flood
+from lanternfall_lab.fuzz.api.shelves import SEEDS_OF_SHELVES
 from lanternfall_lab.fuzz.api.upheavals import Backup, Upheaval, back_up, befall
 from lanternfall_lab.fuzz.api.visitors import visit, with_visitors
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
@@ -121,6 +123,7 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
     """Its prompt's first token and its prompt's length are its own, so each names it."""
     has_moves = world.fleet.regions[0].engines_hand_off
     length = number + 1 + _SHORT_OF_A_BLOCK * has_moves
+    length += shelves.MORE_PROMPT_TOKENS * world.fleet.kv_crosses_regions
     body = {"prompt": [int(world.alphabet[number])] * length, "max_tokens": _MAX_TOKENS}
     habit = rng.choice([*Habit, Habit.OURS, Habit.OURS, Habit.OURS])
     if habit is Habit.LIES and not is_calm:  # A tenant cannot cause a fault, so it cannot count on one.
@@ -197,11 +200,17 @@ def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Ca
 
 
 def run_api_seed(seed: int) -> SeedReport:
-    needs_engines = any(seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES))
+    needs_engines = any(
+        seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES, SEEDS_OF_SHELVES)
+    )
     engines = ENGINES[max(seed % len(ENGINES), needs_engines)]
     draw = partial(draw_fleet, has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS)
     rng = Random(f"fleet {seed}")
     fleet = with_visitors(draw_geos_fleet(draw, rng), rng) if has_geos(seed) else draw(rng)
+    if seed in SEEDS_OF_SHELVES:
+        while len(fleet.regions) < 2:
+            fleet = draw(rng)
+        fleet = shelves.with_reason_to_cross(fleet)
     if seed in SEEDS_OF_MOVES or (seed in SEEDS_OF_PLUGINS and seed % 3 == 1):
         fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
     if seed in SEEDS_OF_BACKLOGS and seed % 4 == 0:
@@ -221,7 +230,7 @@ def run_api_seed(seed: int) -> SeedReport:
     if seed in SEEDS_OF_ODD_ENGINES:
         make_engines_odd(world, Random(f"engines {seed}"))
     try:
-        with cpu_limit(HUNG_CPU_S):
+        with cpu_limit(HUNG_CPU_S), shelves.shelves_in(world) if fleet.kv_crosses_regions else nullcontext():
             world.run(partial(_story, report))
     except Exception:
         report.breaches.append(f"crashed: at {world.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
@@ -272,6 +281,8 @@ async def _story(report: SeedReport, world: World) -> None:
         if is_mixed and not is_calm and rng.random() < 0.25:
             report.seen["changes of trios"] += 1
             group.create_task(faults.regroup(rng.uniform(0, pace.faults_s / 2), rng.uniform(3, 6)))
+        if report.seed in SEEDS_OF_SHELVES and not is_calm:
+            group.create_task(shelves.trouble_the_link(world, Random(f"link {report.seed}"), pace.faults_s))
         if has_geos(report.seed):
             group.create_task(visit(world, Random(f"visitors {report.seed}"), pace.faults_s))
         everyone: list[Client | Caller] = [*clients, *callers]
@@ -309,6 +320,9 @@ async def _story(report: SeedReport, world: World) -> None:
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
     if report.seed in SEEDS_OF_HANDOVERS:
         report.seen["handovers"] += len(world.retired)
+    if own_shelves := [engine.shelf for engine in world.engines if engine.shelf]:
+        report.breaches += shelves.judge(own_shelves)
+        report.seen["tokens from shelves"] += sum(shelf.loaded_tokens for shelf in own_shelves)
     if has_plugin:
         report.seen["continued"] += sum(bool(final.get("continued")) for final in finals)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)

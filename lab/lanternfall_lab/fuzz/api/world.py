@@ -111,6 +111,7 @@ class World:
         self.relieved_by: dict[str, str] = {}  # The scheduler that each interim stands in for.
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.borders: Borders | None = None  # Only while some request is bound.
+        self.tamper: Callable[[Message], Message] = lambda message: message  # As it enters the network.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
         self.settlers: dict[str, Progress] = {}
@@ -311,7 +312,7 @@ class World:
         if self.borders:
             self.borders.judge(sender, to, message)
         if sender.alive and self.can_reach(sender.me.name, to):
-            self._carry(sender, to, off_the_wire(message))
+            self._carry(sender, to, off_the_wire(self.tamper(message)))
 
     def can_reach(self, one: str, other: str) -> bool:
         return (one in self.far_side) == (other in self.far_side)
@@ -352,6 +353,9 @@ class World:
             self._note_losses(name)
         if name not in self._deaths:
             self._deaths[name] = self.witness.stop([name])
+        if isinstance(pod := self.host(name).node, VllmPod):
+            for file in cast(Any, pod.engine).shelf._files:
+                file._file.close()  # As the kernel would, which ends its lock and leaves it on the shelf.
         self._kill(name, silently=silently)
         self.servers.pop(name, None)
         for pipe in self._pipes.pop(name, []):

@@ -18,7 +18,7 @@ _WIDTH, _LAYERS, _HEADS = 128, 2, 2
 _BEGIN, _END = 0, 1  # In the default tokenizer.
 
 
-def write_model(folder: Path) -> Path:
+def write_model(folder: Path, layers: int = _LAYERS) -> Path:
     tokenizer = load_tokenizer()
     config = {
         "architectures": ["LlamaForCausalLM"],
@@ -26,7 +26,7 @@ def write_model(folder: Path) -> Path:
         "vocab_size": tokenizer.vocabulary_size,
         "hidden_size": _WIDTH,
         "intermediate_size": _WIDTH,
-        "num_hidden_layers": _LAYERS,
+        "num_hidden_layers": layers,
         "num_attention_heads": _HEADS,
         "max_position_embeddings": 131_072,
         "bos_token_id": _BEGIN,
@@ -43,7 +43,7 @@ def write_model(folder: Path) -> Path:
     shutil.copyfile(tokenizer.path, folder / "tokenizer.json")
     (folder / "config.json").write_text(json.dumps(config))
     (folder / "tokenizer_config.json").write_text(json.dumps(spelling))
-    _write_safetensors(folder / "model.safetensors", _weights(tokenizer.vocabulary_size))
+    _write_safetensors(folder / "model.safetensors", _weights(tokenizer.vocabulary_size, layers))
     return folder
 
 
@@ -61,7 +61,7 @@ def write_lora_adapter(folder: Path) -> Path:
     return folder
 
 
-def _weights(vocabulary_size: int) -> dict[str, np.ndarray]:
+def _weights(vocabulary_size: int, layers: int) -> dict[str, np.ndarray]:
     rng = np.random.default_rng(0)
 
     def matrix(rows: int) -> np.ndarray:
@@ -72,7 +72,7 @@ def _weights(vocabulary_size: int) -> dict[str, np.ndarray]:
     projections = [f"self_attn.{name}" for name in "qkvo"] + [
         f"mlp.{name}" for name in ("gate", "up", "down")
     ]
-    for layer in (f"model.layers.{number}" for number in range(_LAYERS)):
+    for layer in (f"model.layers.{number}" for number in range(layers)):
         weights |= {f"{layer}.{name}_proj": matrix(_WIDTH) for name in projections}
         weights |= {f"{layer}.{name}_layernorm": ones for name in ("input", "post_attention")}
     return {f"{name}.weight": array for name, array in (weights | {"model.norm": ones}).items()}

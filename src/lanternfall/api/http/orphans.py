@@ -14,16 +14,11 @@ import sys
 import termios
 from contextlib import suppress
 
+from lanternfall.runtime.outbox import unacked_bytes
+
 MAX_ORPHANS = 64
 _PATIENCE_S = 30.0
 _RESET = struct.pack("ii", True, 0)
-
-
-def unacked_bytes(descriptor: int) -> int:
-    """The end of the stream counts as one."""
-    if sys.platform != "linux":
-        return 0
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def unread_bytes(descriptor: int) -> int:

@@ -5,7 +5,7 @@ import socket
 import struct
 import sys
 
-from lanternfall.api.http.orphans import unacked_bytes
+from lanternfall.runtime.outbox import unacked_bytes
 
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 KERNEL_BUFFER_BYTES = 128 * 1024  # Each way. Enough for a burst of events, which would otherwise be merged.

@@ -7,7 +7,7 @@ from lanternfall.config.engines import endpoints_in, flags_in, is_local
 from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
 from lanternfall.engine.remote.client import Stats, Trial
 from lanternfall.engine.remote.evidence import Evidence
-from lanternfall.engine.vllm import fingerprint, launch, plugin, text_handling
+from lanternfall.engine.vllm import fingerprint, launch, plugin, shelf_trial, text_handling
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
@@ -24,6 +24,7 @@ class VllmBackend(Backend):
         super().__init__(parts)
         self._url = parts.url
         self._alphabet = parts.alphabet
+        self._wants_shelf = parts.wants_shelf
         self._renderer = Renderer(self.client)
         self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers)
         self._events = EventSubscriber(endpoints_in(parts.url), self._blocks.apply)
@@ -93,7 +94,12 @@ class VllmBackend(Backend):
         return await fingerprint.samples_plainly(self.client, self._alphabet)
 
     async def try_out(self) -> Trial:
-        return await plugin.try_out(self.client, self._alphabet)
+        trial = await plugin.try_out(self.client, self._alphabet)
+        return (
+            trial._replace(shelf=await shelf_trial.try_out(self.client, self._alphabet))
+            if self._wants_shelf
+            else trial
+        )
 
     async def follow_cache(self) -> None:
         await self._events.keep_receiving()

@@ -45,6 +45,7 @@ class BackendParts(NamedTuple):
     cache_index: CacheIndex
     hasher: PrefixHasher
     subscribers: int  # To whom blocks that the engine announces are published.
+    wants_shelf: bool = False  # The fleet lets KV cache cross regions.
 
 
 class Backend(ABC):

@@ -15,6 +15,7 @@ import aiohttp
 from lanternfall.engine.remote.errors import EngineAway, EngineError, EngineUnreached, error_from
 from lanternfall.engine.remote.leases import Handoff, Leases
 from lanternfall.engine.remote.overflow import Overflow
+from lanternfall.engine.remote.shelf_files import ShelfSpec
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.serving import Reply
@@ -109,6 +110,7 @@ class Trial(NamedTuple):
     continues: bool = False  # It honours `Generation.restores`.
     follows_seeds: bool = False  # It then draws the numbers that the seed would have given next.
     ignores_other_fields: bool = False  # As in `ServedModel`.
+    shelf: ShelfSpec | None = None  # If KV cache has gone out through one, and come back.
 
 
 class PrefillResult(NamedTuple):
@@ -195,6 +197,12 @@ class EngineClient(ABC):
     @abstractmethod
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """Generates each choice in turn. The first choice's cache hit is reported as the request's."""
+
+    async def save(
+        self, prompt: bytes, salt: bytes, order: bytes, adapter: str, offloads: bool
+    ) -> PrefillResult:
+        """As `prefill`, for an engine with a shelf. `order` says which blocks to put there."""
+        raise NotImplementedError
 
     async def stats(self) -> Stats:
         return Stats()

@@ -4,6 +4,7 @@
 - The last chunk of a prompt that decodes here is the request for its reply, and ends with the first token.
 - The last chunk of any other asks for a hand-off. With that, the next pod's engine fetches the blocks.
 - An engine fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
+- Between regions, those same requests save blocks to a shelf and load them from one: see `shelf_files`.
 
 A sequence has one request at a time, and `close` aborts it by disconnecting.
 """
@@ -31,13 +32,12 @@ from lanternfall.engine.remote.freezes import FreezeWatch
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.identity import IdentityCheck
 from lanternfall.engine.remote.identity_records import Copy, IdentityRecords
-from lanternfall.engine.remote.leases import Leases
+from lanternfall.engine.remote.leases import Export, Leases
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.rendering import RenderRequests
 from lanternfall.engine.remote.requests import AHEAD_TOKENS, EngineRequests
 from lanternfall.engine.remote.sequence import (
     SMALLER_WINDOW,
-    Export,
     News,
     RemoteSequence,
     StepCounter,
@@ -46,6 +46,7 @@ from lanternfall.engine.remote.sequence import (
     window_failure,
 )
 from lanternfall.engine.remote.shares import MemoryShare
+from lanternfall.engine.remote.shelf import RemoteShelf
 from lanternfall.engine.remote.silence import SilenceWatch
 from lanternfall.protocol.identity import EngineAbility, ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
@@ -78,12 +79,12 @@ _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer conte
 _FETCH_S = 0.5
 
 
-def _capabilities(*, has_connector: bool) -> Capabilities:
+def _capabilities(*, has_connector: bool = False, has_shelf: bool = False) -> Capabilities:
     return Capabilities(
         transfers=has_connector,
         by_layer=False,
         exports_at_once=False,
-        crosses_links=False,
+        crosses_links=has_shelf,
         knows_hits=False,
         queues_prefills=True,
         stores_blocks=False,
@@ -106,7 +107,7 @@ class RemoteEngine(Engine[RemoteSequence]):
     ) -> None:
         """`check_served_names` raises `Refused` if an engine of those names is not one of this pod's model."""
         self.profile = profile
-        self.capabilities = _capabilities(has_connector=False)
+        self.capabilities = _capabilities()
         self._io = io
         self._local_bit = kv_publisher.local_bit
         self._hasher = PrefixHasher(config.secret)
@@ -126,9 +127,11 @@ class RemoteEngine(Engine[RemoteSequence]):
                 self._cache_index,
                 self._hasher,
                 self._local_bit,
+                config.fleet.kv_crosses_regions,
             )
         )
         self._client = self._backend.client
+        self.shelf = RemoteShelf(self._client, self._take_export)
         self._identity = IdentityCheck(url, self._backend, records, check_served_names, loaded)
         expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
         self._health = EngineHealth(
@@ -168,7 +171,9 @@ class RemoteEngine(Engine[RemoteSequence]):
             self.fault = self._health.fault
             if not self.fault:  # Another model's window must not become the fleet's.
                 self.window_tokens = min(self._client.window_tokens, fitting_tokens)
-            self.capabilities = _capabilities(has_connector=self._health.hands_off)
+            self.capabilities = _capabilities(
+                has_connector=self._health.hands_off, has_shelf=bool(self._client.trial.shelf)
+            )
             on_change()
 
         self._freezes.keep_ticking()
@@ -182,6 +187,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             self._silence.stop()
             for sequence in self._sequences:
                 sequence.abort()
+                sequence.close_files()
             await self._client.aclose()
 
     def share_memory(
@@ -342,6 +348,7 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def close(self, sequence: RemoteSequence, subscribers: int) -> None:
         sequence.abort()
+        sequence.close_files()
         del self._sequences[sequence]
         if sequence.outbound:
             self._io.call_at(self._io.now_s() + _FETCH_S, self.memory.release, sequence.reservation)
@@ -375,9 +382,11 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def receive(self, sequence: RemoteSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
         try:
-            export = msgspec.msgpack.decode(kv_chunk.data, type=Export)
+            return self._take_export(sequence, msgspec.msgpack.decode(kv_chunk.data, type=Export))
         except ValueError:
             return False
+
+    def _take_export(self, sequence: RemoteSequence, export: Export) -> bool:
         offer = sequence.offer
         if (
             len(export.omitted) != offer.first_block * BLOCK_BYTES

@@ -294,7 +294,7 @@ class EngineHealth:
         if lack == _NO_LEASE and self.fault == _TIMING_LEASE:
             log.warning("%s hands nothing off for now: %s", self._client.url, lack)
         had, self.hands_off, self.is_starting = self.hands_off, not lack, False
-        self._set_fault(lack if self._only_prefills else "")
+        self._set_fault(lack if self._only_prefills and not self._client.trial.shelf else "")
         if had != self.hands_off:
             self._on_change()
 
@@ -370,7 +370,8 @@ class EngineHealth:
         await self._in_time(self._examine_base_model())
         for name in self._identity.adapter_names if self._doubt else ():
             await self._in_time(self._identity.examine_adapter(name))
-        await self._in_time(self._identity.take_exact_answers(hands_off=self._has_connector))
+        hands_off = self._has_connector or bool(self._client.trial.shelf)
+        await self._in_time(self._identity.take_exact_answers(hands_off=hands_off))
         await self._read_process()  # Or what is recorded might be a mixture of two engines.
 
     async def _examine_base_model(self) -> None:

@@ -282,8 +282,9 @@ class IdentityCheck:
             server,
             self._added_tokens,
             self._backend.parses_every_chat(evidence),
-            EngineAbility.CONTINUES.value * continues,
+            EngineAbility.CONTINUES.value * continues | EngineAbility.SHELF.value * bool(trial.shelf),
             trial.ignores_other_fields,
+            kv_layout=crc32(trial.shelf.layout.encode()) if trial.shelf else 0,
         )
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:

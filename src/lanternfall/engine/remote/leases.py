@@ -18,13 +18,33 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from lanternfall.engine.remote.errors import EngineError
+from lanternfall.protocol.tokens import BLOCK_TOKENS, reusable_blocks
 
 log = logging.getLogger(__name__)
 
 LEASE_S = 25.0  # The most that is counted on. vLLM's `kv_lease_duration` is 30 s by default.
 _NEEDED_SHARE = 1 / 3  # With less of the lease left, computing the prompt is the smaller risk.
 _ERA_BYTES = 8
+
+
+class Export(Struct, frozen=True, array_like=True):
+    """What one real engine's pod tells another of KV cache that it has handed over."""
+
+    transfer_params: bytes  # JSON from one engine to the other. No pod reads it.
+    end_tokens: int
+    omitted: bytes  # The tokens that the offer left out. An engine needs the whole prompt, cached or not.
+    hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
+    waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
+    lease_s: float = 0.0  # Its engine keeps it for at least this long.
+    proofs: tuple[bytes, ...] = ()  # Of the model that made it: see `IdentityCheck.proofs`.
+
+    @property
+    def was_all_cached(self) -> bool:
+        """Whether its engine is known to have computed no whole block of it again."""
+        return (self.hit_tokens or 0) >= reusable_blocks(self.end_tokens) * BLOCK_TOKENS
 
 
 class Handoff(NamedTuple):

@@ -10,7 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import PrefillChunk
-from lanternfall.engine.remote.client import EngineClient, Output
+from lanternfall.engine.remote.client import EngineClient, Output, PrefillResult
 from lanternfall.engine.remote.errors import (
     EngineAway,
     EngineError,
@@ -21,10 +21,10 @@ from lanternfall.engine.remote.errors import (
 from lanternfall.engine.remote.failures import FailureWatch
 from lanternfall.engine.remote.grammars import GrammarQueue
 from lanternfall.engine.remote.health import EngineHealth
+from lanternfall.engine.remote.leases import Export
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.sequence import (
     Continuation,
-    Export,
     RemoteSequence,
     StepCounter,
     needs_seed,
@@ -123,17 +123,15 @@ class EngineRequests:
             sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
             time.monotonic() - sequence.opened_s,
         )
-        answer = await self._client.prefill(
-            tokens, offer.root, export=True, adapter=offer.adapter, offloads=sequence.offloads
-        )
+        answer = await self._prefill(sequence, tokens, is_last=True)
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
-        if answer.transfer_params is None:
+        if answer.transfer_params is None and not sequence.outgoing:
             raise EngineError("it gave no hand-off for a prefill")
         omitted = tokens[: offer.first_block * BLOCK_BYTES]
         hit_tokens = sequence.hit_tokens(chunk.end_tokens)
-        sequence.outbound = Export(
-            answer.transfer_params,
+        export = Export(
+            answer.transfer_params or b"",
             chunk.end_tokens,
             omitted,
             hit_tokens,
@@ -141,6 +139,21 @@ class EngineRequests:
             self._health.lease.seen_s,
             self._proofs(offer.adapter),
         )
+        if sequence.outgoing:
+            self._memory.release(sequence.reservation)  # The engine keeps nothing for a link.
+            await sequence.outgoing.finish(export)
+        else:
+            sequence.outbound = export
+
+    async def _prefill(self, sequence: RemoteSequence, tokens: bytes, *, is_last: bool) -> PrefillResult:
+        offer, offloads = sequence.offer, sequence.offloads
+        if not sequence.outgoing:
+            return await self._client.prefill(
+                tokens, offer.root, export=is_last, adapter=offer.adapter, offloads=offloads
+            )
+        is_layered = offer.route[0].layered or not offer.route[0].computes
+        async with sequence.outgoing.saving(len(tokens) // TOKEN_BYTES, is_layered=is_layered) as order:
+            return await self._client.save(tokens, offer.root, order, offer.adapter, offloads)
 
     async def _compute_part(self, sequence: RemoteSequence, end_tokens: int) -> None:
         """Prefills up to the last of the engine's own blocks that ends by then, and one token more.
@@ -149,13 +162,10 @@ class EngineRequests:
         prompt's end. With any other ending, the next chunk would compute part of this one again.
         """
         end_tokens -= end_tokens % self._client.block_tokens
-        offer, cached_tokens = sequence.offer, sequence.cached_blocks * BLOCK_TOKENS
-        if end_tokens < cached_tokens + BLOCK_TOKENS:
+        if end_tokens < (sequence.cached_blocks + 1) * BLOCK_TOKENS:
             return
         tokens = sequence.tokens[: (end_tokens + 1) * TOKEN_BYTES]
-        answer = await self._client.prefill(
-            tokens, offer.root, adapter=offer.adapter, offloads=sequence.offloads
-        )
+        answer = await self._prefill(sequence, tokens, is_last=False)
         sequence.note_request(end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens[: end_tokens * TOKEN_BYTES])
 
@@ -265,6 +275,7 @@ class EngineRequests:
         if output.delta:
             sequence.deltas.append(output.delta)
         if sequence.outputs == 1:
+            sequence.close_files()
             self._steps.add_streams(sequence.shows_steps, self._io.now_s())
             self._remember(sequence, sequence.prompt)
             sequence.began_at_steps = self._steps.steps(self._io.now_s())

@@ -10,15 +10,15 @@ from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.engine.remote.client import Generation, Output
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.joining import joined
-from lanternfall.engine.remote.leases import Handoff
+from lanternfall.engine.remote.leases import Export, Handoff
 from lanternfall.engine.remote.memory import Reservation
+from lanternfall.engine.remote.shelf_files import IncomingFile, OutgoingFile
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.reply import DIVERGED, Delta, EngineFailure
 from lanternfall.protocol.sampling import Sampling
@@ -35,34 +35,15 @@ from lanternfall.protocol.serving import (
 )
 from lanternfall.protocol.tokens import (
     BLOCK_BYTES,
-    BLOCK_TOKENS,
     GOES_ON,
     ROW_TOKENS,
     TOKEN_BYTES,
     pack_row,
-    reusable_blocks,
 )
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 
 News = CacheHit | Recomputed | Working | PassthroughDeltas
-
-
-class Export(Struct, frozen=True, array_like=True):
-    """What a `KvChunk` carries between real engines, which move the KV cache themselves."""
-
-    transfer_params: bytes  # JSON from one engine to the other. No pod reads it.
-    end_tokens: int
-    omitted: bytes  # The tokens that the offer left out. An engine needs the whole prompt, cached or not.
-    hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
-    waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
-    lease_s: float = 0.0  # Its engine keeps it for at least this long.
-    proofs: tuple[bytes, ...] = ()  # Of the model that made it: see `IdentityCheck.proofs`.
-
-    @property
-    def was_all_cached(self) -> bool:
-        """Whether its engine is known to have computed no whole block of it again."""
-        return (self.hit_tokens or 0) >= reusable_blocks(self.end_tokens) * BLOCK_TOKENS
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -79,6 +60,8 @@ class RemoteSequence(Sequence):
     computed_tokens: int | None = 0
     inbound: Export | None = None  # Until the engine has been told to fetch it.
     outbound: Export | None = None
+    incoming: IncomingFile | None = None  # These two are for KV cache that crosses a link.
+    outgoing: OutgoingFile | None = None
     task: asyncio.Task[None] | None = None  # Its request in the engine. It has one at a time.
 
     on_accepted: Callable[[], None] | None = None
@@ -240,6 +223,10 @@ class RemoteSequence(Sequence):
         on_output, self.on_output = self.on_output, None
         if on_output:
             on_output()
+
+    def close_files(self) -> None:
+        for file in filter(None, (self.incoming, self.outgoing)):
+            file.close()
 
     def abort(self) -> None:
         """Disconnects, which is what makes an engine abort a request."""

@@ -320,6 +320,13 @@ class VllmClient(EngineClient):
             )
             return await self._one_token(prompt, salt, options, fetch)
 
+    async def save(
+        self, prompt: bytes, salt: bytes, order: bytes, adapter: str, offloads: bool
+    ) -> PrefillResult:
+        async with self._turn(len(prompt) // TOKEN_BYTES):
+            options = await self._model_for(adapter, offloads) | {"kv_transfer_params": Raw(order)}
+            return await self._one_token(prompt, salt, options)
+
     def can_restore(self, reply: Reply) -> bool:
         return not ends_in_a_stand_in(reply.sampling.passthrough if reply.sampling else None, reply.so_far)
 

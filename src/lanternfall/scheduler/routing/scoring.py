@@ -99,7 +99,9 @@ def transfer_cost(
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
-    if whole_s - layered_s > sender.timing.stream_if_saves_s and sender.load.by_layer:
+    if whole_s - layered_s > sender.timing.stream_if_saves_s and (
+        sender.load.by_layer or sender.region is not receiver.region
+    ):
         return TransferCost(layered_s + delay_s, usd, True)
     return TransferCost(whole_s + delay_s, usd)
 
@@ -404,8 +406,11 @@ def _is_too_slow(
 
 
 def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState) -> bool:
-    is_in_reach = sender.region is receiver.region or (
-        sender.load.crosses_links and receiver.load.crosses_links
-    )
+    one, other = sender.load, receiver.load
+    if sender.region is receiver.region:
+        is_in_reach = one.transfers and other.transfers
+    else:
+        is_unlike = one.model and other.model and one.model.kv_layout != other.model.kv_layout
+        is_in_reach = one.crosses_links and other.crosses_links and not is_unlike
     is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
-    return sender.load.transfers and receiver.load.transfers and is_in_reach and not is_cut
+    return is_in_reach and not is_cut
