@@ -231,6 +231,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 - [moving-streams-on-vllm](moving-streams-on-vllm.md): streams leave a draining engine with their KV cache, or stay unharmed.
 - [continuing-a-reply](continuing-a-reply.md): a plugin that gives vLLM a lost reply as its own output, and offers that are safe for pods without it.
+- [the-shelf](the-shelf.md): real engines' KV cache across regions, through files in shared memory and the gate's credits.
 
 ## The code
 
