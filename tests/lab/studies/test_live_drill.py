@@ -30,6 +30,12 @@ def test_a_drill_scores_each_phase_and_finds_the_usage_exact(tmp_path):
     assert not any(column["accounts_that_differ"] for column in result["usage"].values())
     assert all(phase["ttft_p99_ms"] and phase["gap_p99_ms"] and phase["cores"] for phase in result["phases"])
     assert any(behind_s is not None for _, behind_s in result["usage_lag"])
+    table = subprocess.check_output(
+        [*command[:2], f"{command[2]}.time_table", "out"], cwd=tmp_path, text=True
+    )
+    assert "the first 90%, 1 machines" in table and "ending the last replies" in table
+    [scored] = result["phases"][1]["machines"]
+    assert all(scored["spending"]["kinds"][kind]["computing"] > 0 for kind in ("scheduler", "pod"))
 
 
 @pytest.mark.timeout(600)

@@ -20,6 +20,8 @@ class CpuTime(NamedTuple):
     total_s: float
     idle_s: float
     withheld_s: float  # Linux calls it steal time.
+    kernel_s: float = 0.0
+    disk_s: float = 0.0  # The part of `idle_s` in which a process waited for the disk.
 
     @classmethod
     def read(cls) -> "CpuTime":
@@ -29,19 +31,23 @@ class CpuTime(NamedTuple):
             sum(sum(core[:8]) for core in ours),  # Any later fields are parts of the first two.
             sum(core.idle + getattr(core, "iowait", 0.0) for core in ours),
             sum(getattr(core, "steal", 0.0) for core in ours),
+            sum(core.system + getattr(core, "irq", 0.0) + getattr(core, "softirq", 0.0) for core in ours),
+            sum(getattr(core, "iowait", 0.0) for core in ours),
         )
 
     def since(self, earlier: "CpuTime") -> "MachineLoad":
-        total_s, idle_s, withheld_s = (now - then for now, then in zip(self, earlier, strict=True))
+        total_s, idle_s, *parts_s = (now - then for now, then in zip(self, earlier, strict=True))
         total_s = max(total_s, 1e-9)
-        busy = (total_s - idle_s - withheld_s) / total_s
-        return MachineLoad(len(_usable_cores()), busy, withheld_s / total_s)
+        busy = (total_s - idle_s - parts_s[0]) / total_s
+        return MachineLoad(len(_usable_cores()), busy, *(part_s / total_s for part_s in parts_s))
 
 
 class MachineLoad(Struct):
     cores: int
-    busy: float  # This and the next are shares of all its cores' time.
+    busy: float  # This and the rest are shares of all its cores' time.
     withheld: float
+    kernel: float = 0.0  # A part of `busy`. Most of it is sending and receiving.
+    disk: float = 0.0
 
 
 class Burn(Struct):

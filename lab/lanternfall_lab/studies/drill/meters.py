@@ -11,6 +11,7 @@ from msgspec import Struct
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.drill.burn import CpuTime, MachineLoad
+from lanternfall_lab.studies.drill.spending import Meter, Spending
 from lanternfall_lab.studies.node_census import kind_of
 
 T = TypeVar("T")
@@ -41,9 +42,16 @@ async def role_loads(cluster: Cluster, borders_unix_s: Sequence[float]) -> list[
     return [_loads_between(*pair) for pair in pairwise(await _read_at(borders_unix_s, read))]
 
 
-async def machine_loads(borders_unix_s: Sequence[float]) -> list[MachineLoad]:
+async def machine_loads(
+    cluster: Cluster, machine: int, borders_unix_s: Sequence[float]
+) -> list[tuple[MachineLoad, Spending]]:
     """Returns how this machine's CPU time was spent, between each time and the next."""
-    return [last.since(first) for first, last in pairwise(await _read_at(borders_unix_s, CpuTime.read))]
+
+    def read() -> tuple[CpuTime, Meter]:
+        return CpuTime.read(), Meter.read({n.pid: _kind(n) for n in cluster.nodes() if n.machine == machine})
+
+    readings = await _read_at(borders_unix_s, read)
+    return [(last[0].since(first[0]), last[1].since(first[1])) for first, last in pairwise(readings)]
 
 
 async def _read_at(times_unix_s: Sequence[float], read: Callable[[], T]) -> list[T]:

@@ -14,6 +14,7 @@ from lanternfall_lab.score import Tally
 from lanternfall_lab.studies.drill.burn import MachineLoad
 from lanternfall_lab.studies.drill.effects import Effect
 from lanternfall_lab.studies.drill.meters import RoleLoad
+from lanternfall_lab.studies.drill.spending import Spending
 from lanternfall_lab.workloads.drill import STEP_S, Phase
 from lanternfall_lab.workloads.herding import SLOW_GBPS
 
@@ -23,7 +24,11 @@ _NAMED_MACHINES = 3
 class MachineInPhase(Struct):
     machine: int
     load: MachineLoad
-    good_share: float | None  # Of the requests that its clients sent, wherever they were served.
+    spending: Spending
+    # The rest are of the requests that its clients sent, wherever they were served.
+    good_share: float | None
+    ttft_p99_ms: int | None
+    gap_p99_ms: int | None
 
 
 class PhaseScore(Struct, kw_only=True):
@@ -41,7 +46,9 @@ class PhaseScore(Struct, kw_only=True):
     not_good: dict[str, int]
     good_by_model: dict[str, float | None]
     good_by_step: list[float | None]
+    ttft_p50_ms: int | None = None
     ttft_p99_ms: int | None = None
+    gap_p50_ms: int | None = None
     gap_p99_ms: int | None = None
     # The rest are of the fleet during the phase, and not of its requests.
     cores: float = 0.0  # That all machines kept busy: the nodes, the load generators and the system.

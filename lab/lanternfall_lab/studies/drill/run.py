@@ -33,8 +33,9 @@ from lanternfall_lab.studies.drill.report import (
     show_phase,
     show_usage,
 )
+from lanternfall_lab.studies.drill.spending import Spending
 from lanternfall_lab.studies.drill.usage import UsageWatch, is_exact
-from lanternfall_lab.workloads.drill import cues_of
+from lanternfall_lab.workloads.drill import Phase, cues_of
 from lanternfall_lab.workloads.scenario import Shard
 
 _START_IN_S = 2.0  # For every machine to hear when the load starts.
@@ -58,7 +59,8 @@ class Stopwatch:
 
 class _MachineResult(Struct):
     machine: int
-    loads: list[MachineLoad]  # In each phase.
+    loads: list[tuple[MachineLoad, Spending]]  # In each phase.
+    steps_s: dict[str, float]
     part: Part | None  # A machine with no scheduler sends no load, and that of another may fail.
 
 
@@ -130,8 +132,11 @@ class Drill:
         async with asyncio.TaskGroup() as tasks:
             if self.meeting.is_first:
                 tasks.create_task(self._watch(target, borders, watched))
-            loads, part = await asyncio.gather(machine_loads(borders), load)
-        return _MachineResult(self.machine, loads, part), watched
+            loads, part = await asyncio.gather(machine_loads(self.cluster, self.machine, borders), load)
+            steps_s = self.stopwatch.steps_s | {
+                "ending the last replies": round(time.time() - borders[-1], 1)
+            }
+        return _MachineResult(self.machine, loads, steps_s, part), watched
 
     async def _watch(self, target: Target, borders_unix_s: list[float], watched: _Watched) -> None:
         setting, phases = setting_of(self.options, target.fleet), phases_of(self.options)
@@ -205,6 +210,7 @@ class Drill:
                 }
                 more |= {"usage_lag": watched.usage.lags, "timeline": sorted(ledger.entries(total.timeline))}
                 more |= {"burns": self.meeting.burns, "steps_s": self.stopwatch.steps_s}
+                more |= {"steps_s_by_machine": {each.machine: each.steps_s for each in results}}
                 write_result(json, result, figures | more)
 
         save()  # The machines may be taken back while the usage is awaited.
@@ -244,19 +250,27 @@ class Drill:
         entries = list(ledger.entries(total.timeline))
         scores = [score_phase(phase, fleet, entries) for phase in phases]
         for result in results:
-            own = list(ledger.entries(result.part.counters.timeline)) if result.part else []
-            for phase, score, load in zip(phases, scores, result.loads, strict=True):
-                score.machines.append(
-                    MachineInPhase(result.machine, load, score_phase(phase, fleet, own).good_share)
-                )
+            counters = result.part.counters if result.part else ScoreCounters(0)
+            own = list(ledger.entries(counters.timeline))
+            for phase, score, (load, spending) in zip(phases, scores, result.loads, strict=True):
+                good_share, slowest_ms = score_phase(phase, fleet, own).good_share, _ms(counters, phase, 0.99)
+                score.machines.append(MachineInPhase(result.machine, load, spending, good_share, *slowest_ms))
                 score.cores += load.busy * load.cores
         for phase, score, roles in zip(phases, scores, watched.roles, strict=True):
             score.roles = roles
-            score.ttft_p99_ms = percentile(total.ttft_ms_by_phase.get(int(phase.from_s), {}), 0.99) or None
-            score.gap_p99_ms = percentile(total.gap_ms_by_phase.get(int(phase.from_s), {}), 0.99) or None
+            score.ttft_p50_ms, score.gap_p50_ms = _ms(total, phase, 0.5)
+            score.ttft_p99_ms, score.gap_p99_ms = _ms(total, phase, 0.99)
             lags = [lag.behind_s for lag in watched.usage.lags if phase.covers(lag.at_s)]
             score.usage_behind_s = max((lag for lag in lags if lag is not None), default=None)
             score.usage_unknown = lags.count(None)
             score.effects = [effect for effect in watched.effects if phase.covers(effect.at_s)]
             score.has_failed = not all(effect.is_proved for effect in score.effects)
         return scores
+
+
+def _ms(counters: ScoreCounters, phase: Phase, share: float) -> tuple[int | None, int | None]:
+    """Returns the time to the first token, and the gap, that this share of the phase's requests stay within."""
+    first, gap = (
+        each.get(int(phase.from_s), {}) for each in (counters.ttft_ms_by_phase, counters.gap_ms_by_phase)
+    )
+    return percentile(first, share) or None, percentile(gap, share) or None
