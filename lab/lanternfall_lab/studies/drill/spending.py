@@ -48,7 +48,7 @@ class Meter(NamedTuple):
             return kinds.get(pid) or (kind(everyone[pid]["ppid"]) if pid and pid in everyone else None)
 
         processes = {
-            (kind(pid) or info["name"], pid): (times.user, times.system, _queued_s(pid))
+            (kind(pid) or info["name"].partition("/")[0], pid): (times.user, times.system, _queued_s(pid))
             for pid, info in everyone.items()
             if (times := info["cpu_times"])
         }
