@@ -3,3 +3,74 @@
 **The question, written before the machines were started.** One machine holds one cell, which is a sixtieth of the target. It cannot show what 60 cells, 15 link emulators,
 a store in five regions and a real network add to a request, nor which machines are last and why. So before choosing what else to speed up, we ran all 8,640 servers at the full
 22,000 requests/s, for as short a time as gives warm caches. We expected a miss: the records had not yet carried that rate on one machine, and twelve models held only 0.9 in simulation.
+
+## The first table
+
+One [drill](../docs/drills.md) of `9211946e` on Python 3.14, seed 7601: six regions, 360 schedulers, 12 models and 10,000 tenants, with default shedding. It had 200 virtual machines with 1,391 cores, of
+which 180 served and sent the load. Their traffic goes through tunnels on their own cores, and their processors differ. No slow machine was replaced. `drill.time_table` prints most of these figures.
+
+**It was not held: 47.1% of 21,895 requests a second were good.** No reply was wrong or lost. Usage stopped advancing in the first seconds, and was not checked.
+
+| | Measured | The limit | How the limit was counted |
+|---|--:|--:|---|
+| Good requests in the scored 120 s | 1,237,916 | 2,627,415 | All that were offered, since the load is open-loop |
+| CPU a request, and cores | 39.7 ms, 869 | 9.0 ms, 197 | The sum of the next three rows |
+| Of that, schedulers, pods, gates and the store | 21.8 ms | 3.3 | [The product's floor](cheap-steps-for-cpu.md) of 2.2 ms, on machines that are 1.5 times slower |
+| Load generators and link emulators | 4.5 ms | 4.1 | The lab's 2.75 ms in one cell, times 1.5. It includes the simulated engines, which are measured under pods |
+| The machines' network | 15.4 ms | 1.6 | 0.06 ms a packet as measured, for the 26 packets that the promises need, and not 242 |
+
+Processes' times add up to 2 ms more than the machines', since the kernel samples them differently.
+
+| Step or phase | Half of the machines | 90% | The last | The long tail |
+|---|--:|--:|--:|--:|
+| Starting the nodes, s | 43 | 43 | 44 | 1 |
+| Adding tenants, on the first machine alone, s | | | 51 | |
+| Starting the load generators, s | 4 | 5 | 14 | 9 |
+| Warm-up, 180 s: a machine's p99 gap, ms | 446 | 494 | 1,820 | |
+| Scored, 120 s: the same | 455 | 533 | 1,536 | |
+| A quarter of one region's decode servers preempted, 40 s: the same | 474 | 592 | 1,751 | |
+| Twice the load, 30 s: the same | 454 | 562 | 1,297 | |
+| Ending the last replies, s | 21 | 30 | 81 | 51 |
+
+The four phases of load have a fixed length, so they show each machine's lateness in place of its end. They were 55.5, 47.1, 42.1 and 17.7% good.
+
+| One request, in the scored time | Typical | The slowest 1% |
+|---|--:|--:|
+| First token, ms | 631 | 7,127 |
+| Gap, ms | 196 | 468 |
+
+| Share of the cores' time, in the scored time | Computing | In the kernel, mostly sending | On disk | Withheld by the host | Idle |
+|---|--:|--:|--:|--:|--:|
+| The first 90% of serving machines, by p99 gap | 36% | 28% | 0.1% | 6% | 30% |
+| The last 10% | 32% | 25% | 0.1% | 25% | 18% |
+| Link emulators and the store | 21% | 33% | 0.5% | 10% | 35% |
+
+**What they waited for.** Cores were idle because the work queued behind single threads: a scheduler's took 0.77 of a core on average, and a link emulator's tunnel carried 105 MB/s of the 110 that it can.
+A request's pods also waited 17 ms for a core, and its scheduler 3. GPU lanes were 27% idle while 22% of requests were refused.
+
+**Why the last were last.** They were slower machines, and had no more work or faults: their hosts withheld four times as much, and their processors were 8% slower. Machine 50 lost half of its time, and was last in both steps that have a tail.
+But the median machine was 48% good, so the tail did not decide this run.
+
+### What the packets were
+
+Only 3% of one scheduler's requests went abroad, yet every link was full. We captured our own traffic for 4 s in the scored time, and sorted it by the tag that starts each packet.
+
+| Sent each second | One link, mean of 2: MB | Packets | One serving machine, mean of 30: MB | Packets |
+|---|--:|--:|--:|--:|
+| `SaveFacts` and its answers | 50.2 | 7,700 | 7.3 | 940 |
+| `Summary` and `CellDigest` | 20.2 | 510 | 7.0 | 180 |
+| Lists of members, and addresses | 1.7 | 1,700 | 3.0 | 600 |
+| Offers and token frames | 1.6 | 1,750 | 4.2 | 2,100 |
+| Statuses and usage reports | | | 0.4 | 1,280 |
+| Clients that had left their own machine | | | 5.0 | 5,270 |
+| Bare acknowledgements | | 22,150 | | 14,370 |
+| In all, with the store and the rest | 86.2 | 37,200 | 28.3 | 26,300 |
+
+So the cost of one request, which one cell shows and which we had meant to halve, was the lesser problem. Four things grow with the fleet, and each of them feeds the others:
+
+1. **Late facts are sent again to every region,** with no budget. A request's facts took 60 KB on the wire.
+2. **Every scheduler sends whole tables to every other cell and region,** 40 to 48 KB at a time. Reading them and ranking pods took about a quarter of a scheduler's samples, and writing tokens a tenth.
+3. **Whole lists of members are sent again** whenever a registrar is slow, and about 2,000 pods restarted to change their model.
+4. **Clients leave slow schedulers for equally slow ones:** there were 601,530 resumes, and their streams then crossed the network.
+
+**Wrong guess:** that a burn of a few seconds finds the slow machines. In a trial on four machines, the burn showed nothing withheld, and the load then lost 13 to 20% on two of them. Hosts also withhold time from a machine that wakes often.

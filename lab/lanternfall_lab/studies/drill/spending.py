@@ -24,7 +24,8 @@ class ProcessLoad(Struct):
 
 class Spending(Struct):
     kinds: dict[str, ProcessLoad]
-    # The rest are for each second. Packets and bytes leave out loopback.
+    # The rest are for each second. Packets and bytes are of the busiest network card but loopback, since a
+    # tunnel's packets pass through several.
     packets_sent: float
     bytes_sent: float
     retransmissions: float
@@ -54,7 +55,7 @@ class Meter(NamedTuple):
         }
         cards = [card for name, card in psutil.net_io_counters(pernic=True).items() if name != "lo"]
         disks = psutil.disk_io_counters()
-        sent = sum(card.packets_sent for card in cards), sum(card.bytes_sent for card in cards)
+        sent = max(((card.packets_sent, card.bytes_sent) for card in cards), default=(0, 0))
         return cls(
             time.monotonic(), processes, (*sent, _retransmissions(), disks.write_bytes if disks else 0)
         )
