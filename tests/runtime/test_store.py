@@ -2,6 +2,7 @@ import asyncio
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -190,3 +191,19 @@ async def test_readers_share_one_commit_but_not_one_that_failed_or_was_on_anothe
     connection.count += 1
     await connection.confirm_leader("log")
     assert not replies
+
+
+async def test_a_recent_write_to_a_stream_spares_its_readers_the_empty_commit(monkeypatch):
+    async def request(subject, *_, **__):
+        subjects.append(subject.removeprefix("$JS.API.STREAM."))
+        return Mock(data=b'{"stream": "log", "seq": 7}' if subject == "log.page" else b"{}")
+
+    connection, subjects = StoreConnection([], b"", 3), []
+    connection._client = Mock(request=request)
+    await connection.ask("log.page", b"")
+    for stream in ("log", "other"):
+        await connection.confirm_leader(stream)
+    assert subjects == ["log.page", "PURGE.other"]
+    monkeypatch.setattr(store_connection, "_LEADS_FOR_S", 0)
+    await connection.confirm_leader("log")
+    assert subjects[2:] == ["PURGE.log"]

@@ -32,7 +32,8 @@ NO_MESSAGE, NO_STREAM = 10037, 10059
 # NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
 # ensure that it deletes nothing.
 PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
-_LEADS_FOR_S = 1.0  # After it has committed. Its followers wait four seconds before they elect another.
+# After a write was sent that it then committed. Its followers wait four seconds before they elect another.
+_LEADS_FOR_S = 2.5
 
 
 _Check = Callable[[Client], Awaitable[bool]]
@@ -45,7 +46,7 @@ class StoreAway(Exception):
 class _Commit(NamedTuple):
     connection: int  # Its number.
     asked_s: float
-    may_read: asyncio.Task[bool]
+    under_way: asyncio.Task[bool] | None = None  # Gives whether an empty one has succeeded.
 
 
 class StoreConnection:
@@ -139,8 +140,9 @@ class StoreConnection:
 
     async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
         """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
+        client, sent = self.client, _Commit(self.count, time.monotonic())
         try:
-            reply = await self.client.request(subject, body, TIMEOUT_S, headers=headers)
+            reply = await client.request(subject, body, TIMEOUT_S, headers=headers)
         except NoRespondersError:
             return {"error": {"err_code": NO_STREAM}}
         except (OSError, NatsError):
@@ -150,6 +152,7 @@ class StoreConnection:
         answer = msgspec.json.decode(reply.data, type=dict[str, Any])
         if answer.get("seq"):
             self.note_reached(answer["stream"], answer["seq"])
+            self._commits[answer["stream"]] = sent
         return answer
 
     def note_reached(self, stream: str, seq: int) -> None:
@@ -158,7 +161,7 @@ class StoreConnection:
     async def confirm_leader(self, stream: str) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
 
-        Callers share one recent commit, even while it is under way.
+        A write that was confirmed lately shows who leads. Otherwise callers share one empty commit.
         """
         if self.replicas == 1 and await self.ask_copies() == 1:
             return
@@ -168,7 +171,7 @@ class StoreConnection:
         ):
             commit = _Commit(self.count, time.monotonic(), asyncio.create_task(self._commit_nothing(stream)))
             self._commits[stream] = commit
-        if not await asyncio.shield(commit.may_read):
+        if commit.under_way and not await asyncio.shield(commit.under_way):
             raise StoreAway
 
     async def _commit_nothing(self, stream: str) -> bool:
@@ -380,6 +383,10 @@ class RelayedConnection(StoreConnection):
             self._main_count = self._main.count
             self.count += 1
         return super().client if self._main._relay else self._main.client
+
+    async def confirm_leader(self, stream: str) -> None:
+        _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.
+        await super().confirm_leader(stream)
 
     async def keep(self) -> None:
         main = self._main

@@ -11,7 +11,6 @@ import os
 import re
 import threading
 import time
-import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -20,6 +19,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from isal import isal_zlib
 from msgspec import Struct
 
 from lanternfall.cluster.store import disk
@@ -186,7 +186,7 @@ def read_limits(stream: Path) -> Limits:
 
 
 def _with_crc(floors: dict[str, int]) -> bytes:
-    return msgspec.json.encode((floors, zlib.crc32(msgspec.json.encode(floors))))
+    return msgspec.json.encode((floors, isal_zlib.crc32(msgspec.json.encode(floors))))
 
 
 def _floors_in(content: bytes) -> dict[str, int]:
@@ -234,7 +234,7 @@ class _Block:
             status = os.fstat(file.fileno())
             room = buffer if status.st_size <= len(buffer) else bytearray(status.st_size)
             content = memoryview(room)[: file.readinto(memoryview(room)[: status.st_size])]
-        if zlib.crc32(content[: self.size_bytes]) != self.crc:
+        if isal_zlib.crc32(content[: self.size_bytes]) != self.crc:
             self.was_altered = status.st_ino == self.inode and len(content) >= self.size_bytes
             self.size_bytes, self.crc, self.held, self.has_bad_checksum = 0, 0, Replica(), False
         self.inode, self.version = status.st_ino, (len(content), status.st_mtime_ns)
@@ -246,11 +246,11 @@ class _Block:
                 self._add(record, path.parents[1].name if is_table else None)
                 self.has_bad_checksum |= verifies and record.checksum != disk.checksum_of(record, key)
                 self.has_bad_checksum |= verifies and disk.has_a_false_length(record)
-        self.crc = zlib.crc32(content[start : self.size_bytes], self.crc)
+        self.crc = isal_zlib.crc32(content[start : self.size_bytes], self.crc)
 
     def _add(self, record: disk.Record, table: str | None) -> None:
         label = b"%d%b%b" % (record.at_ns, record.subject, record.headers)
-        held, checksum = self.held, zlib.crc32(record.body, zlib.crc32(label))
+        held, checksum = self.held, isal_zlib.crc32(record.body, isal_zlib.crc32(label))
         _extend(held.runs, Run(record.seq, record.seq, record.at_ns, checksum))
         held.size_bytes += record.size_bytes
         held.largest_bytes = max(held.largest_bytes, record.size_bytes)

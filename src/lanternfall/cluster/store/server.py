@@ -5,6 +5,7 @@ gives a node its ports, and a probe that writes answers for its health.
 """
 
 import asyncio
+import ctypes
 import fcntl
 import json
 import math
@@ -43,7 +44,11 @@ from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
-_GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
+_GO_SETTINGS = {"GOGC": "25"}
+# Most of a quiet server's CPU time goes in waking threads (journal/what-the-store-spends.md). So a small fleet's
+# has one, and Go's monitor thread, which asks to sleep for 20 µs at a time, is let sleep for longer.
+_MAX_THREADS, _MAX_LANES_FOR_ONE_THREAD = 4, 1000
+_PR_SET_TIMERSLACK, _TIMER_SLACK_NS = 29, 2_000_000
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
 _SYSTEM_USER, KEEPER_USER = "admission", "keeper"
 ROUTES_ABOVE = 2000  # Its clients' port, by hand, as NATS's usual 6222 is above its 4222.
@@ -78,6 +83,7 @@ class StoreSite:
     admitted_at: tuple[int, int] = (0, 0)
     archive: ArchiveOptions = field(default_factory=ArchiveOptions)
     pacer_pid: int = 0
+    threads: int = _MAX_THREADS
 
     @property
     def peers(self) -> list[str]:
@@ -107,7 +113,13 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
         settings["cluster"]["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
         settings["authorization"]["users"][0]["permissions"] = {"publish": {"deny": [_DIRECT_READS]}}
     command = _command(site, settings)
-    os.execve(command[0], command, _GO_SETTINGS | os.environ)
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
+    os.execve(command[0], command, _environment(site))
+
+
+def _environment(site: StoreSite) -> dict[str, str]:
+    return {**_GO_SETTINGS, "GOMAXPROCS": str(site.threads), **os.environ}
 
 
 def _listen(host: str, port: int) -> socket.socket:
@@ -307,7 +319,7 @@ async def _child_server(
     # It keeps our socket to the supervisor open, so that nothing is restarted on this disk while it lives.
     server = subprocess.Popen(
         _command(site, settings),
-        env=_GO_SETTINGS | os.environ,
+        env=_environment(site),
         close_fds=False,
         preexec_fn=partial(die_with, os.getpid()),
     )
@@ -413,6 +425,7 @@ def was_run_by_older_release(disk: Path) -> bool:
 
 def store_site(setup: Setup, spec: Spec) -> StoreSite:
     layout, stores = setup.layout, setup.layout.stores
+    lanes = layout.fleet.default_profile.lanes * sum(region.pods for region in layout.fleet.regions)
     return StoreSite(
         spec.name,
         stores.index(spec),
@@ -427,6 +440,7 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
         log_file=setup.directory("logs") / f"{spec.name}.nats.log",
         catch_up_bytes=quota.catch_up_bytes_in(layout.fleet, spec.region),
         quotas_bytes_per_s=quota.towards_each(layout.fleet, spec.region),
+        threads=1 if lanes <= _MAX_LANES_FOR_ONE_THREAD else _MAX_THREADS,
     )
 
 
