@@ -213,7 +213,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-third](audit-third.md): the rewritten serving path and its C, and the tests that changed with it.
 - [founding-a-store-once](founding-a-store-once.md): a store's id, streams that open only on every node, and the four mechanisms that those and `restore` replaced.
 - [pacing-the-store](pacing-the-store.md): a relay that holds the store's routes to the links' shares, and what it leaves open.
-- [what-the-store-spends](what-the-store-spends.md): the store's CPU by process and by cause, a cheaper pacer, and the writes that remain.
+- [what-the-store-spends](what-the-store-spends.md): the store's CPU by process and by cause, a cheaper pacer, fewer wake-ups, and the writes that remain.
 - [audit-of-the-store](audit-of-the-store.md): every write recorded while store nodes are wiped and restored, and what that lost.
 - [audit-fourth](audit-fourth.md): power cuts and a destroyed machine under load, and a probe that crowds a collapsed link.
 - [audit-fifth](audit-fifth.md): a completion that its client never saw, and four more ways to shut others out.

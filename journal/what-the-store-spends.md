@@ -29,13 +29,13 @@ proofs by failure detectors, and 6 for leases and probes. The load above added 6
 |---|---|---|
 | The pacer writes a chunk from the callback that read it, into one buffer, and wakes a task only if the chunk must wait | Idle pacers 0.45 to 0.22 core | Yes |
 | That, on uvloop | 0.22 to 0.14 | Yes |
-| That on asyncio, waking at most every 5 ms | 0.22 to 0.14, and a fifth fewer wake-ups of NATS | No. A commit passes four pacers, so one within a region would take several times as long |
+| That on asyncio, waking at most every 5 ms | 0.22 to 0.14, and a fifth fewer wake-ups of NATS | Not then. See [below](#it-pays-for-waking) |
 | Failure detectors write only while a heartbeat is late | 6 writes a second to none | Yes |
 | A settler at the end of its log asks for the stream's state without an empty commit | About 2 writes a second, when idle | Yes |
 | The keeper reads into one buffer | A file of 4 MiB is read in 0.4 ms, not 2.8. Its checksum takes 1.1 | Yes |
 | Recorders pause 0.06 s for each page that they shipped, not 0.03 | 69 appends of facts a second to 55, with the other changes to shipping | Yes |
 | A pause of 0.125 or 0.25 s a page | Up to half of the remaining appends, by arithmetic | No. A final answer then took 3.2 s, and 3 are promised |
-| `GOMAXPROCS=1` for NATS, not 4 | 0.43 to 0.37 core, and a third fewer wake-ups | No. A node needs over two cores in a large fleet |
+| `GOMAXPROCS=1` for NATS, not 4 | 0.43 to 0.37 core, and a third fewer wake-ups | Not then, since a node needs over two cores in a large fleet |
 | `GOMAXPROCS=2` | None | No |
 | The keeper reads only a file's new bytes | Most of its cost under load, by reasoning | No. Rot in the newest file would go unseen for longer |
 
@@ -44,10 +44,67 @@ entry.** By the counts we expect 1.1 to 1.4 ms there.
 
 A test bounds each count that was cut: the tasks that a pacer wakes, a detector's writes, and a polling reader's commits.
 
+## It pays for waking
+
+`make bench` then gave 2.1 ms, so we had guessed too low. At its full 889 requests/s, on 16 cores of a shared machine, the store took 1.51 ms
+in one run: NATS 0.90 core, pacers 0.31, keepers 0.11 and archivers 0.02. Its calls were these.
+
+| Calls a second | Idle | Loaded |
+|---|--:|--:|
+| Appends of facts, and of verdicts | 0, 0 | 71, 18 |
+| Marks | 35 | 33 |
+| Empty commits before reads | 15 | 16 |
+| Leases, totals and checkpoints | 6 | 9 |
+| Questions to a leader: probes of the connection, a page's end, a stream's state | 61 | 49 |
+| Reads of any replica: members, settings, tenants and the log | 72 | 67 |
+
+To price each kind, we sent 60 a second to five nodes on loopback, for 3 s each, and took away the idle cost. These are single runs.
+
+| Call | CPU ms, of NATS and pacers | NATS's wake-ups |
+|---|--:|--:|
+| A write of 2 KB, or an empty commit | 6.7, 6.4 | 133, 131 |
+| A write, four at once to four streams | 4.1 | 82 |
+| A write, four at once to one stream | 2.8 | 40 |
+| A question to a leader | 2.3 to 2.6 | 29 |
+| A read of any replica | 0.7 | 13 |
+
+**So we were wrong that only fewer writes would lower NATS's cost.** One write woke its threads 133 times, and two thirds of its time was in the kernel.
+Half of a server's sleeps were `nanosleep`: Go's monitor thread asks for 20 µs at a time while any goroutine runs or syncs. Most of the others were threads that
+handed a message to one another.
+
+The next table is for those five nodes under 140 writes and 70 reads a second. CPU moved by up to 25% between like runs, and wake-ups by 1%.
+
+| Change | NATS's cores | Its wake-ups a second | Pacers' cores | A write takes | Kept |
+|---|--:|--:|--:|--:|---|
+| None (two runs) | 0.47, 0.60 | 13,800 | 0.18, 0.20 | 7 to 13 ms | |
+| A timer slack of 0.5 ms, which `exec` passes on | 0.49 | 10,100 | 0.19 | 10 ms | No |
+| A timer slack of 2 ms | 0.41 | 7,800 | 0.19 | 9 ms | **Yes** |
+| Two threads | 0.54 | 11,500 | 0.20 | 10 ms | No |
+| One thread | 0.49 | 8,900 | 0.22 | 9 ms | **Under `up`, for at most 1,000 lanes** |
+| One thread, and that slack | 0.27 | 4,600 | 0.16 | 6 ms | |
+| The pacer halts for 5 ms after it relays | 0.49 | 11,300 | 0.16 | 34 ms | **If every peer is across a link** |
+| For 10 ms | 0.47 | 9,600 | 0.11 | 61 ms | No. A final answer waits for several commits |
+| For 20 ms | 0.33 | 7,000 | 0.07 | 118 ms | No |
+
+- **The slack costs no throughput.** With 32 writers, four threads took 3,400 to 4,200 appends a second without it and 3,800 to 4,600 with it.
+  One thread took 3,000 to 4,400, and 3,400 to 3,700. Each had three runs of 1.5 s.
+- **Final answers are hardly later.** On `make bench`'s fleet with no other load, on four cores, the median of 36 came after 1.65 and 1.89 s before.
+  With one thread and the slack it was 1.79 and 2.13 s, and with the halt too 1.84 and 2.11 s. The slowest tenth took over 3 s with and without these changes.
+- **A confirmed write now stands for the empty commit before a read,** for 2.5 s. Followers wait 4 s before they elect another leader, so the argument is unchanged.
+  A recorder's last mark thus covers its next check of the log.
+- **The keeper checks its files with ISA-L's CRC.** It reads 100 MB/s under load, and went from 0.11 core to 0.09.
+
+Together, idle, NATS went from 0.53 core and 11,300 wake-ups a second to 0.30 and 4,300. Under `make bench`'s load the whole store took 0.93 core
+without the halt and 0.83 with it, where it had taken 1.34, and woke 6,600 times a second, not 22,500. Those are single stretches of 9 s, in which other
+work starved the fleet, so **they do not show that the aim of 1 ms is met.**
+
 ## What is left
 
-NATS is now two thirds of the cost, and only fewer writes would lower it. Every recorder marks all four partitions every 2 s, and first commits an empty write
-to check that the log still lists it. That is 45 of an idle fleet's 50 or so writes. Fewer marks would delay final answers, and one entry for several pages would be a new format.
+- **Appends of facts and marks,** about 100 a second. A recorder sends them at unrelated moments, and each waits for the last on the way to a final answer.
+  If a mark left in the same burst as facts, it would cost under half.
+- **NATS sends most reads of "any replica" to another node,** and so across a link. Routes could refuse them, but readers rely on meeting another replica
+  when their own lags or is damaged.
+- **Every message passes two pacers.** The kernel can pace a socket, but NATS owns these, and the pacer also guards the port and ends TLS.
 
 ## What failed
 

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from datetime import datetime
 from itertools import cycle
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from nats.aio.client import Client
@@ -23,6 +23,7 @@ from lanternfall.runtime.relays import Relays, ask_for_relay, closed_port_error,
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 TIMEOUT_S = PROBE_S = 2.0
 FOUNDING_TABLE = "control"  # Every store has it. Its configuration holds the store's id.
@@ -41,6 +42,14 @@ _Check = Callable[[Client], Awaitable[bool]]
 
 class StoreAway(Exception):
     """No answer came, so a write may or may not have happened."""
+
+
+async def until_answered(call: Callable[..., Awaitable[T]], *arguments: Any) -> T:
+    """Repeats a call for as long as the store is away."""
+    while True:
+        with suppress(StoreAway):
+            return await call(*arguments)
+        await rest(_RETRY_S)
 
 
 class _Commit(NamedTuple):

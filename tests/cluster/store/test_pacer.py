@@ -106,6 +106,27 @@ async def test_a_small_message_that_need_not_wait_wakes_no_task(tmp_path, monkey
     assert waits.await_count <= 2  # Those that came while the relays were connecting.
 
 
+@pytest.mark.parametrize(
+    ("quota_bytes_per_s", "message_bytes", "halts"),
+    [(1e9, 4, True), (math.inf, 4, False), (1e9, 2**20, False)],
+    ids=["small messages across a link", "within a region", "a large transfer"],
+)
+@on_uvloop
+async def test_it_halts_to_gather_only_small_messages_that_cross_a_link(
+    tmp_path, monkeypatch, quota_bytes_per_s, message_bytes, halts
+):
+    monkeypatch.setattr(pacer, "time", clock := Mock(monotonic=time.monotonic))
+    monkeypatch.setattr(pacer, "_ROUND_S", 0.5 if message_bytes > 4 else 0.01)
+    async with pair(tmp_path, quota_bytes_per_s, echo) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        for _ in range(20):
+            writer.write(bytes(message_bytes))
+            await reader.readexactly(message_bytes)
+            await asyncio.sleep(0.002)
+        writer.close()
+    assert (clock.sleep.call_count >= 10) == halts
+
+
 @pytest.mark.parametrize("has_tls", [False, True])
 @on_uvloop
 async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, has_tls):

@@ -11,7 +11,7 @@ from tests.runtime.test_rpc import on_uvloop
 async def test_a_relay_ends_when_its_reader_takes_nothing(monkeypatch):
     monkeypatch.setattr(pacer, "_STALLED_S", 0.1)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        inner, outer = pacer.RelayEnd([pacer.Pace(1e12)]), pacer.RelayEnd([])
+        inner, outer = (pacer.RelayEnd(pacer.Coalescer(), paces) for paces in ([pacer.Pace(1e12)], []))
         for end in (inner, outer):
             await asyncio.get_running_loop().create_connection(lambda end=end: end, *listener.getsockname())
         _, server = await asyncio.open_connection(sock=listener.accept()[0])

@@ -22,7 +22,6 @@ import msgspec
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
-from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import backlog, disk, eras, leftovers, quota, tails
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
@@ -30,12 +29,19 @@ from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, unt
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
 from lanternfall.cluster.store.reports import WITH_LOGS, Report, add_logs, subject_of, superseded_tails
 from lanternfall.cluster.store.roster import read_roster
-from lanternfall.cluster.store.server import ROUTES_ABOVE, StoreSite, allow_direct_reads, lifelines
+from lanternfall.cluster.store.server import (
+    ROUTES_ABOVE,
+    StoreSite,
+    allow_direct_reads,
+    end_only_with,
+    lifelines,
+)
 from lanternfall.cluster.store.streams import open_all
 from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.relays import RelayNotice, notice_subject
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
+from lanternfall.runtime.store_connection import until_answered
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
@@ -82,10 +88,8 @@ class Keeper:
 
     def become(self, may_be_behind: bool) -> NoReturn:
         try:
-            for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # Its end would kill the server.
-                signal.signal(number, signal.SIG_IGN)
+            end_only_with(self._server_pid)
             gc.freeze()
-            die_with(self._server_pid)
             logging.disable()  # The threads that write the log were not forked.
             asyncio.run(self._keep(may_be_behind))
         except Exception as error:
@@ -220,10 +224,7 @@ class Keeper:
         connection = self._site.connection_to([address])
         with suppress(TimeoutError):
             async with asyncio.timeout(_ASKING_S), connection.kept():
-                while True:
-                    with suppress(StoreAway):
-                        return self._site.admitted_at < await connection.ask_admitted_at()
-                    await rest(_POLL_S)
+                return self._site.admitted_at < await until_answered(connection.ask_admitted_at)
         return not ((peer := await ask_status(address)) and peer.server_name)
 
     async def _make_way_if_behind(self) -> None:
@@ -334,11 +335,7 @@ class Keeper:
         """A lone server's memory may hold the last copy of what its disk has lost."""
         with suppress(TimeoutError):
             async with asyncio.timeout(_ARCHIVING_S):
-                while True:
-                    with suppress(StoreAway):
-                        await ask_to_flush(self._connection, self._site.rank)
-                        return
-                    await rest(_LOOK_AGAIN_S)
+                await until_answered(ask_to_flush, self._connection, self._site.rank)
 
     async def _server_answers(self) -> bool:
         """One that is frozen denies nothing, and may have been frozen so that its disk can be worked on."""
@@ -396,9 +393,7 @@ class Keeper:
         _say(f"This store node {act}, to start again and be compared with the others: {why}")
         if os.getppid() == self._server_pid:
             os.kill(self._server_pid, signal.SIGKILL)
-            os.kill(
-                self._server_pid, signal.SIGTERM
-            )  # A container's first process is immune to that SIGKILL.
+            os.kill(self._server_pid, signal.SIGTERM)  # A container's first process ignores SIGKILL.
 
 
 def _sync(root: Path) -> None:

@@ -9,7 +9,6 @@ Like `watchdog`, this runs as a script, in an interpreter of its own that import
 """
 
 import asyncio
-import signal
 import socket
 import sys
 import time
@@ -112,11 +111,5 @@ class Monitor:
 
 
 if __name__ == "__main__":
-    for number in (
-        signal.SIGINT,
-        signal.SIGTERM,
-        signal.SIGHUP,
-    ):  # If it ended first, it would kill the server.
-        signal.signal(number, signal.SIG_IGN)
     monitor = Monitor(int(sys.argv[1]), Path(sys.argv[2]), has_peers=int(sys.argv[3]) > 0)
     asyncio.run(monitor.serve(socket.socket(fileno=sys.stdin.fileno())))

@@ -21,6 +21,7 @@ import ssl
 import sys
 import time
 from collections import deque
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -38,6 +39,7 @@ _CHUNK_BYTES = 64 * 1024
 _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's Python does not name it.
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
+_GATHER_S = 0.005
 _ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
 
 _BROKEN = OSError, RuntimeError  # uvloop raises the second for any use of a transport that has closed.
@@ -90,6 +92,30 @@ class Pace:
             self._waiting -= 1
 
 
+class Coalescer:
+    """Lets small messages gather, as a network card does, by halting the process briefly once it has relayed some.
+
+    NATS spends more on being woken than on a message, and puts writes that come together in one Raft entry. Nothing
+    is delayed that finds the pacer idle, or while a large transfer goes on. See journal/what-the-store-spends.md.
+    """
+
+    def __init__(self) -> None:
+        self.is_on = self._is_due = False
+        self._busy_until_s = -math.inf
+
+    def note(self, *, is_bulk: bool) -> None:
+        if is_bulk:
+            self._busy_until_s = time.monotonic() + _ROUND_S
+        elif self.is_on and not self._is_due:
+            self._is_due = True
+            asyncio.get_running_loop().call_soon(self._halt)
+
+    def _halt(self) -> None:
+        self._is_due = False
+        if time.monotonic() > self._busy_until_s:
+            time.sleep(_GATHER_S)
+
+
 class RelayEnd(asyncio.BufferedProtocol):
     """One of the two connections of a relay. What it reads takes `paces` on its way to the other.
 
@@ -99,8 +125,8 @@ class RelayEnd(asyncio.BufferedProtocol):
 
     transport: asyncio.Transport
 
-    def __init__(self, paces: list[Pace]) -> None:
-        self._paces = paces
+    def __init__(self, coalescer: Coalescer, paces: Sequence[Pace] = ()) -> None:
+        self._coalescer, self._paces = coalescer, paces
         self._sink: RelayEnd | None = None  # Set only while no earlier chunk waits.
         self._chunks = deque[bytes]()
         self._has_ended = False
@@ -123,6 +149,7 @@ class RelayEnd(asyncio.BufferedProtocol):
             self._sink = None
             self._chunks.append(chunk)
             self._has_news.set()
+        self._coalescer.note(is_bulk=nbytes == _CHUNK_BYTES or bool(self._chunks))
 
     def eof_received(self) -> bool:
         self._has_ended = True
@@ -173,6 +200,7 @@ class Pacer:
         self._paces = [Pace(quota) for quota in plan.quotas_bytes_per_s]
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
         self._tasks = asyncio.TaskGroup()
+        self._coalescer = Coalescer()
         self._routes: set[RelayEnd] = set()
         self._cut_off_until_s = -math.inf
 
@@ -208,6 +236,12 @@ class Pacer:
                 published = float(Path(self._plan.published_quota_file).read_bytes())
                 for pace, given in zip(self._paces, self._plan.quotas_bytes_per_s, strict=True):
                     pace.quota_bytes_per_s = min(given, published) if published > 0 else given
+            # Only its own region has no quota. With a peer there, a commit may be too quick to hide the wait.
+            self._coalescer.is_on = all(
+                self._paces[rank].quota_bytes_per_s < math.inf
+                for rank in range(len(self._plan.route_addresses))
+                if rank != self._plan.rank
+            )
             await asyncio.sleep(_REREAD_S)
 
     async def _accept_own_server(self, listener: socket.socket, rank: int) -> None:
@@ -229,9 +263,8 @@ class Pacer:
                 del self._strangers[oldest]
                 oldest.cancel()
             self._strangers[self._tasks.create_task(self._answer(caller))] = None
-            await asyncio.sleep(
-                0
-            )  # A peer's key has usually come already, so it is read before the next caller.
+            # A peer's key has usually come already, so it is read before the next caller.
+            await asyncio.sleep(0)
 
     async def _dial(self, own: socket.socket, rank: int) -> None:
         plan, loop = self._plan, asyncio.get_running_loop()
@@ -239,7 +272,9 @@ class Pacer:
         with own, suppress(*_BROKEN, UnicodeError):
             self._require_routes()
             async with asyncio.timeout(_CONNECT_S):
-                plain, outer = await loop.create_connection(lambda: RelayEnd([]), host, int(port))
+                plain, outer = await loop.create_connection(
+                    lambda: RelayEnd(self._coalescer), host, int(port)
+                )
             with closing(outer):
                 plain.write(plan.key.encode() + bytes([plan.rank]))
                 if context := self._tls_context(ssl.PROTOCOL_TLS_CLIENT):
@@ -253,7 +288,9 @@ class Pacer:
                     if not secured:  # The peer hung up as the handshake ended.
                         return
                     outer.transport = secured
-                _, inner = await loop.create_connection(lambda: RelayEnd([self._paces[rank]]), sock=own)
+                _, inner = await loop.create_connection(
+                    lambda: RelayEnd(self._coalescer, [self._paces[rank]]), sock=own
+                )
                 await self._carry_route(inner, outer)
 
     async def _answer(self, caller: socket.socket) -> None:
@@ -269,9 +306,11 @@ class Pacer:
             address = self._plan.client_address if is_client else f"127.0.0.1:{self._plan.inner_port}"
             host, _, port = address.rpartition(":")
             loop = asyncio.get_running_loop()
-            _, inner = await loop.create_connection(lambda: RelayEnd(self._paces_of(rank)), host, int(port))
+            _, inner = await loop.create_connection(
+                lambda: RelayEnd(self._coalescer, self._paces_of(rank)), host, int(port)
+            )
             with closing(inner):
-                outer = RelayEnd([])  # Under TLS, uvloop would return its own protocol.
+                outer = RelayEnd(self._coalescer)  # Under TLS, uvloop would return its own protocol.
                 await loop.connect_accepted_socket(
                     lambda: outer,
                     caller,
@@ -335,10 +374,4 @@ async def _join(inner: RelayEnd, outer: RelayEnd) -> None:
 
 
 if __name__ == "__main__":
-    for number in (
-        signal.SIGINT,
-        signal.SIGTERM,
-        signal.SIGHUP,
-    ):  # If it ended first, it would kill the server.
-        signal.signal(number, signal.SIG_IGN)
     uvloop.run(Pacer(Plan(*json.load(sys.stdin))).serve())

@@ -30,7 +30,7 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import LOOPBACK, FreePorts, Setup, Spec
-from lanternfall.cluster.local.supervisor import die_with
+from lanternfall.cluster.local.supervisor import HANDLED, die_with
 from lanternfall.cluster.store import monitor, pacer, quota
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import leftovers, terms_kept
@@ -75,9 +75,7 @@ class StoreSite:
     monitor_port: int | None = None
     # What it sends in one round trip to the peers that are copying from it.
     catch_up_bytes: int = quota.CATCH_UP_BYTES
-    quotas_bytes_per_s: Sequence[
-        float
-    ] = ()  # By rank: what it may send to each peer. Empty if that is not known.
+    quotas_bytes_per_s: Sequence[float] = ()  # What it may send to each peer, by rank, if that is known.
     is_by_hand: bool = False  # An operator gave it its name and addresses, where `up` has a layout.
     # How far its streams went when it was let in, and then its clock. Of two namesakes, the later has more.
     admitted_at: tuple[int, int] = (0, 0)
@@ -127,6 +125,13 @@ def _listen(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), backlog=socket.SOMAXCONN)
 
 
+def end_only_with(server_pid: int) -> None:
+    """For a helper whose end would kill the server (see `lifelines`). It holds after an `exec` too."""
+    for number in HANDLED:
+        signal.signal(number, signal.SIG_IGN)
+    die_with(server_pid)
+
+
 def behind_our_monitor(site: StoreSite) -> StoreSite:
     """Call just before this process becomes the server. Gives the site with another port for NATS's own monitor."""
     if not site.monitor_port:
@@ -141,7 +146,7 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
                 command,
                 stdin=listener.fileno(),
                 pass_fds=[*ends, *ports.in_use().held],
-                preexec_fn=partial(die_with, os.getpid()),
+                preexec_fn=partial(end_only_with, os.getpid()),
             )
     return replace(site, monitor_port=nats_port)
 
@@ -157,9 +162,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
         except OSError:
             if site.peers or not site.is_by_hand:
                 raise
-            return (
-                site  # A fleet of one region has no use for that port, and far clients say that they miss it.
-            )
+            return site  # One region has no use for that port, and far clients say that they miss it.
         dialling = [stack.enter_context(_listen(LOOPBACK, 0)) for _ in site.route_addresses]
         plan = pacer.Plan(
             key_for(PACER_KEY, site.secret),
@@ -178,7 +181,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
                 [sys.executable, "-P", pacer.__file__],
                 stdin=subprocess.PIPE,
                 pass_fds=[*ends, plan.outer_fd, *plan.dialling_fds, *ports.in_use().held],
-                preexec_fn=partial(die_with, os.getpid()),
+                preexec_fn=partial(end_only_with, os.getpid()),
             )
         assert process.stdin
         with process.stdin:
