@@ -248,7 +248,7 @@ def test_a_node_keeps_its_copy_of_the_fleet_if_the_store_has_an_older_one(tmp_pa
             return msgspec.msgpack.encode(BootstrapConfig(ALONE, b"", stored_serial))
 
         monkeypatch.setattr(manifest, "retry_in_store", read)
-        return manifest.fetch(["store:1"], secret, None, tmp_path / "copy").serial
+        return manifest.fetch(manifest.StoreAccess(["store:1"], secret, None), tmp_path / "copy").serial
 
     assert [fetch(5), fetch(4), fetch(4), fetch(6)] == [5, 5, 5, 6]
     assert fetch(3, b"of another cluster") == 3

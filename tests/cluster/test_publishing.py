@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cli import serve
-from lanternfall.cli.options import find_cluster
+from lanternfall.cli.options import ClusterOptions
 from lanternfall.cluster.local.layout import lay_out
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
@@ -67,10 +67,10 @@ def test_a_cluster_that_is_typed_goes_before_one_in_the_environment(tmp_path, mo
     (tmp_path / "secret").write_bytes(SECRET)
     monkeypatch.setenv("LANTERNFALL_STORE", "production:4222")
     monkeypatch.setenv("LANTERNFALL_SECRET_FILE", str(tmp_path / "secret"))
-    assert find_cluster(None, None, None, None) == StoreAccess(["production:4222"], SECRET, None)
-    assert find_cluster(tmp_path, None, None, None) == tmp_path / "cluster.json"
+    assert ClusterOptions().find() == StoreAccess(["production:4222"], SECRET, None)
+    assert ClusterOptions(tmp_path).find() == tmp_path / "cluster.json"
     with pytest.raises(InputError, match="only one"):
-        find_cluster(tmp_path, "production:4222", None, None)
+        ClusterOptions(tmp_path, "production:4222").find()
 
 
 def test_the_digest_of_a_models_files_follows_their_content_and_not_their_path(tmp_path):

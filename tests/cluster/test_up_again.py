@@ -1,7 +1,6 @@
 """What a second `up` in a state directory keeps of the first."""
 
 import time
-from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -11,13 +10,10 @@ from msgspec.structs import replace
 
 from lanternfall.cli import serve
 from lanternfall.cluster.local import up as launch
-from lanternfall.cluster.local.layout import lay_out
-from lanternfall.cluster.manifest import BootstrapConfig
 from lanternfall.cluster.settings import fleet_file
 from lanternfall.cluster.settings import publish as publishing
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import version_of
-from lanternfall.config.settings import digest
 from tests.api.rig import tenant
 from tests.cluster.live import fetch, small_fleet
 
@@ -142,14 +138,6 @@ def test_the_clusters_own_key_goes_to_another_tenant_only_if_the_file_says_so(st
         start_cluster(replace(FLEET, tenants=(tenant("acme"), *FLEET.tenants)), first.state)
     second = start_cluster(replace(FLEET, tenants=(tenant("acme", has_cluster_key=True),)), first.state)
     assert fetch(second, f"{second.nodes('scheduler')[0].url}/v1/models")
-
-
-def test_a_command_goes_by_the_digest_that_an_earlier_release_gave_the_file():
-    layout = lay_out(FLEET, ["host"], count(10_000).__next__)
-    stored = msgspec.msgpack.decode(msgspec.msgpack.encode(BootstrapConfig(layout, b"")))
-    assert publishing._with_its_basis(msgspec.msgpack.encode(stored)).layout.basis == layout.settings_basis
-    del (file := stored["layout"]["fleet"])["pod_doors"]
-    assert publishing._with_its_basis(msgspec.msgpack.encode(stored)).layout.basis == digest(file)
 
 
 @pytest.mark.live

@@ -19,7 +19,7 @@ from tempfile import gettempdir
 import httpx2
 
 from lanternfall.cluster.local.layout import FreePorts
-from lanternfall.cluster.manifest import store_greets
+from lanternfall.cluster.store.peers import ask_status
 from tests.cluster.bare import free_port_pair
 from tests.cluster.live import eventually
 
@@ -194,7 +194,11 @@ class FrozenState:
         self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={self.state / 'secret'}"]
         self._spawn("store", "--name=store", f"--state={self.disks[0]}", *self.access)
         # It opens only once it has written what was restored, and a node waits for it no more than 20 s.
-        self._until(lambda: asyncio.run(store_greets(self.access[0].partition("=")[2], 10)))
+        self._until(
+            lambda: (
+                (peer := asyncio.run(ask_status(self.access[0].partition("=")[2], 10))) and peer.server_name
+            )
+        )
         where = "--region=home", f"--state={self.state}", *self.access
         if self._has_old_log and (self.state / "disks").exists():  # Without those it has been restored.
             self.run("migrate", f"--state={self.state}", *self.access)

@@ -8,10 +8,13 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import Supervisor, SupervisorPipe
 from lanternfall.cluster.roles import BackgroundJob, Emulation, PodDoor
+from lanternfall.dashboard.poller import Poller
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
+from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall_lab.emulation.accounts import MachineUsage, read_counters
+from lanternfall_lab.emulation.background_traffic import BackgroundTraffic
 from lanternfall_lab.emulation.cloud_process import CloudProcess
 from lanternfall_lab.emulation.link_process import LinkProcess
 from lanternfall_lab.emulation.pod_auditor import PodAuditor
@@ -19,6 +22,9 @@ from lanternfall_lab.emulation.vllm_frontend import LocalScheduler, VllmFrontend
 
 
 class LabEmulation(Emulation):
+    def background_traffic(self, poller: Poller, alphabet: Tokens) -> BackgroundTraffic:
+        return BackgroundTraffic(poller, alphabet)
+
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         return LinkProcess(setup, spec, admin).running()
 

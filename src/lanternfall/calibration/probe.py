@@ -19,12 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer
-from lanternfall.calibration.fit import (
-    Fit,
-    as_toml,
-    describe,
-    fit_roughly_if_need_be,
-)
+from lanternfall.calibration.fit import Fit, as_toml, describe, fit_roughly_if_need_be
 from lanternfall.calibration.timing import measure
 from lanternfall.config.engines import (
     HIDDEN_HITS,

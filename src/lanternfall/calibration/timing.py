@@ -17,11 +17,7 @@ from typing import Any
 
 import aiohttp
 
-from lanternfall.calibration.fit import (
-    DecodePoint,
-    Points,
-    PrefillPoint,
-)
+from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint
 from lanternfall.config.engines import rank_in
 from lanternfall.config.errors import InputError
 from lanternfall.engine.vllm.client import RANK_HEADER
@@ -31,9 +27,8 @@ _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 _PREFILL_SIZES = ((1, 0), (2, 0), (4, 0), (8, 0), (16, 0), (31, 0), (2, 8), (8, 8), (2, 24), (7, 24))
 _REPEATS = 3
 _SHORT_PROMPTS = (16, 32, 64)  # In tokens. A slow engine may have time for little more.
-_REPEATS_SHARE = (
-    0.05  # Of the time that is left. A timing that has taken this long makes do with fewer samples.
-)
+# Of the time that is left. A timing that has taken this long makes do with fewer samples.
+_REPEATS_SHARE = 0.05
 _TIMED_STEPS, _FEWEST_STEPS = 32, 3
 _MAX_REPLY_TOKENS = 2048
 _SILENCE_S = 300.0  # An engine on a CPU can take minutes over a long prompt.

@@ -13,16 +13,14 @@ import msgspec
 from typer import Argument, Option
 
 from lanternfall.cli.options import (
-    ClusterSecret,
+    ClusterOptions,
     Fleet,
     Json,
     Models,
     RunningState,
-    Store,
-    TlsDirectory,
     checked_drain_s,
     failure,
-    find_cluster,
+    on_a_cluster,
     print_json,
     with_poller,
     write_utf8,
@@ -35,12 +33,10 @@ if TYPE_CHECKING:
     from lanternfall.dashboard.snapshot import ClusterSnapshot
 
 
+@on_a_cluster
 def status(
-    state: RunningState = None,
+    cluster: ClusterOptions,
     seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Show a running cluster: traffic, pools, links and the controller."""
@@ -53,30 +49,28 @@ def status(
         await asyncio.sleep(seconds)
         return await poller.snapshot()
 
-    snapshot = with_poller(find_cluster(state, store, secret_file, tls), look_twice)
+    snapshot = with_poller(cluster.find(), look_twice)
     (print_json if as_json else print_status)(snapshot)
     if not any(region.schedulers for region in snapshot.regions):
         raise failure("no scheduler answers")
 
 
+@on_a_cluster
 def explain(
+    cluster: ClusterOptions,
     request_id: Annotated[str, Argument(help="A response's X-Request-Id.")],
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Show what happened to a request, the plan that won, and those that lost."""
     from lanternfall.dashboard.text import print_request
 
-    record = with_poller(
-        find_cluster(state, store, secret_file, tls), lambda poller: poller.look_up(request_id)
-    )
+    record = with_poller(cluster.find(), lambda poller: poller.look_up(request_id))
     (print_json if as_json else print_request)(record)
 
 
+@on_a_cluster
 def usage(
+    cluster: ClusterOptions,
     since: Annotated[
         str | None,
         Option("--from", metavar="T", help="Unix seconds, or a date or time in UTC. By default the start."),
@@ -85,10 +79,6 @@ def usage(
         str | None, Option("--to", metavar="T", help="Leave out the hours that begin then or later.")
     ] = None,
     tenant: Annotated[str | None, Option(metavar="NAME", help="By default every tenant.")] = None,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Print requests and tokens by hour, tenant and model, as CSV."""
@@ -105,7 +95,7 @@ def usage(
     if tenant == "":
         raise InputError("--tenant is empty")
     # Nothing is printed until all has come, so that a failure cannot pass for a short bill.
-    export = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
+    export = with_poller(cluster.find(), lambda poller: poller.usage(query))
     print(f"Counted through {export.counted_through or 'a time that is not known'}.", file=sys.stderr)
     for hole in export.holes:
         span = f"from {hole.since} to {hole.until}" if hole.until else f"since {hole.since}"
@@ -126,7 +116,9 @@ def _as_cell(value: object) -> object:
     return f"'{value}" if isinstance(value, str) and value.startswith(tuple("=+-@\t\r")) else value
 
 
+@on_a_cluster
 def drain(
+    cluster: ClusterOptions,
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
     within: Annotated[
         float | None,
@@ -136,10 +128,6 @@ def drain(
     # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.
     # See journal/bugs/bug-o8-drain-takes-the-last-pod.md.
     force: Annotated[bool, Option("--force", help="Drain even the last decode pod or scheduler.")] = False,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Take a node out, wait, and fail if that cut a stream. Under `up`, any node but a pod then restarts."""
@@ -152,7 +140,7 @@ def drain(
         took_s = round(time.monotonic() - started_s, 1)
         return {"node": name, "role": node.role, "took_s": took_s} | drained._asdict()
 
-    done = with_poller(find_cluster(state, store, secret_file, tls), run)
+    done = with_poller(cluster.find(), run)
     if as_json:
         print_json(done)
     else:
@@ -182,7 +170,7 @@ def roll(
             print(line, file=sys.stderr if as_json else sys.stdout, flush=True)
         return steps
 
-    if not isinstance(cluster := find_cluster(state, None, None, None), Path):
+    if not isinstance(cluster := ClusterOptions(state).find(), Path):
         raise InputError("`roll` is for a cluster that `up` runs, so give its --state")
     steps = with_poller(cluster, run)
     if as_json:
@@ -191,7 +179,9 @@ def roll(
         raise failure(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and may have been lost")
 
 
+@on_a_cluster
 def chat(
+    cluster: ClusterOptions,
     message: Annotated[str | None, Argument(help="If omitted, each line of input is a turn.")] = None,
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
     model: Annotated[
@@ -199,10 +189,6 @@ def chat(
     ] = None,
     max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Talk to a running cluster. A reply carries on if its pod or its scheduler dies."""
@@ -214,7 +200,7 @@ def chat(
         print("> " if sys.stdin.isatty() else "", end="", file=sys.stderr, flush=True)
         return sys.stdin.readline() or None
 
-    where = find_cluster(state, store, secret_file, tls)
+    where = cluster.find()
     turns: list[ChatTurn] = []
     for line in iter(prompted, None) if message is None else [message]:
         if line.strip():

@@ -1,16 +1,11 @@
 """The `prices` commands."""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from lanternfall.cli.options import ClusterSecret, RunningState, Store, TlsDirectory, failure, find_cluster
-from lanternfall.cli.serve import store_of
+from lanternfall.cli.options import ClusterOptions, failure, on_a_cluster
 from lanternfall.config.errors import InputError
-
-if TYPE_CHECKING:
-    from lanternfall.cluster.manifest import StoreAccess
 
 app = Typer(help="Tell the controller what its pods cost now.", no_args_is_help=True)
 
@@ -21,40 +16,34 @@ _MAX_HOURS = 87_600
 
 
 @app.command("set")
+@on_a_cluster
 def set_price(
+    cluster: ClusterOptions,
     region: RegionName,
     pool: PoolName,
     usd: Annotated[float, Argument(metavar="USD", help="For one pod and hour.")],
     hours: Annotated[float, Option(help="How long it is believed.")] = 24.0,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Set a pool's price, in place of its command's and the fleet file's."""
     if not 0 < hours <= _MAX_HOURS:
         raise InputError(f"--hours must be above 0 and at most {_MAX_HOURS}, not {hours:g}")
-    found = find_cluster(state, store, secret_file, tls)
-    _write(store_of(found, secret_file) if isinstance(found, Path) else found, region, pool, usd, hours)
+    _write(cluster, region, pool, usd, hours)
     print(f"The {pool} price in {region} is ${usd:g} for the next {hours:g} h.")
 
 
 @app.command()
+@on_a_cluster
 def clear(
+    cluster: ClusterOptions,
     region: RegionName,
     pool: PoolName,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Go back to the price of a pool's command, or of the fleet file."""
-    found = find_cluster(state, store, secret_file, tls)
-    _write(store_of(found, secret_file) if isinstance(found, Path) else found, region, pool, None, 0)
+    _write(cluster, region, pool, None, 0)
     print(f"No {pool} price is set in {region}.")
 
 
-def _write(access: "StoreAccess", region: str, pool: str, usd: float | None, hours: float) -> None:
+def _write(cluster: ClusterOptions, region: str, pool: str, usd: float | None, hours: float) -> None:
     import asyncio
     import time
 
@@ -84,5 +73,5 @@ def _write(access: "StoreAccess", region: str, pool: str, usd: float | None, hou
             prices[region][pool] = SetPrice(usd, time.time() + hours * 3600)
         return await table.put(PRICES_KEY, msgspec.json.encode(prices), revision=entry.revision)
 
-    if not asyncio.run(retry_in_store(access.connection(), write, _AWAIT_STORE_S)):
+    if not asyncio.run(retry_in_store(cluster.find_store().connection(), write, _AWAIT_STORE_S)):
         raise failure("the store did not answer, so the price may or may not have changed")

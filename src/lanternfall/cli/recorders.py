@@ -1,26 +1,17 @@
 """The `recorders` command."""
 
-from pathlib import Path
 from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.options import (
-    ClusterSecret,
-    Json,
-    RunningState,
-    Store,
-    TlsDirectory,
-    failure,
-    find_cluster,
-    print_json,
-)
-from lanternfall.cli.serve import store_of
+from lanternfall.cli.options import ClusterOptions, Json, failure, on_a_cluster, print_json
 
 _AWAIT_STORE_S = 15.0
 
 
+@on_a_cluster
 def recorders(
+    cluster: ClusterOptions,
     gone: Annotated[
         str | None,
         Option(
@@ -39,45 +30,34 @@ def recorders(
             "Do this before you drain a region for good, and no outcome is left unknown.",
         ),
     ] = None,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """List the trios of recorders that final answers wait for, or remove or retire one."""
     import asyncio
-    from contextlib import suppress
 
+    from lanternfall.cluster.manifest import retry_in_store
     from lanternfall.records.jetstream import StoreLog, UsageTable
     from lanternfall.records.marks import Coverage
     from lanternfall.records.reading import MarkReader
     from lanternfall.records.roster import give_notice, listed_trios, retire
     from lanternfall.records.shipping import Shipper
-    from lanternfall.runtime.store import StoreAway
 
-    found = find_cluster(state, store, secret_file, tls)
-    connection = (store_of(found, secret_file) if isinstance(found, Path) else found).connection()
+    connection = cluster.find_store().connection()
+    marks = MarkReader(log := StoreLog(connection), UsageTable(connection))
+    before: list[Coverage] = []
 
-    async def run() -> list[Coverage]:
-        log = StoreLog(connection)
-        marks = MarkReader(log, UsageTable(connection))
-        async with connection.kept(), asyncio.timeout(_AWAIT_STORE_S):
-            coverages = None
-            while True:
-                with suppress(StoreAway):
-                    coverages = coverages or await marks.coverages()
-                    if gone:
-                        await retire(Shipper(log), coverages, gone)
-                    if leaving:
-                        await give_notice(Shipper(log), coverages, leaving)
-                    return await marks.coverages() if gone or leaving else coverages
-                await asyncio.sleep(0.1)
+    async def run(_: object) -> list[Coverage]:
+        nonlocal before
+        before = before or await marks.coverages()
+        if gone:
+            await retire(Shipper(log), before, gone)
+        if leaving:
+            await give_notice(Shipper(log), before, leaving)
+        return await marks.coverages() if gone or leaving else before
 
-    try:
-        trios = listed_trios(*asyncio.run(run()))
-    except TimeoutError:
-        raise failure("the store did not answer") from None
+    if not (coverages := asyncio.run(retry_in_store(connection, run, _AWAIT_STORE_S))):
+        raise failure("the store did not answer")
+    trios = listed_trios(*coverages)
     if as_json:
         print_json(trios)
         return

@@ -16,19 +16,17 @@ from typer import Argument, Option
 from lanternfall.cli.options import (
     DEFAULT_STATE,
     ArchiveGib,
-    ClusterSecret,
+    ClusterOptions,
     Models,
-    RunningState,
     Shed,
     Sizer,
     State,
-    Store,
     Stores,
     TlsDirectory,
     checked_drain_s,
-    exported_secret_file,
     failure,
-    find_cluster,
+    on_a_cluster,
+    store_access,
     store_addresses,
 )
 from lanternfall.cluster.stopping import DRAIN_S
@@ -37,7 +35,7 @@ from lanternfall.config.errors import InputError
 if TYPE_CHECKING:
     from collections.abc import Callable
 
-    from lanternfall.cluster.manifest import ClusterManifest, StoreAccess
+    from lanternfall.cluster.manifest import ClusterManifest
     from lanternfall.config.fleet import Fleet
     from lanternfall.controller.controller import Controller
     from lanternfall.controller.provider import Provider
@@ -115,9 +113,8 @@ def up(
     from msgspec.structs import replace
 
     from lanternfall.cluster.local import up as launch
-    from lanternfall.cluster.local.layout import LOOPBACK, check_can_listen, make_state_directory, read_secret
+    from lanternfall.cluster.local.layout import LOOPBACK, check_can_listen, make_state_directory
     from lanternfall.cluster.local.reload import take_inheritance
-    from lanternfall.cluster.local.up import tls_from
     from lanternfall.cluster.store.placement import noted_count
     from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models
     from lanternfall.config.overrides import Overrides
@@ -125,20 +122,18 @@ def up(
     from lanternfall.runtime.cores import chosen_cores
 
     overrides = Overrides(shed, schedulers, str(tokenizer.absolute()) if tokenizer else "")
+    options = launch.UpOptions(
+        chosen_cores(policy, sizer),
+        state.resolve(),
+        machine,
+        host,
+        overrides,
+        drain_seconds,
+        secret_file,
+        tls,
+    )
     if inheritance := take_inheritance():
-        launch.carry_on(
-            inheritance,
-            chosen_cores(policy, sizer),
-            state.resolve(),
-            machine=machine,
-            api_host=host,
-            overrides=overrides,
-            drain_s=drain_seconds,
-            secret=read_secret(secret_file) if secret_file else None,
-            tls=tls_from(tls, ()) if tls else None,
-            run_dashboard=run_dashboard,
-            until_stdin_closes=until_stdin_closes,
-        )
+        launch.carry_on(inheritance, options, run_dashboard, until_stdin_closes)
         return
     if engine and (fleet or scale != 1 or "," in machines):
         raise InputError(
@@ -185,22 +180,15 @@ def up(
                 flush=True,
             )
 
-    cores = chosen_cores(policy, sizer)
+    make_state_directory(state)
     launch.up(
-        cores.arranged(chosen),
-        cores,
-        make_state_directory(state),
+        options.cores.arranged(chosen),
+        options,
         file=version_of(fleet),
         hosts=hosts,
-        machine=machine,
         wire_machines=wire_machines,
         base_port=base_port or (_DEFAULT_BASE_PORT if len(hosts) > 1 else None),
-        api_host=host,
         api_port=port,
-        overrides=overrides,
-        drain_s=drain_seconds,
-        secret=read_secret(secret_file) if secret_file else None,
-        tls=tls_from(tls, [*hosts, host or LOOPBACK]) if tls else None,
         run_dashboard=run_dashboard,
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
@@ -223,9 +211,7 @@ def node(
     role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
     store: Stores,
     region: Annotated[str, Option(help="The region that this node is in.")],
-    secret_file: Annotated[
-        Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
-    ] = DEFAULT_STATE / "secret",
+    secret_file: SecretFile = DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
     host: Annotated[
         str, Option(help="The name or IPv4 address by which other nodes reach this machine.")
@@ -291,7 +277,7 @@ def node(
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster.local import alone as launch
-    from lanternfall.cluster.local.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local.layout import make_state_directory
     from lanternfall.cluster.manifest import published_regions
     from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
@@ -336,12 +322,10 @@ def node(
         region,
         Cores(controller=controller_for(sizer, provider=provider)),
         make_state_directory(state),
-        stores=store_addresses(store),
-        secret=read_secret(secret_file),
+        access=store_access(store, secret_file, tls),
         host=host,
         port=port,
         http_port=http_port,
-        tls=Tls(tls) if tls else None,
         engine=engine,
         model=model,
         starts_engines=bool(commands or kubernetes),
@@ -414,12 +398,10 @@ def store(
     run_alone(name, store_addresses(store), disk, secret, certificates, monitor_port, served, options)
 
 
+@on_a_cluster
 def publish(
+    cluster: ClusterOptions,
     fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")],
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     scale: Annotated[float, Option(help="The --scale that `up` was given.")] = 1.0,
     models: Models = None,
     # Gain: a dry run; not measured. Why off: it publishes nothing. Turn on: before changing a running fleet. See
@@ -452,15 +434,12 @@ def publish(
     from lanternfall.dashboard.text import in_runs
 
     chosen = load_fleet(fleet, scale)
-    access = find_cluster(state, store, secret_file, tls)
-    is_under_up = isinstance(access, Path)
-    if isinstance(access, Path):
-        chosen = read_users_manifest(access).overrides.over(chosen)
-        access = store_of(access, secret_file)
+    where, access = cluster.find(), cluster.find_store()
+    is_under_up = isinstance(where, Path)
+    if isinstance(where, Path):
+        chosen = read_users_manifest(where).overrides.over(chosen)
     chosen = with_models(chosen, models)
-    if (
-        is_built_in(fleet) and len(access.stores) == 3
-    ):  # A large fleet keeps a store that was made with three.
+    if is_built_in(fleet) and len(access.stores) == 3:  # A large fleet keeps a store that began with three.
         chosen = replace(chosen, stores=3)
     if not is_under_up:
         _warn_of_placement(chosen)
@@ -531,20 +510,6 @@ def _warn_of_placement(fleet: "Fleet") -> None:
         print(warning, file=sys.stderr)
 
 
-def store_of(path: Path, secret_file: Path | None) -> "StoreAccess":
-    """Of the cluster that this `cluster.json` describes, which also shows whether a secret is that cluster's."""
-    from lanternfall.cluster.local.layout import read_secret
-    from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
-
-    manifest = read_users_manifest(path)
-    for file in [secret_file] if secret_file else [path.with_name("secret"), exported_secret_file()]:
-        if file and (secret_file or file.exists()):
-            access = StoreAccess(manifest.stores, read_secret(file), manifest.tls)
-            if access.operator_key == manifest.operator_key:
-                return access
-    raise InputError(f"--secret-file must name the secret of the cluster in {path}")
-
-
 def dashboard(
     store: Stores,
     secret_file: SecretFile,
@@ -554,17 +519,15 @@ def dashboard(
     tls: TlsDirectory = None,
 ) -> None:
     """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
-    from lanternfall.cluster.local.layout import make_state_directory, read_secret
-    from lanternfall.cluster.manifest import StoreAccess
+    from lanternfall.cluster.local.layout import make_state_directory
     from lanternfall.dashboard.poller import NoAnswer
     from lanternfall.dashboard.server import run_alone
-    from lanternfall.runtime.tls import Tls
 
     def announce(link: str) -> None:
         """The key stays out of log files."""
         print(f"The dashboard is at {link if sys.stdout.isatty() else link.partition('#')[0]}", flush=True)
 
-    access = StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
+    access = store_access(store, secret_file, tls)
     try:
         run_alone(access, host, port, make_state_directory(state), announce)
     except NoAnswer as error:

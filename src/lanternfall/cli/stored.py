@@ -9,14 +9,13 @@ from typer import Argument, Option
 
 from lanternfall.cli.options import (
     ArchiveGib,
+    ClusterOptions,
     ClusterSecret,
-    RunningState,
     Store,
     TlsDirectory,
     failure,
-    find_cluster,
+    on_a_cluster,
 )
-from lanternfall.cli.serve import store_of
 from lanternfall.config.errors import InputError
 
 if TYPE_CHECKING:
@@ -24,12 +23,10 @@ if TYPE_CHECKING:
     from lanternfall.cluster.store.restored_log import Restored
 
 
+@on_a_cluster
 def backup(
+    cluster: ClusterOptions,
     url: Annotated[str, Argument(metavar="URL", help="A directory, or a bucket such as s3://NAME/PATH.")],
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Copy all that a running store holds. A later backup to the same place copies only what is new."""
     import asyncio
@@ -39,8 +36,7 @@ def backup(
     from lanternfall.cluster.store.backup import Incomplete, back_up
     from lanternfall.cluster.store.backup_notes import note_backups
 
-    found = find_cluster(state, store, secret_file, tls)
-    connection = (store_of(found, secret_file) if isinstance(found, Path) else found).connection()
+    connection = cluster.find_store().connection()
 
     async def run() -> "Backup":
         place = open_place(url)
@@ -175,14 +171,14 @@ def migrate(
     if state and not (state / "disks").is_dir():
         raise InputError(f"--state {state} is no state directory of `up` or of `node`")
     is_under_up = store is None and state is not None and (state / "cluster.json").exists()
-    found = find_cluster(state if is_under_up else None, store, secret_file, tls)
-    if isinstance(found, Path):
+    cluster = ClusterOptions(state if is_under_up else None, store, secret_file, tls)
+    if isinstance(found := cluster.find(), Path):
         if state and not is_under_up:
             raise InputError(
                 f"no `up` is running in {state}; start it, and it migrates by itself, or give --store"
             )
         state = found.parent
-    access = store_of(found, secret_file) if isinstance(found, Path) else found
+    access = cluster.find_store()
     try:
         report = entry.run(access.connection(), access.secret, state, without or ())
     except StoreAway:

@@ -9,16 +9,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Argument, Option, Typer
 
-from lanternfall.cli.options import (
-    ClusterSecret,
-    Json,
-    RunningState,
-    Store,
-    TlsDirectory,
-    failure,
-    find_cluster,
-    print_json,
-)
+from lanternfall.cli.options import ClusterOptions, Json, failure, on_a_cluster, print_json
 from lanternfall.config.errors import InputError
 from lanternfall.config.fields import Name
 from lanternfall.config.tenants import KeyDigest, key_digest
@@ -46,7 +37,9 @@ SchedulerUrl = Annotated[
 
 
 @app.command()
+@on_a_cluster
 def add(
+    cluster: ClusterOptions,
     name: Annotated[
         str | None, Argument(metavar="NAME", help="Lower-case letters, digits and hyphens.")
     ] = None,
@@ -60,36 +53,32 @@ def add(
             help="Add many. Each line is NAME [SETTING=VALUE]... [key_sha256=HEX]...",
         ),
     ] = None,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Add a tenant, and print its API key. The key is not kept, so it is shown only now."""
     if (name is None) == (file is None) or (file and key_sha256):
         raise InputError("give either a NAME, with any settings and --key-sha256, or --from FILE")
     edits = _edits_in(file) if file else [_edit("add", name or "", key_sha256 or (), settings or ())]
-    _give_keys(find_cluster(state, store, secret_file, tls), edits, as_json=as_json, with_names=bool(file))
+    _give_keys(cluster.find(), edits, as_json=as_json, with_names=bool(file))
 
 
 @app.command()
+@on_a_cluster
 def add_key(
+    cluster: ClusterOptions,
     name: TenantName,
     key_sha256: OwnDigests = None,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Give a tenant another API key, and print it. Its other keys go on working."""
     edits = [_edit("add-key", name, key_sha256 or ())]
-    _give_keys(find_cluster(state, store, secret_file, tls), edits, as_json=as_json, with_names=False)
+    _give_keys(cluster.find(), edits, as_json=as_json, with_names=False)
 
 
 @app.command()
+@on_a_cluster
 def revoke(
+    cluster: ClusterOptions,
     name: TenantName,
     key: Annotated[list[str] | None, Option(help="The key itself.")] = None,
     key_sha256: Annotated[
@@ -97,10 +86,6 @@ def revoke(
     ] = None,
     every_key: Annotated[bool, Option("--all", help="Every key that it has.")] = False,
     scheduler: SchedulerUrl = "",
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Revoke a tenant's keys for good, even if the fleet file lists them. Running replies finish."""
     digests = [
@@ -109,52 +94,44 @@ def revoke(
     ]
     if every_key == bool(digests):
         raise InputError("say which keys: give --key or --key-sha256, or else --all")
-    _make(find_cluster(state, store, secret_file, tls), [_edit("revoke", name, digests)], scheduler=scheduler)
+    _make(cluster.find(), [_edit("revoke", name, digests)], scheduler=scheduler)
 
 
 @app.command("set")
+@on_a_cluster
 def set_settings(
+    cluster: ClusterOptions,
     name: TenantName,
     settings: Annotated[list[str], Argument(metavar="SETTING=VALUE...", help=_SETTINGS_HELP)],
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Change a tenant's settings. SETTING=none lifts a limit, and SETTING= goes back to the fleet file's value."""
-    _make(find_cluster(state, store, secret_file, tls), [_edit("set", name, (), settings)])
+    _make(cluster.find(), [_edit("set", name, (), settings)])
 
 
 @app.command()
+@on_a_cluster
 def remove(
+    cluster: ClusterOptions,
     names: Annotated[list[str], Argument(metavar="NAME...", help="The tenants.")],
     scheduler: SchedulerUrl = "",
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
 ) -> None:
     """Remove tenants, and revoke their keys for good. Their usage stays on record."""
     _make(
-        find_cluster(state, store, secret_file, tls),
+        cluster.find(),
         [_edit("remove", name) for name in names],
         scheduler=scheduler,
     )
 
 
 @app.command("list")
+@on_a_cluster
 def list_tenants(
+    cluster: ClusterOptions,
     names: Annotated[list[str] | None, Argument(metavar="[NAME]...", help="By default every tenant.")] = None,
-    state: RunningState = None,
-    store: Store = None,
-    secret_file: ClusterSecret = None,
-    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """List the tenants in force, with their keys and the settings that are not at their defaults."""
-    rows = _with_client(
-        find_cluster(state, store, secret_file, tls), lambda client: client.tenants(names or ())
-    )
+    rows = _with_client(cluster.find(), lambda client: client.tenants(names or ()))
     if missing := set(names or ()) - {row.tenant.name for row in rows}:
         raise InputError(f"there is no tenant named {min(missing)}")
     for row in rows:

@@ -136,9 +136,8 @@ class BootstrapConfig(Struct):
 
     layout: Layout
     alphabet: bytes
-    serial: int = (
-        0  # No node serves on older live settings. Except under `up`, its fleet has those very ones.
-    )
+    # No node serves on older live settings. Except under `up`, its fleet has those very ones.
+    serial: int = 0
     text_digest: str = ""
     catalog: Catalog | None = None  # Under `up`: the one that is in force.
 
@@ -186,9 +185,7 @@ def read_copy(path: Path, secret: bytes) -> bytes | None:
 
 
 def fetch(
-    stores: Sequence[str],
-    secret: bytes,
-    tls: Tls | None,
+    access: "StoreAccess",
     copy: Path,
     *,
     is_pod: bool = False,
@@ -220,10 +217,9 @@ def fetch(
         obstacle = "no fleet is published in it"
         return content
 
-    saved = read_copy(copy, secret)
+    saved = read_copy(copy, access.secret)
     elected_by_s = time.monotonic() + _AWAIT_STORE_S
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
-    access = StoreAccess(stores, secret, tls)
     content = asyncio.run(retry_in_store(access.connection(), read, within_s)) or saved
     if not content:
         raise access.complaint(obstacle)
@@ -232,7 +228,7 @@ def fetch(
         kept = decode_bootstrap(saved or b"")
         if kept.serial > bootstrap.serial and not (kept.layout.nodes or bootstrap.layout.nodes):
             return kept
-    write_if_room(copy, with_checksum(content, secret), durably=True)
+    write_if_room(copy, with_checksum(content, access.secret), durably=True)
     return bootstrap
 
 
@@ -374,17 +370,3 @@ class Discovery:
             ca_file=str(access.tls.ca_file) if access.tls else None,
             fleet=fleet,
         )
-
-
-async def store_greets(url: str, within_s: float) -> bool:
-    """A NATS server speaks first, so one that is frozen or waiting to join is told from one that runs."""
-    host, _, port = url.removeprefix("nats://").rpartition(":")
-    try:
-        async with asyncio.timeout(within_s):
-            reader, writer = await asyncio.open_connection(host, port)
-            try:
-                return await reader.readexactly(4) == b"INFO"
-            finally:
-                writer.close()
-    except (OSError, asyncio.IncompleteReadError):
-        return False

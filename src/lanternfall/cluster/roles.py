@@ -54,6 +54,7 @@ from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls
+from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.providers.notices import follow_notices
 from lanternfall.records.live import live_records, recording
@@ -86,6 +87,17 @@ class PodDoor(Protocol):
     async def reconfigure(self, fleet: Fleet) -> None: ...
 
 
+class Traffic(Protocol):
+    """Made-up requests, which the dashboard's page can switch on."""
+
+    @property
+    def on(self) -> bool: ...
+
+    def switch(self, on: bool) -> None: ...
+
+    async def run(self) -> None: ...
+
+
 class Emulation(Protocol):
     """What `up` asks of the lab, which emulates the links between regions and the cloud that rents pods.
 
@@ -109,6 +121,8 @@ class Emulation(Protocol):
 
     def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
         """Lets a benchmark ask what each node has used."""
+
+    def background_traffic(self, poller: Any, alphabet: Tokens) -> Traffic: ...
 
 
 @cache

@@ -21,9 +21,8 @@ _NO_OVERRIDES = TenantObjectives()
 
 class TenantDirectory:
     def __init__(self, fleet: Fleet) -> None:
-        self.watchers: list[
-            Callable[[Collection[str]], None]
-        ] = []  # Each is told which tenants have changed.
+        # Each is told which tenants have changed.
+        self.watchers: list[Callable[[Collection[str]], None]] = []
         self.listed: dict[str, Tenant] = {}  # As the fleet file has them.
         self.in_force: dict[str, Tenant] = {}
         self.encoded: dict[str, bytes] = {}  # The records, which take a fifth of the memory in this form.

@@ -28,9 +28,7 @@ from lanternfall.config.models import (
     salt_of,
 )
 from lanternfall.config.models import DEFAULT_PROFILE as DEFAULT_PROFILE
-from lanternfall.config.objectives import (
-    Objectives,
-)
+from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
 
 ANY_GEO = "global"  # As a request's `inference_geo`, it narrows nothing.
@@ -100,9 +98,8 @@ class Link(Struct, frozen=True, kw_only=True):
     reserved_gbps: Gbps  # Our share: never exceeded in any one second.
     rtt_ms: Annotated[float, Meta(ge=0, le=10_000)]
     egress_usd_per_gb: NotNegative = 0.0
-    emulated_gbps: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = (
-        None  # True capacity at the start. Only the link emulator reads it.
-    )
+    # True capacity at the start. Only the link emulator reads it.
+    emulated_gbps: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
 
     @property
     def reserved_bytes_per_s(self) -> float:
@@ -124,9 +121,8 @@ class Sizing(Struct, frozen=True, kw_only=True):
     # Gain: at 600, about 10% less rent (fluid model). Why off: a first large surge or reclaim is then not held.
     # Turn on: if a few bad minutes on some days are acceptable. See journal/keeping-the-whole-reserve.md.
     surge_trial_s: NotNegative = 1e9
-    miss_share: Annotated[float, Meta(ge=1e-9, le=0.02)] = (
-        0.005  # Of requests: more than this builds up debt.
-    )
+    # Of requests: more than this builds up debt.
+    miss_share: Annotated[float, Meta(ge=1e-9, le=0.02)] = 0.005
     # When this share of a minute's requests miss their SLO, each miss counts twice, and more in a deeper shortage.
     miss_share_in_a_minute: Annotated[float, Meta(ge=1e-9, le=1)] = 0.05
 

@@ -24,9 +24,7 @@ from lanternfall.config.fleet import ANY_GEO, BYTES_PER_S_PER_GBPS, DEFAULT_PROF
 from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.config.quotas import LinkQuotas
-from lanternfall.config.settings import (
-    FileVersion,
-)
+from lanternfall.config.settings import FileVersion
 from lanternfall.config.tenants import Tenant
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}

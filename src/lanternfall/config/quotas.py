@@ -3,10 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from lanternfall.config.fleet import (
-    Fleet,
-    Link,
-)
+from lanternfall.config.fleet import Fleet, Link
 
 _USUAL_FIXED_FRACTION = 0.15
 # Added to the senders' minimums. Without it, a large region's schedulers have too little to report on its pods.

@@ -11,9 +11,7 @@ import msgspec
 from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.supervisor import Fault, Progress
-from lanternfall.cluster.manifest import (
-    NodeEntry,
-)
+from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.poller import NoAnswer, Poller

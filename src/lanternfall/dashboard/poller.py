@@ -25,7 +25,6 @@ from lanternfall.cluster.manifest import (
     NodeEntry,
     StoreAccess,
     read_users_manifest,
-    store_greets,
 )
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.config.errors import InputError
@@ -207,11 +206,10 @@ class Poller:
                 granted = await call(url, "granted", None, dict[str, int])
                 answers.granted_bytes |= {(node.name, node.region, to): sent for to, sent in granted.items()}
         elif node.role == "store" and not self.manifest.is_supervised:
-            if not await store_greets(url, _CONNECT_S):
-                if (
-                    status := await ask_status(url.removeprefix("nats://"), _CONNECT_S)
-                ) and not status.server_name:
-                    answers.waiting_stores[node.name] = status.explanation
+            status = await ask_status(url.removeprefix("nats://"), _CONNECT_S)
+            if status and not status.server_name:
+                answers.waiting_stores[node.name] = status.explanation
+            if not (status and status.server_name):
                 raise Unreachable(may_have_acted=False)
         elif node.role == "store":
             if await self._is_unwritable(node, answers):

@@ -13,7 +13,8 @@ from msgspec import Struct
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.reload import RELOAD_S, ROLL_LEASE_S, Release
 from lanternfall.cluster.local.supervisor import Fault
-from lanternfall.cluster.manifest import NodeEntry, store_greets
+from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.cluster.store.peers import ask_status
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
 from lanternfall.dashboard.poller import NoAnswer, Poller
@@ -191,7 +192,7 @@ async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
     """It greets clients only once it has caught up. Until then its `/health` may repeat the last process's."""
     address = poller.manifest.stores[int(store.name.rpartition("-")[2])]
     with suppress(aiohttp.ClientError, OSError):
-        if await store_greets(address, _GREETING_S):
+        if (status := await ask_status(address, _GREETING_S)) and status.server_name:
             async with poller.session.get(f"{store.url}/health") as response:
                 return response.ok
     return False

@@ -1,4 +1,4 @@
-"""The dashboard's process: the page's API, a chat box, and a little background traffic.
+"""The dashboard's process: the page's API, and a chat box.
 
 It is no member of the cluster, so nothing that serves can be waiting for it. Its chats go through the resuming
 client, as any user's would.
@@ -11,13 +11,12 @@ totals, as at `/metrics`, and only under the cluster's own host names, which a r
 import asyncio
 import hmac
 import logging
+import math
 import signal
 import time
-from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from pathlib import Path
-from random import Random
 from typing import Annotated, Any, Literal, cast
 
 import aiohttp
@@ -32,12 +31,12 @@ from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
+from lanternfall.cluster.roles import Traffic, find_emulation
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.view import ClusterView, PageQuery
 from lanternfall.protocol import reference
-from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.tls import key_for
@@ -136,12 +135,10 @@ async def converse(
     exact = None
     is_known = model is not None and model.tokenizer == manifest.fleet.tokenizer
     if model and is_known and alphabet is not None and (prompt := await _prompt_of(poller, ask)):
-        exact = (
-            tokens
-            == reference.reply(prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos, salt=model.salt)[
-                0
-            ]
+        expected, _ = reference.reply(
+            prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos, salt=model.salt
         )
+        exact = tokens == expected
     yield Ended(len(tokens), sum(waits_s[:1]), max(waits_s[1:], default=0.0), exact)
 
 
@@ -157,63 +154,6 @@ async def _prompt_of(poller: Poller, ask: ChatRequest) -> list[int] | None:
         return None
 
 
-REQUESTS_PER_S = 24.0
-LASTS_S = 900.0
-_MAX_OPEN = 600
-_DOCUMENTS = 60
-_NEW_DOCUMENT_CHANCE = 0.3
-_DEADLINE_S = 60
-
-
-class BackgroundTraffic:
-    """A little background traffic, so that a cluster that has just started has something to show.
-
-    People in every region ask about the same few documents, so there are hits, misses and forwarded requests. It is
-    no benchmark: it checks nothing, and switches itself off, in case somebody forgets.
-    """
-
-    def __init__(self, poller: Poller, alphabet: Tokens) -> None:
-        self._poller, self._alphabet, self._rng = poller, alphabet.tolist(), Random()
-        self._documents: deque[list[int]] = deque(maxlen=_DOCUMENTS)
-        self._open: set[asyncio.Task[None]] = set()
-        # Gain: an idle cluster has something to show; not measured. Why off: it is made-up load, and takes this
-        # process from 0.7% of a core to 6.5% (live, on `laptop`). Turn on: from the page, for a demonstration.
-        # See journal/the-dashboard.md.
-        self._until_s = 0.0
-
-    @property
-    def on(self) -> bool:
-        return time.monotonic() < self._until_s
-
-    def switch(self, on: bool) -> None:
-        self._until_s = time.monotonic() + LASTS_S if on else 0.0
-
-    async def run(self) -> None:
-        while True:
-            await asyncio.sleep(self._rng.expovariate(REQUESTS_PER_S) if self.on else 0.5)
-            if self.on and len(self._open) < _MAX_OPEN:
-                task = asyncio.create_task(self._ask())
-                self._open.add(task)
-                task.add_done_callback(self._open.discard)
-
-    async def _ask(self) -> None:
-        rng, manifest = self._rng, self._poller.manifest
-        if not self._documents or rng.random() < _NEW_DOCUMENT_CHANCE:
-            self._documents.append(
-                rng.choices(self._alphabet, k=rng.choice((1000, 3000, 6000, 12_000, 20_000)))
-            )
-        prompt = rng.choice(self._documents) + rng.choices(self._alphabet, k=rng.randint(50, 3000))
-        headers = {"Authorization": f"Bearer {manifest.api_key}", "X-Deadline-Ms": str(1000 * _DEADLINE_S)}
-        with suppress(aiohttp.ClientError, OSError):
-            async with self._poller.session.post(
-                f"{rng.choice(self._poller.schedulers()).url}/v1/completions",
-                data=msgspec.json.encode({"prompt": prompt, "max_tokens": 300}),
-                headers=headers,
-                timeout=aiohttp.ClientTimeout(total=_DEADLINE_S),
-            ) as response:
-                await response.read()
-
-
 def run_dashboard(setup: Setup, pipe: SupervisorPipe) -> None:
     """Under `up`."""
     _run(setup, setup.state / MANIFEST_FILE, setup.layout.dashboard.http_port, pipe)
@@ -223,12 +163,11 @@ def run_alone(
     access: StoreAccess, host: str, port: int, state: Path, on_starting: Callable[[str], None]
 ) -> None:
     """For a cluster that is found through its store. `on_starting` is given the page's link."""
-    bootstrap = fetch(access.stores, access.secret, access.tls, state / f"{DASHBOARD_NODE}.invitation")
-    layout, alphabet = (
-        replace(bootstrap.layout, hosts=(host,)),
-        np.frombuffer(bootstrap.alphabet, np.uint32),
+    bootstrap = fetch(access, state / f"{DASHBOARD_NODE}.invitation")
+    alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
+    setup = Setup(
+        replace(bootstrap.layout, hosts=(host,)), access.secret, alphabet, Cores(), state, 0, access.tls
     )
-    setup = Setup(layout, access.secret, alphabet, Cores(), state, 0, access.tls)
     port = port or FreePorts(setup.bind_host).take()
     on_starting(f"{setup.url(0, port)}/#key={key_for('dashboard', access.secret)}")
     try:
@@ -254,18 +193,15 @@ def _run(setup: Setup, where: Where, port: int, pipe: SupervisorPipe) -> None:
 
 
 class Dashboard:
-    # These two exist once there is a snapshot.
-    _poller: Poller
-    _traffic: BackgroundTraffic
+    _poller: Poller  # It exists once there is a snapshot.
+    _traffic: Traffic | None = None
 
     def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
         self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
         self._view = ClusterView(setup.state)
-        self._watched_s = self._unlocked_s = float(
-            "-inf"
-        )  # When a page last asked, and when one with the key did.
+        self._watched_s = self._unlocked_s = -math.inf  # When a page last asked, and one with the key.
         app.on_response_prepare.append(_add_headers)
         app.add_routes(
             [
@@ -283,8 +219,9 @@ class Dashboard:
         while isinstance(self._where, Path) and not self._where.exists():
             await asyncio.sleep(0.1)
         async with open_poller(self._where) as self._poller, asyncio.TaskGroup() as group:
-            self._traffic = BackgroundTraffic(self._poller, self._setup.alphabet)
-            group.create_task(self._traffic.run())
+            if emulation := find_emulation():
+                self._traffic = emulation.background_traffic(self._poller, self._setup.alphabet)
+                group.create_task(self._traffic.run())
             group.create_task(self._view.usage.keep_fresh(self._poller.usage_pages, self._is_usage_wanted))
             while True:
                 started_s = time.monotonic()
@@ -324,7 +261,8 @@ class Dashboard:
     async def _show_snapshot(self, request: web.Request) -> web.Response:
         query = msgspec.convert(dict(request.query), PageQuery, strict=False)
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        shown = self._view.for_page(query, time.time(), unlocked) | {"traffic": self._traffic.on}
+        shown = self._view.for_page(query, time.time(), unlocked)
+        shown["traffic"] = bool(self._traffic and self._traffic.on)
         if unlocked:
             self._unlocked_s = self._watched_s
             shown["requests"] = self._poller.recent_requests(query.requests)
@@ -338,7 +276,8 @@ class Dashboard:
         return json_response({})
 
     async def _switch_traffic(self, request: web.Request) -> web.Response:
-        if self._poller.manifest.fleet.has_real_engines or not self._poller.manifest.is_emulated:
+        manifest = self._poller.manifest
+        if not (self._traffic and manifest.is_emulated) or manifest.fleet.has_real_engines:
             raise InputError("background traffic is only for a cluster that is emulated throughout")
         self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
         return json_response({})

@@ -63,9 +63,8 @@ class Answers:
     waiting_stores: dict[str, str] = field(default_factory=dict)  # For what.
     settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
     records: dict[str, RecordsStatus] = field(default_factory=dict)  # By node.
-    granted_bytes: dict[tuple[str, str, str], int] = field(
-        default_factory=dict
-    )  # By gate, source and target.
+    # By gate, source and target.
+    granted_bytes: dict[tuple[str, str, str], int] = field(default_factory=dict)
     is_emulated: bool = True
 
 
@@ -154,9 +153,8 @@ class SnapshotBuilder:
         self._spending = Slope()
         self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
         self._granting: defaultdict[tuple[str, str], Slope] = defaultdict(Slope)
-        self._last_granted: dict[
-            tuple[str, str], tuple[str, int, int]
-        ] = {}  # The gate, its total, and all gates'.
+        # The gate, its total, and all gates'.
+        self._last_granted: dict[tuple[str, str], tuple[str, int, int]] = {}
 
     def build(self, answers: Answers) -> ClusterSnapshot:
         for name, stats in answers.snapshots.items():

@@ -106,9 +106,8 @@ class Membership:
         # Each member that the store lists, even one that the member list passes over, and its record's revision.
         self._listed: dict[str, tuple[Member, int]] = {}
         self._vouched_for: set[Member] = set()
-        self.silent_schedulers: dict[
-            str, Member
-        ] = {}  # The store has ceased to hear them, and they may serve on.
+        # The store has ceased to hear them, and they may serve on.
+        self.silent_schedulers: dict[str, Member] = {}
         self._cursor: tuple[MemberRecord, int] | None = None  # The last record read, and its revision.
         self._is_rereading = True
         self._unread: set[str] = set()  # Silent schedulers that a rereading has yet to find.

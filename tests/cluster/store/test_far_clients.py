@@ -134,5 +134,5 @@ def test_a_starting_scheduler_does_not_have_the_leader_send_a_fleet_that_a_repli
     monkeypatch.setattr(StoreConnection, "confirm_leader", AsyncMock())
     monkeypatch.setattr(Table, "get_newer", AsyncMock(return_value=StoreEntry(b"fleet", 1)))
     monkeypatch.setattr("lanternfall.cluster.manifest.decode_bootstrap", lambda _: SimpleNamespace(serial=0))
-    fetch([], SECRET, None, tmp_path / "copy")
+    fetch(StoreAccess([], SECRET, None), tmp_path / "copy")
     assert not sent_by_leader

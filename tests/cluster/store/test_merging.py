@@ -56,7 +56,7 @@ def test_a_merge_that_was_stopped_counts_only_if_the_data_was_set_aside(tmp_path
 
 
 async def back_it_up(store, place):
-    await asyncio.to_thread(backup, str(place), store.cluster.state)
+    await asyncio.to_thread(backup, str(place), state=store.cluster.state)
 
 
 async def found_it_as_an_earlier_release(store, _):

@@ -1,7 +1,7 @@
 """The body of `lanternfall node`: runs one node, with no supervisor, on the fleet that the store holds."""
 
 import dataclasses
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
@@ -23,11 +23,7 @@ from lanternfall.cluster.local.layout import (
 from lanternfall.cluster.local.replacement import relieving
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.local.up import warn_of_missing_native_modules
-from lanternfall.cluster.manifest import (
-    BootstrapConfig,
-    StoreAccess,
-    fetch,
-)
+from lanternfall.cluster.manifest import BootstrapConfig, StoreAccess, fetch
 from lanternfall.cluster.roles import run_core
 from lanternfall.cluster.settings.from_schedulers import FleetFromSchedulers
 from lanternfall.config.engines import check_settings
@@ -37,11 +33,7 @@ from lanternfall.providers.commands import is_rented_name
 from lanternfall.providers.notices import NoticeSource
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import last_incarnation, last_port
-from lanternfall.runtime.process import (
-    allow_many_files,
-    log_to,
-)
-from lanternfall.runtime.tls import Tls
+from lanternfall.runtime.process import allow_many_files, log_to
 
 ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
 
@@ -53,12 +45,10 @@ def node(
     cores: Cores,
     state: Path,
     *,
-    stores: Sequence[str],
-    secret: bytes,
+    access: StoreAccess,
     host: str,
     port: int,
     http_port: int,
-    tls: Tls | None,
     rented: bool,
     log_to_stdout: bool,
     engine: str | None,
@@ -78,14 +68,11 @@ def node(
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
     with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
-        access = StoreAccess(stores, secret, tls)
         last = last_incarnation(state / "disks" / name, name)
         incarnation = thread.submit(next_incarnation, access, name, last, region if role in POD_ROLES else "")
         is_pod, told = role in POD_ROLES, FleetFromSchedulers(access, region)
         copy = state / f"{name}.invitation"
-        bootstrap = fetch(
-            stores, secret, tls, copy, is_pod=is_pod, ask_schedulers=told.read if is_pod else None
-        )
+        bootstrap = fetch(access, copy, is_pod=is_pod, ask_schedulers=told.read if is_pod else None)
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     if bootstrap.catalog:
         layout = replace(layout, fleet=bootstrap.catalog.over(layout.fleet))
@@ -101,9 +88,8 @@ def node(
     port = port or free.take(last_port(state / "disks" / name, name))
     spec = Spec(name, role, region, machine, port, http_port or free.take(), model=model)
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
-    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
     setup = dataclasses.replace(
-        setup,
+        Setup(layout, access.secret, alphabet, cores, state, machine, access.tls, access.stores, is_dynamic),
         settings_serial=bootstrap.serial,
         published=told.settings,
         text_digest=own_text_digest,

@@ -374,9 +374,8 @@ class Setup:
     outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
     is_dynamic: bool = False
     settings_serial: int = 0  # As in `BootstrapConfig`.
-    published: bytes = (
-        b""  # The settings of that serial under `up`, or those that a scheduler gave a new pod.
-    )
+    # The settings of that serial under `up`, or those that a scheduler gave a new pod.
+    published: bytes = b""
     text_digest: str = ""
     engine_url: str = ""  # For a pod whose engine the fleet file does not list.
     is_founding: bool = False  # As in `ClusterConfig`.

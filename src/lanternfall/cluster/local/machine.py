@@ -18,14 +18,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.models import load_offering
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
-from lanternfall.cluster.local.layout import (
-    DASHBOARD_NODE,
-    CountedPorts,
-    FreePorts,
-    PodOrder,
-    Setup,
-    Spec,
-)
+from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, PodOrder, Setup, Spec
 from lanternfall.cluster.local.lineage import models_served_by
 from lanternfall.cluster.local.manifest_writer import (
     AWAIT_OTHERS_S,
@@ -42,11 +35,7 @@ from lanternfall.cluster.local.reload import (
     try_installed_release,
 )
 from lanternfall.cluster.local.supervisor import HANDLED, Fault, Supervisor, SupervisorPipe, in_a_child
-from lanternfall.cluster.manifest import (
-    MANIFEST_FILE,
-    ClusterManifest,
-    StoreAccess,
-)
+from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest, StoreAccess
 from lanternfall.cluster.roles import find_emulation, run_node
 from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
 from lanternfall.cluster.store import seed
@@ -56,9 +45,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings
 from lanternfall.migrations import entry as migrations
 from lanternfall.protocol.node import POD_ROLES, starting_model
-from lanternfall.runtime.process import (
-    tune_garbage_collector,
-)
+from lanternfall.runtime.process import tune_garbage_collector
 
 log = logging.getLogger(__name__)
 

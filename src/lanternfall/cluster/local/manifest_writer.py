@@ -12,13 +12,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.local.layout import (
-    Setup,
-)
-from lanternfall.cluster.manifest import (
-    ClusterManifest,
-    NodeEntry,
-)
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.cluster.roles import find_emulation
 from lanternfall.config.catalog import Catalog
 from lanternfall.runtime.tls import key_for

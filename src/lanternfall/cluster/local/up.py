@@ -25,6 +25,7 @@ from lanternfall.api.models import load_offering
 from lanternfall.api.observe.tracing import collector_from
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.local.layout import (
+    LOOPBACK,
     CountedPorts,
     FreePorts,
     Layout,
@@ -34,15 +35,13 @@ from lanternfall.cluster.local.layout import (
     lay_out,
     lock_for_up,
     own_secret,
+    read_secret,
     with_api_ports,
 )
 from lanternfall.cluster.local.lineage import in_running_lineage
 from lanternfall.cluster.local.machine import Machine, RunDashboard
 from lanternfall.cluster.local.reload import KEEPS_RESTRICTIONS, Inheritance, with_stand_ins
-from lanternfall.cluster.manifest import (
-    MANIFEST_FILE,
-    ClusterManifest,
-)
+from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest
 from lanternfall.cluster.roles import check_up_can_run
 from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.fleet_file import FleetFile
@@ -54,14 +53,10 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.overrides import Overrides
 from lanternfall.config.settings import FileVersion, Settings
 from lanternfall.native import describe_missing
+from lanternfall.protocol.reference import Tokens
 from lanternfall.records.jetstream import disk_bytes, live_bytes
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.process import (
-    allow_many_files,
-    log_to,
-    read_if_present,
-    write_atomically,
-)
+from lanternfall.runtime.process import allow_many_files, log_to, read_if_present, write_atomically
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -86,22 +81,42 @@ def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
     return tls
 
 
+@dataclasses.dataclass(frozen=True)
+class UpOptions:
+    """What a supervisor takes from its command line, whether it starts a cluster or inherits one."""
+
+    cores: Cores
+    state: Path
+    machine: int
+    api_host: str
+    overrides: Overrides
+    drain_s: float
+    secret_file: Path | None
+    tls_folder: Path | None
+
+    def setup(self, layout: Layout, alphabet: Tokens, text: str, launched_ms: int) -> Setup:
+        secret = read_secret(self.secret_file) if self.secret_file else own_secret(self.state)
+        hosts = (*layout.hosts, self.api_host or LOOPBACK)
+        tls = tls_from(self.tls_folder, hosts) if self.tls_folder else None
+        return dataclasses.replace(
+            Setup(layout, secret, alphabet, self.cores, self.state, self.machine, tls),
+            text_digest=text,
+            launched_ms=launched_ms,
+            drain_s=self.drain_s,
+            api_host=self.api_host,
+            overrides=self.overrides,
+        )
+
+
 def up(
     fleet: Fleet,
-    cores: Cores,
-    state: Path,
+    options: UpOptions,
     *,
     file: FileVersion,
     hosts: Sequence[str],
-    machine: int,
     wire_machines: int,
     base_port: int | None,
-    api_host: str,
     api_port: int | None,
-    overrides: Overrides,
-    drain_s: float,
-    secret: bytes | None,
-    tls: Tls | None,
     run_dashboard: RunDashboard,
     on_serving: Callable[[ClusterManifest], None],
     until_stdin_closes: bool,
@@ -110,6 +125,7 @@ def up(
 
     `file` is the fleet's, which takes the place of the settings that were published before it was written.
     """
+    state, machine = options.state, options.machine
     if fleet.rents_engines or fleet.discovers_engines:
         key = "rents_engines" if fleet.rents_engines else "discovers_engines"
         raise InputError(
@@ -135,28 +151,20 @@ def up(
         layout = with_api_ports(layout, api_port)
         for spec in layout.nodes:
             if spec.role == "scheduler" and spec.machine == machine:
-                check_can_listen(api_host or bind_host_for(hosts[machine]), spec.http_port)
+                check_can_listen(options.api_host or bind_host_for(hosts[machine]), spec.http_port)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
     for store in layout.stores:
         if store.machine == machine:
             require_capacity(state / "disks" / store.name, disk_bytes(live_bytes(fleet)))
+    alphabet = load_tokenizer(fleet.tokenizer).alphabet
+    # Releases differ in the basis, but runs do not.
+    with_basis = msgspec.structs.replace(layout, basis=layout.settings_basis)
+    setup = options.setup(
+        with_basis, alphabet, text_digest(fleet), time_ns() // 10**6 if len(hosts) == 1 else 0
+    )
     note_count(state, fleet.stores)
     unfinished_run = _begin_run(state, layout)
-    layout = msgspec.structs.replace(
-        layout, basis=layout.settings_basis
-    )  # Releases differ in it, but not runs.
-    alphabet = load_tokenizer(fleet.tokenizer).alphabet
-    setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
-    launched_ms = time_ns() // 10**6 if len(hosts) == 1 else 0
-    setup = dataclasses.replace(
-        setup,
-        text_digest=text_digest(fleet),
-        launched_ms=launched_ms,
-        drain_s=drain_s,
-        api_host=api_host,
-        overrides=overrides,
-    )
     setup = asyncio.run(in_running_lineage(setup))
     # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
     fleet_file = FleetFile(setup, FileVersion() if machine else file)
@@ -171,40 +179,21 @@ def up(
 
 
 def carry_on(
-    inheritance: Inheritance,
-    cores: Cores,
-    state: Path,
-    *,
-    machine: int,
-    api_host: str,
-    overrides: Overrides,
-    drain_s: float,
-    secret: bytes | None,
-    tls: Tls | None,
-    run_dashboard: RunDashboard,
-    until_stdin_closes: bool,
+    inheritance: Inheritance, options: UpOptions, run_dashboard: RunDashboard, until_stdin_closes: bool
 ) -> None:
     """As `up`, for a cluster that an earlier program of this process started."""
-    layout, fleet = inheritance.layout, inheritance.layout.fleet
+    state, fleet = options.state, inheritance.layout.fleet
     check_up_can_run(fleet)
     # `load_offering` checks each model's files against the catalog.
     if inheritance.text_digest and msgspec.msgpack.decode(inheritance.published, type=Settings).catalog:
         alphabet, text = np.frombuffer(inheritance.alphabet, np.uint32), inheritance.text_digest
     else:
         alphabet, text = load_tokenizer(fleet.tokenizer).alphabet, text_digest(fleet)
-    setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
-    setup = dataclasses.replace(
-        setup,
-        text_digest=text,
-        published=inheritance.published,
-        launched_ms=inheritance.launched_ms,
-        drain_s=drain_s,
-        api_host=api_host,
-        overrides=overrides,
-    )
-    if (setup.config.model_digest, setup.operator_key) != (
-        inheritance.model_digest,
-        inheritance.operator_key,
+    setup = options.setup(inheritance.layout, alphabet, text, inheritance.launched_ms)
+    setup = dataclasses.replace(setup, published=inheritance.published)
+    if (
+        setup.config.model_digest != inheritance.model_digest
+        or setup.operator_key != inheritance.operator_key
     ):
         raise InputError("the secret, the tokenizer or the chat template has changed since `up` started")
     load_offering(fleet_in_force(setup))

@@ -9,15 +9,10 @@ from dataclasses import dataclass, field
 import msgspec
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.manifest import (
-    StoreAccess,
-)
+from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.cluster.tenants.client import NotDone, TenantClient
-from lanternfall.config.settings import (
-    Settings,
-    SettingsStatus,
-)
+from lanternfall.config.settings import Settings, SettingsStatus
 from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord
 from lanternfall.runtime.store import Table

@@ -9,14 +9,10 @@ from pathlib import Path
 import msgspec
 
 from lanternfall.cluster.local.layout import Setup
-from lanternfall.cluster.manifest import (
-    read_copy,
-)
+from lanternfall.cluster.manifest import read_copy
 from lanternfall.cluster.settings.order import newer_of
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import (
-    Settings,
-)
+from lanternfall.config.settings import Settings
 from lanternfall.runtime.process import sync_directory
 
 

@@ -18,11 +18,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.cluster.local.layout import Setup
-from lanternfall.cluster.manifest import (
-    BOOTSTRAP_KEY,
-    StoreAccess,
-    retry_in_store,
-)
+from lanternfall.cluster.manifest import BOOTSTRAP_KEY, StoreAccess, retry_in_store
 from lanternfall.cluster.settings.copies import highest_serial_in, newest_copy_in
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
@@ -39,12 +35,7 @@ from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
 from lanternfall.config.catalog import catalog_of, founded, redefined_models, with_history
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import (
-    FileVersion,
-    Settings,
-    digest,
-    models_agree,
-)
+from lanternfall.config.settings import FileVersion, Settings, digest, models_agree
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 

@@ -13,10 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import Setup, with_cluster_key
-from lanternfall.cluster.manifest import (
-    read_copy,
-    with_checksum,
-)
+from lanternfall.cluster.manifest import read_copy, with_checksum
 from lanternfall.cluster.settings.copies import SerialMark
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
@@ -31,12 +28,7 @@ from lanternfall.config.catalog import Catalog, redefined_models
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import problems
-from lanternfall.config.settings import (
-    OF_ANOTHER_MODEL,
-    Settings,
-    SettingsStatus,
-    models_agree,
-)
+from lanternfall.config.settings import OF_ANOTHER_MODEL, Settings, SettingsStatus, models_agree
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import POD_ROLES, Node, StoreEntry
 from lanternfall.protocol.settings import AskSettings, TellSettings

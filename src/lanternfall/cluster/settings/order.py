@@ -16,9 +16,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.local.layout import with_cluster_key
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import (
-    Settings,
-)
+from lanternfall.config.settings import Settings
 from lanternfall.config.tenants import Tenant, all_but, identified
 
 SETTINGS_KEY = "settings"

@@ -57,7 +57,6 @@ from lanternfall.config.settings import (
     Settings,
     SettingsStatus,
     changed_keys,
-    digest,
     incompatibilities,
     model_digest,
     models_agree,
@@ -198,9 +197,7 @@ class _Publisher:
         statuses = await statuses_of(members, self._access)
         settings = await self._successor(before, wanted, in_force, statuses, table, publication.removes_keys)
         publication.serial = settings.serial
-        if (
-            in_force != stored_settings.value
-        ):  # Or a node that has read the store's would take it for a rival.
+        if in_force != stored_settings.value:  # Or a node that has read the store's would see a rival.
             replaced = _settings_in(stored_settings.value, before, self._access.secret).history[-1:]
             *earlier, own = settings.history
             settings = replace(settings, history=followed_by(own, earlier, *replaced))
@@ -237,12 +234,10 @@ class _Publisher:
             await read_members(Table(table.connection, MEMBERS_TABLE)) or [], self._access
         )
         statuses = await statuses_of(_running(records), self._access)
-        informed = [
-            member for member in statuses if member.role not in POD_ROLES
-        ]  # Pods may lack the tenants.
+        informed = [each for each in statuses if each.role not in POD_ROLES]  # Pods may lack the tenants.
         if not (stored_bootstrap and informed) or self._force:
             return None
-        before = _with_its_basis(stored_bootstrap.value)
+        before = decode_bootstrap(stored_bootstrap.value)
         async with aclosing(AdminClient(self._access)) as client:
             best_informed = max(informed, key=lambda member: statuses[member].serial)
             try:
@@ -327,9 +322,7 @@ class _Publisher:
         old = _settings_in(in_force, before, secret)
         fleet, former = with_tenant_ids(self._fleet, old, secret)
         serials = [max(each.serial, each.refused_serial) for each in statuses.values()]
-        now_ms = (
-            await table.connection.ask_time_ms()
-        )  # Under `up`, that is the clock that dates the fleet file.
+        now_ms = await table.connection.ask_time_ms()  # Under `up`, that clock dates the fleet file too.
         revoked = frozenset[str]()
         if before.layout.nodes:
             file = before.layout.fleet
@@ -416,18 +409,9 @@ def _schedulers_out_of_touch(old: Fleet, new: Fleet, records: Sequence[MemberRec
     return sorted(expected_schedulers(replace(old, regions=tuple(regions)), records).keys() - in_touch)
 
 
-def _with_its_basis(content: bytes) -> BootstrapConfig:
-    """An earlier `up` stored none, and its digest is of the fleet as that release encoded it."""
-    bootstrap = decode_bootstrap(content)
-    if bootstrap.layout.nodes and not bootstrap.layout.basis:
-        basis = digest(msgspec.msgpack.decode(content)["layout"]["fleet"])
-        bootstrap.layout = replace(bootstrap.layout, basis=basis)
-    return bootstrap
-
-
 def _published(content: bytes, force: bool) -> BootstrapConfig | None:
     try:
-        return _with_its_basis(content) if content else None
+        return decode_bootstrap(content) if content else None
     except InputError as error:
         if force:
             return None

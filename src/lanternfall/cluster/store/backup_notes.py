@@ -6,11 +6,11 @@ Each backup leaves a key. The lack of it proves something only of a store that w
 import asyncio
 from contextlib import suppress
 
-from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import FOUNDING_TABLE, StoreAway, StoreConnection, Table
+from lanternfall.runtime.store import FOUNDING_TABLE, StoreConnection, Table
+from lanternfall.runtime.store_connection import until_answered
 
 BACKED_UP_KEY = "backed-up"
-_NOTING_S, _RETRY_S = 10.0, 0.2
+_NOTING_S = 10.0
 
 
 async def note_backups(connection: StoreConnection) -> None:
@@ -18,8 +18,5 @@ async def note_backups(connection: StoreConnection) -> None:
     table = Table(connection, FOUNDING_TABLE)
     with suppress(TimeoutError):
         async with asyncio.timeout(_NOTING_S):
-            while True:
-                with suppress(StoreAway):
-                    if (await table.get(BACKED_UP_KEY)).revision or await table.put(BACKED_UP_KEY, b"1"):
-                        return
-                await rest(_RETRY_S)
+            if not (await until_answered(table.get, BACKED_UP_KEY)).revision:
+                await until_answered(table.put, BACKED_UP_KEY, b"1")

@@ -27,7 +27,7 @@ from lanternfall.cluster.store.restored_log import FileWriter
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite, private_server
 from lanternfall.cluster.store.sources import DiskSource
 from lanternfall.cluster.store.streams import stream_configs
-from lanternfall.cluster.store.survey import POLL_S, first_of
+from lanternfall.cluster.store.survey import first_of
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
@@ -36,8 +36,8 @@ from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import LEAP, is_table, origin_of
 from lanternfall.runtime.members import record_in
 from lanternfall.runtime.node import MEMBERS_TABLE
-from lanternfall.runtime.process import read_if_present, rest
-from lanternfall.runtime.store import StoreAway
+from lanternfall.runtime.process import read_if_present
+from lanternfall.runtime.store_connection import until_answered
 
 log = logging.getLogger(__name__)
 
@@ -156,9 +156,6 @@ async def _purge(server: RestrictedServer, next_seqs: dict[str, int]) -> None:
     connection = server.connection()
     async with connection.kept():
         for name, seq in next_seqs.items():
-            while True:
-                with suppress(StoreAway):
-                    query = msgspec.json.encode({"seq": seq})
-                    await connection.ask(f"$JS.API.STREAM.PURGE.{name}", query)
-                    break
-                await rest(POLL_S)
+            await until_answered(
+                connection.ask, f"$JS.API.STREAM.PURGE.{name}", msgspec.json.encode({"seq": seq})
+            )

@@ -27,9 +27,7 @@ from lanternfall.runtime.store import (
 _RETRY_S = 0.2
 _REPLICA_READS = 32  # So many miss one of four replicas once in 10,000 times.
 _NAMES = "$JS.API.STREAM.NAMES"
-_FOR_CLIENTS = {
-    "Nats-Request-Info": '{"acc": "$G"}'
-}  # Whose streams a call from NATS's own account is about.
+_FOR_CLIENTS = {"Nats-Request-Info": '{"acc": "$G"}'}  # Whose streams a call from NATS's account is about.
 
 
 async def list_streams(connection: StoreConnection) -> set[str]:
@@ -170,9 +168,7 @@ async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) ->
     async def hear(message: Msg) -> None:
         advisory = msgspec.json.decode(message.data)
         is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
-        if (
-            subject == _NAMES
-        ):  # It is asked in two ways, and a late answer to one must not pass for the other.
+        if subject == _NAMES:  # It is asked in two ways, and one answer must not pass for the other.
             is_ours = is_ours and advisory.get("request", "").encode() == body
         if not is_ours or "error" in (answer := msgspec.json.decode(advisory["response"])):
             return

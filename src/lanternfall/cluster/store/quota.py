@@ -18,9 +18,7 @@ from lanternfall.runtime.relays import RelayNotice
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 PUBLISHED_FILE = "quota"  # On the node's disk, so that it holds from the next start on.
-CATCH_UP_BYTES = (
-    2**20
-)  # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
+CATCH_UP_BYTES = 2**20  # If the fleet is not known: the store's quota for 60 ms on a link of 10 Gb/s.
 _POLL_S = 1.0
 
 

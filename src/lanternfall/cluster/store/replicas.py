@@ -125,9 +125,8 @@ class Replica(Struct):
         return bool(sizes) and self.size_bytes + gone_bytes > min(sizes)
 
     def _lacks_a_key(self, other: "Replica", expired_ns: int) -> bool:
-        unseen_seq = (
-            0  # The latest message that neither has. It may have replaced any key before it, and expired.
-        )
+        # The latest message that neither has. It may have replaced any key before it, and expired.
+        unseen_seq = 0
         if self.name not in _STEADY_TABLES:
             gaps = _gaps(sorted(self.runs + other.runs), self.last_seq)
             unseen_seq = max((gap.stop - 1 for gap in gaps), default=0)

@@ -192,9 +192,8 @@ class Merge:
                     f"lost totals will lack the requests of `{stream}` that are left in the sources, since its "
                     "checkpoint is lost too; to count them, restore with room for all"
                 )
-            self._keys.pop(
-                prefix + checkpoint_key(partition), None
-            )  # Its settler then starts from the first.
+            # Its settler then starts from the first.
+            self._keys.pop(prefix + checkpoint_key(partition), None)
 
     def has_key(self, table: str, key: str) -> bool:
         return f"{table}.{key}" in self._keys

@@ -54,9 +54,8 @@ def objection(name: str, rank: int, addresses: Sequence[str], answers: Mapping[s
             "the store has no node of that name; give a replacement the --name of the node that it replaces"
         )
     for at, roster in known.items():
-        if (
-            at in addresses[:rank] and addresses[rank] not in roster.addresses
-        ):  # It is the earlier that dials.
+        # It is the earlier that dials.
+        if at in addresses[:rank] and addresses[rank] not in roster.addresses:
             return (
                 f"the --store of {at} lacks {addresses[rank]}; use the address of the node that this replaces, "
                 "or first restart the others with the new list"

@@ -6,9 +6,6 @@ again: they wait in `DISK/archive`, and are read from there under their old numb
 
 import asyncio
 import shutil
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,14 +17,14 @@ from lanternfall.cluster.store.disk import has_data
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import Message
-from lanternfall.runtime.process import rest, sync_directory, write_atomically
+from lanternfall.runtime.process import sync_directory, write_atomically
 from lanternfall.runtime.store import FOUNDING_TABLE, StoreAway, StoreConnection, length_header, open_stream
+from lanternfall.runtime.store_connection import until_answered
 
 FORMAT_VERSION = 1
 _FILE = "seed"
 _TTL = "Nats-TTL"
 _AT_ONCE = 16
-_RETRY_S = 0.2
 
 
 class Seed(Struct):
@@ -64,10 +61,11 @@ async def plant(connection: StoreConnection, disk: Path) -> None:
     except msgspec.DecodeError:
         raise InputError(f"{disk / _FILE} is damaged; empty {disk}, and run `store restore` again") from None
     for config in sorted(seed.configs, key=lambda config: config["name"] != FOUNDING_TABLE):
-        await _until_done(partial(open_stream, connection, config))
+        await until_answered(open_stream, connection, config)
     for at in range(0, len(seed.keys), _AT_ONCE):
-        puts = (partial(_put, connection, key) for key in seed.keys[at : at + _AT_ONCE])
-        await asyncio.gather(*map(_until_done, puts))
+        await asyncio.gather(
+            *(until_answered(_put, connection, key) for key in seed.keys[at : at + _AT_ONCE])
+        )
 
 
 def finish(disk: Path) -> None:
@@ -88,11 +86,3 @@ async def _put(connection: StoreConnection, key: Message) -> None:
     headers = length_header(key.body) | ({_TTL: f"{keep_s}s"} if keep_s else {})
     if "error" in await connection.ask(key.subject, key.body, headers):
         raise StoreAway
-
-
-async def _until_done(attempt: Callable[[], Awaitable[object]]) -> None:
-    while True:
-        with suppress(StoreAway):
-            await attempt()
-            return
-        await rest(_RETRY_S)

@@ -6,16 +6,13 @@ enlarge it.
 """
 
 import asyncio
-from contextlib import suppress
 from typing import Any
 
 from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.records import jetstream
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
-from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import StoreAway, StoreConnection, open_stream, table_config
-
-_RETRY_S = 0.2
+from lanternfall.runtime.store import StoreConnection, open_stream, table_config
+from lanternfall.runtime.store_connection import until_answered
 
 
 def stream_configs() -> list[dict[str, Any]]:
@@ -29,11 +26,4 @@ def stream_configs() -> list[dict[str, Any]]:
 
 async def open_all(connection: StoreConnection) -> None:
     """Makes the streams that are missing, and returns once all of them take writes."""
-
-    async def until_open(config: dict[str, Any]) -> None:
-        while True:
-            with suppress(StoreAway):
-                return await open_stream(connection, config)
-            await rest(_RETRY_S)
-
-    await asyncio.gather(*map(until_open, stream_configs()))
+    await asyncio.gather(*(until_answered(open_stream, connection, config) for config in stream_configs()))

@@ -35,9 +35,8 @@ class TenantFollower:
         self._is_current = False
         saved = copy.read()
         self._has_copy = saved is not None
-        if (
-            saved is None
-        ):  # Its predecessor may have had another name, and the store may have lost everything.
+        # Its predecessor may have had another name, and the store may have lost everything.
+        if saved is None:
             saved = list({record for other in copy.neighbours() for record in other.read() or ()})
         directory.merge(map(decode_record, saved))
         self.stored = StoredTenants(table, directory)

@@ -67,9 +67,8 @@ class Registration:
             io.send(self._registrar.name, self._copy.cursor)
         self.seek()
         if self.in_touch:
-            io.member_list.listed(
-                (), io.now_s(), STORE
-            )  # What a visit read there is no longer kept up to date.
+            # What a visit read there is no longer kept up to date.
+            io.member_list.listed((), io.now_s(), STORE)
             io.member_list.settle(io.now_s())
         else:
             io.member_list.back_in_touch(io.now_s())

@@ -27,9 +27,8 @@ class Mirror:
         self._archive, self._url = archive, url
         self._copy: Copy | None = None
         self._there: dict[str, set[Span]] = {}  # By stream.
-        self._table_files: dict[
-            str, set[Span]
-        ] = {}  # This node has had them, and deletes them once replaced.
+        # This node has had them, and deletes them once replaced.
+        self._table_files: dict[str, set[Span]] = {}
         self._announced: Manifest = {}
 
     def has(self, stream: str, span: Span) -> bool:
@@ -72,9 +71,8 @@ class Mirror:
                 had = self._table_files.setdefault(name, set())
                 had.update(current)
                 for span in had - current.keys():
-                    if not without(
-                        [span.range], held
-                    ):  # Otherwise the node has lost it, and not replaced it.
+                    # Otherwise the node has lost it, and not replaced it.
+                    if not without([span.range], held):
                         self._there[name].discard(span)
                         copy.delete(name, span)
                         had.discard(span)
