@@ -15,7 +15,7 @@ which 180 served and sent the load. Their traffic goes through tunnels on their 
 |---|--:|--:|---|
 | Good requests in the scored 120 s | 1,237,916 | 2,627,415 | All that were offered, since the load is open-loop |
 | CPU a request, and cores | 39.7 ms, 869 | 9.0 ms, 197 | The sum of the next three rows |
-| Of that, schedulers, pods, gates and the store | 21.8 ms | 3.3 | [The product's floor](cheap-steps-for-cpu.md) of 2.2 ms, on machines that are 1.5 times slower |
+| Of that, schedulers, pods, gates and the store | 21.8 ms | 3.3 | An estimate of 2.2 ms for 60 writes, tokenising, one plan and 13 messages, on machines that are 1.5 times slower |
 | Load generators and link emulators | 4.5 ms | 4.1 | The lab's 2.75 ms in one cell, times 1.5. It includes the simulated engines, which are measured under pods |
 | The machines' network | 15.4 ms | 1.6 | 0.06 ms a packet as measured, for the 26 packets that the promises need, and not 242 |
 
@@ -70,7 +70,7 @@ So the cost of one request, which one cell shows and which we had meant to halve
 
 1. **Late facts are sent again to every region,** with no budget. A request's facts took 60 KB on the wire.
 2. **Every scheduler sends whole tables to every other cell and region,** 40 to 48 KB at a time. Reading them and ranking pods took about a quarter of a scheduler's samples, and writing tokens a tenth.
-3. **Whole lists of members are sent again** whenever a registrar is slow, and about 2,000 pods restarted to change their model.
+3. **Whole lists of members are sent again** whenever a registrar is slow, and about 2,000 pods restarted, presumably to change their model.
 4. **Clients leave slow schedulers for equally slow ones:** there were 601,530 resumes, and their streams then crossed the network.
 
 **Wrong guess:** that a burn of a few seconds finds the slow machines. In a trial on four machines, the burn showed nothing withheld, and the load then lost 13 to 20% on two of them. Hosts also withhold time from a machine that wakes often.
