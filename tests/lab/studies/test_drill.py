@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from lanternfall_lab.score import ScoreCounters
 from lanternfall_lab.studies.drill.burn import Burn, CpuTime
 from lanternfall_lab.studies.drill.logs import pack_logs
 from lanternfall_lab.studies.drill.meeting import Greeting, Meeting, Unfit, meet
+from lanternfall_lab.studies.drill.packets import kind_of
 from lanternfall_lab.studies.drill.report import score_phase
 from lanternfall_lab.studies.node_census import fleet_of
 from lanternfall_lab.workloads.drill import EVENTS_OF, Phase
@@ -207,3 +209,9 @@ def test_packed_logs_fit_their_limit_and_keep_the_rare_lines_of_each_role(tmp_pa
     for text in (b"over the memory limit", b"of 20000 kept: peer # is slow", b"peer 0 is", b"peer 19999 is"):
         assert text in pods
     assert b"store-0.stderr panic" in store
+
+
+def test_a_packet_is_sorted_by_what_starts_it():
+    message = b"\x17\0\0\0" + msgspec.msgpack.encode(["SaveFacts", 7])
+    contents = [b"", message, b"POST /v1/chat", b"4f\r\nid: 1\n", b"RMSG $G a", b"the middle of one"]
+    assert list(map(kind_of, contents)) == ["acknowledgement", "SaveFacts", "HTTP", "events", "NATS", None]

@@ -12,6 +12,7 @@ from lanternfall.records.usage import Query, read_time_s
 from lanternfall_lab.loadgen.ledger import Column, compare_usage
 
 _ASK_EVERY_S = 5.0
+_AWAIT_ANSWER_S = 20.0  # In a large fleet, asking one scheduler after another could take minutes.
 _NO_ROWS = Query(to_s=1)
 
 
@@ -48,8 +49,8 @@ class UsageWatch:
     async def _counted_through_s(self, poller: Poller) -> float:
         """Notes the lag, as of when it asked. Returns 0 if it is not known."""
         asked_s, counted_s = time.time(), 0.0
-        with suppress(NoAnswer):
-            if counted := (await poller.usage(_NO_ROWS)).counted_through:
+        with suppress(NoAnswer, TimeoutError):
+            if counted := (await asyncio.wait_for(poller.usage(_NO_ROWS), _AWAIT_ANSWER_S)).counted_through:
                 counted_s = read_time_s(counted, "counted_through")
         behind_s = round(max(asked_s - counted_s, 0.0), 1) if counted_s else None
         self.lags.append(UsageLag(round(asked_s - self._start_unix_s, 1), behind_s))
