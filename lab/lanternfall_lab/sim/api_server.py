@@ -19,6 +19,9 @@ from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTa
 from lanternfall_lab.warm_turns import Prefix
 from lanternfall_lab.workloads.compose import Call, Recipe
 
+# Measured live: a resume of a usual prompt takes about 2 ms, since all of it is read and tokenised again.
+_RESUME_S, _RESUME_S_PER_TOKEN = 0.0011, 0.15e-6
+
 
 @dataclass(slots=True, eq=False)
 class VirtualClient:
@@ -95,6 +98,7 @@ class VirtualApiServer(ApiServerInterface):
         self.is_degraded, self._on_hint, self._on_broken = False, on_hint, on_broken
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
         self.is_draining = False
+        self._busy_until_s = 0.0  # With the resumes that have come.
 
     @property
     def is_listening(self) -> bool:
@@ -102,6 +106,17 @@ class VirtualApiServer(ApiServerInterface):
         return self.host.alive and bool(self.host.node.members) and not self.is_draining
 
     def submit(self, request: Request) -> None:
+        """Resumes come in crowds, so each takes its CPU time in turn, and new requests wait behind them."""
+        now_s = self._clock.now_s
+        if request.resume:
+            cost_s = _RESUME_S + _RESUME_S_PER_TOKEN * request.client.call.prompt_tokens
+            self._busy_until_s = max(self._busy_until_s, now_s) + cost_s
+        if self._busy_until_s > now_s:
+            self._clock.call_at(self._busy_until_s, self.host.run, self._hand_on, (request,))
+        else:
+            self._hand_on(request)
+
+    def _hand_on(self, request: Request) -> None:
         if request in self.requests:
             self._scheduler.submit(request)
 

@@ -1,4 +1,5 @@
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -6,6 +7,7 @@ from lanternfall.cluster import pods as pod_process
 from lanternfall.pod import agent
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Drain
+from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation.events import DrainNodes, Kill, Partition, Pause, Preempt, SetPrice
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim import drains
@@ -120,3 +122,21 @@ def test_drained_nodes_restart_one_after_another_and_no_stream_suffers(role):
 def test_a_simulated_drain_keeps_the_times_of_a_real_one():
     real = agent._MIGRATION_S, pod_process._LAST_FRAMES_S
     assert real == (drains.MIGRATION_S, drains.LAST_FRAMES_S)
+
+
+def test_a_crowd_of_resumes_takes_its_scheduler_time_to_read(monkeypatch):
+    read_s, submit = [], Scheduler.submit
+
+    def note(scheduler, request):
+        read_s.extend([scheduler.io.now_s()] * bool(request.resume))
+        submit(scheduler, request)
+
+    monkeypatch.setattr(Scheduler, "submit", note)
+    sim = Simulation(Options(workload="peak", load=0.5, warmup_s=0, seconds=4))
+    sim.cluster.clock.call_at(5, sim.clients.start)
+    sim.cluster.clock.run_until(8)
+    for name, host in list(sim.cluster.hosts.items()):
+        if host.me.role == "scheduler" and name != "us-east-scheduler-0":
+            sim.cluster.kill(name)
+    wait(sim, 3)
+    assert len(read_s) > 50 and min(later - earlier for earlier, later in pairwise(read_s)) > 0.001
