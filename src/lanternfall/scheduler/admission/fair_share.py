@@ -68,7 +68,8 @@ class FairShareLimiter:
         self.flooders: frozenset[str] = frozenset()
         self._lives = StreamLives()
         self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
-        self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
+        # The same two of the whole fleet: the first's name, and both weights.
+        self._weightiest, self._first_weight, self._second_weight = "", 0.0, 0.0
         self._unreported: defaultdict[str, Work] = defaultdict(Work)
         self._unnamed_lanes: dict[str, float] = {}  # The streams of those that the last report left out.
         self.held_resumes = HeldResumes(now_s, cluster_state)
@@ -76,6 +77,7 @@ class FairShareLimiter:
         # Fleet-wide as of the last review, with what has been granted here since. Prefill is in lane seconds.
         self._granted: defaultdict[str, Work] = defaultdict(Work)
         self._reviewed_s = now_s()
+        self._read_cost_model()
         self._lanes = 1.0
         self._prefill_lanes = 1.0
         self._memory_lanes = 0.0  # How many more lanes all streams fill by their memory than by their time.
@@ -148,7 +150,7 @@ class FairShareLimiter:
 
     def _share_of(self, tenant: str) -> float | None:
         """Returns None if it has no rival, or if no pod is in sight, since a refusal must give that reason."""
-        rival_weight = max([weight for rival, weight in self._rivals.items() if rival != tenant], default=0.0)
+        rival_weight = self._second_weight if tenant == self._weightiest else self._first_weight
         if not (rival_weight and self._lanes):
             return None
         weight = self._tenants.weight_of(tenant)
@@ -194,19 +196,23 @@ class FairShareLimiter:
     def note_granted(self, stream: Stream, context_tokens: int, cached_tokens: int) -> None:
         request = stream.request
         prefill_s = stream.pool.profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
-        work = Work(prefill_s, prefill_s if prefill_s <= _SHORT_PREFILL_S or request.resume else 0.0)
+        short_s = prefill_s if prefill_s <= _SHORT_PREFILL_S or request.resume else 0.0
+        resumed_s = asked_s = 0.0
         if request.resume:
             # Only a failure entitles it to a share of the lanes that decode, so a hang-up costs that much more.
             factor = max(self._lanes / self._prefill_lanes, 1) if stream.running.was_hung_up else 1
-            work.resumed_prefill = factor * prefill_s
+            resumed_s = factor * prefill_s
         else:
-            work.asked = prefill_s + self._decode_s(request)
+            asked_s = prefill_s + self._decode_s(request)
         self._lives.note_started(request.tenant)
         known_tokens = len(request.tokens) // TOKEN_BYTES + request.known_tokens
         decode_lanes = self._lanes_for(max(context_tokens, known_tokens))
         for tenant in request.tenant, EVERYONE:
-            self._unreported[tenant] = plus(self._unreported[tenant], work)
-            self._granted[tenant] = plus(self._granted[tenant], work)
+            for work in self._unreported[tenant], self._granted[tenant]:
+                work.prefill += prefill_s
+                work.short_prefill += short_s
+                work.resumed_prefill += resumed_s
+                work.asked += asked_s
             self._granted[tenant].decode += decode_lanes
 
     def note_running(self, stream: Stream, position: int, count: int) -> None:
@@ -235,8 +241,12 @@ class FairShareLimiter:
     def review(self, own: Usage, others: Usage) -> None:
         """Called each second, with this scheduler's report and the sum of all the other schedulers'."""
         now_s = self._reviewed_s = self._now_s()
-        self._rivals = others.rivals | own.rivals
+        rivals = others.rivals | own.rivals
+        self._weightiest = max(rivals, key=rivals.__getitem__, default="")
+        self._first_weight = rivals.pop(self._weightiest, 0.0)
+        self._second_weight = max(rivals.values(), default=0.0)
         self.held_resumes.review(others)
+        self._read_cost_model()
         self._claimed_pods = {
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }
@@ -275,9 +285,13 @@ class FairShareLimiter:
         )
 
     def _lanes_for(self, context_tokens: float) -> float:
-        fleet = self._cluster_state.fleet
-        profile = fleet.default_profile
-        return profile.decode_load_s(1, context_tokens) / fleet.objectives.decode_room_s(profile)
+        return self._stream_lanes + self._token_lanes * context_tokens
+
+    def _read_cost_model(self) -> None:
+        """Once a second, since settings may change."""
+        profile, objectives = self._cluster_state.fleet.default_profile, self._cluster_state.fleet.objectives
+        self._stream_lanes = profile.decode_load_s(1, 0) / objectives.decode_room_s(profile)
+        self._token_lanes = profile.decode_load_s(0, 1) / objectives.decode_room_s(profile)
 
     def _measure_pods(self, decode_lanes: float) -> None:
         """Usage is that of whole regions, so each pod that is followed here stands for others too."""

@@ -160,10 +160,11 @@ class RetryDebt:
         self._debts[tenant] = min(self._debts[tenant] + 1, _MAX_RETRY_DEBT)
 
     def note_accepted(self, tenant: str) -> None:
-        self._debts[tenant] = max(self._debts[tenant] - _FORGIVEN_BY_A_GRANT, 0.0)
+        if tenant in self._debts:
+            self._debts[tenant] = max(self._debts[tenant] - _FORGIVEN_BY_A_GRANT, 0.0)
 
     def is_high(self, tenant: str) -> bool:
-        return self._debts[tenant] > _MAX_RETRY_DEBT / 2
+        return self._debts.get(tenant, 0.0) > _MAX_RETRY_DEBT / 2
 
     def review(self) -> None:
         """Called each second."""
