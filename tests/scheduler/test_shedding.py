@@ -36,7 +36,7 @@ class Lanes:
         cluster_state = ClusterState(
             Fleet(name="any", regions=regions, tenants=TENANTS, objectives=Objectives(**objectives)), "r"
         )
-        cluster_state.occupancy = occupancy
+        cluster_state.occupancy, self._region = occupancy, cluster_state.local
         tenants = TenantDirectory(cluster_state.fleet)
         self._rng, self._queued_s, self._limit = Random(0), 0.0, tenants.max_shed
         self._shedder = LoadShedder(cluster_state, SchedulerCounters(), self._rng, tenants)
@@ -55,6 +55,7 @@ class Lanes:
 
     def _ask(self, request, load, per_s):
         self._queued_s = max(self._queued_s - 1 / per_s, 0.0)
+        self._region.idle += ((not self._queued_s) - self._region.idle) / per_s
         if self._shedder.sheds(request):
             return "shed"
         if self._queued_s > 2:
@@ -192,3 +193,10 @@ def test_a_pool_whose_memory_is_full_sheds_new_conversations_and_none_under_way(
         seconds.append({(each.id, each.tenant) for each in requests if shedder.sheds(each)})
         shedder.review()
     assert seconds[-1] == ({("new", "usual")} if is_shed else set())
+
+
+def test_it_lets_go_within_seconds_once_lanes_stand_idle_though_as_much_is_asked():
+    lanes = Lanes()
+    assert lanes.run(4, 60)["shed"]
+    lanes.run(0.8, 10)
+    assert lanes.run(0.8, 5)["shed"] == 0

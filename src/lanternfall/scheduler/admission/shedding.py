@@ -27,6 +27,8 @@ _LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressu
 # A costly request that finds no room counts for several, but one alone must not look like an overload.
 _MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
 _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
+# While requests find room and this share of the lanes stands idle, too much is being shed, whatever the cause.
+_IDLE_SHARE, _LEAST_DROP = 0.15, 0.1
 
 # A surge has ebbed once the work asked for is below this share of its peak. Peaks fade, in case pods were lost.
 _EBBED, _PEAK_DECAY = 0.6, 0.99
@@ -198,6 +200,9 @@ class LoadShedder:
         change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
         change -= _LEAK * self._excess()
         self._pressure = min(max(self._pressure + change, 0.0), self._directory.max_shed + _MAX_EXCESS)
+        local = self._cluster_state.local
+        if self._calm_s and local.idle > _IDLE_SHARE and not local.split.is_bound_by_memory:
+            self._pressure -= min(self._excess() / 2 + _LEAST_DROP, self._excess())
         if self._calm_s and self._surge.ebbed_s > _FORGOTTEN_S:
             self._pressure = 0.0
         self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
