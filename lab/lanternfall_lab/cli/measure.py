@@ -156,7 +156,8 @@ def campaign(
             min=0,
             help="The first. Alone, its faults are listed too. Lower ones than the default draw less, and "
             "those from 5000000 draw regions of several cells, from 9000000 long conversations, "
-            "and from 15000000 strike the schedulers that hear pods for others. "
+            "from 15000000 strike the schedulers that hear pods for others, "
+            "and from 17000000 add surges, cold starts and reclaimed regions. "
             "With --api, those from 6000000 add overload, and from 8000000 call Messages and Responses.",
         ),
     ] = 300_000_000,

@@ -40,6 +40,7 @@ from lanternfall_lab.fuzz.models import (
     draw_rare_models_traffic,
     has_several_models,
 )
+from lanternfall_lab.fuzz.peaks import PeaksFaultSchedule, draw_peaks_fleet, draw_peaks_traffic, has_peaks
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import (
     DEFERRABLE_S,
@@ -77,6 +78,7 @@ _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHo
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
 _WATCHERS = _Scope(draw_fleet_of_watchers, draw_wide_traffic, WatcherFaultSchedule, DriftingHost, 20.0)
 _AGENTS = _Scope(draw_agents_fleet, draw_agents_traffic, WideFaultSchedule, DriftingHost, 40.0)
+_PEAKS = _Scope(draw_peaks_fleet, draw_peaks_traffic, PeaksFaultSchedule, DriftingHost, 25.0)
 _MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, DriftingHost, 20.0)
 _RARE_MODELS = _Scope(
     draw_rare_models_fleet, draw_rare_models_traffic, WideFaultSchedule, DriftingHost, 240.0
@@ -94,6 +96,8 @@ class SeedReport:
 def _scope_of(seed: int) -> _Scope:
     if seed in SEEDS_OF_WATCHERS:
         return _WATCHERS
+    if has_peaks(seed):
+        return _PEAKS
     if seed in SEEDS_OF_AGENTS:
         return _AGENTS
     if seed in SEEDS_OF_RARE_MODELS:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 
 from lanternfall_lab.workloads.demand import DEMAND_SHAPES, flex_day, on_spot_market
+from lanternfall_lab.workloads.evacuation import evacuation
 from lanternfall_lab.workloads.herding import herding
 from lanternfall_lab.workloads.others import (
     flash_crowd,
@@ -46,6 +47,7 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "reasoning": reasoning,
     **{f"flood-{name}": partial(flood, mix) for name, mix in FLOODS.items()},
     "outages": outages,
+    "evacuation": evacuation,
     "herding": herding,
     "stale-directory": stale_directory,
     "preemption": preemption,

@@ -207,6 +207,7 @@ class StatusReporter:
             streams_memory=prefills.streams_memory,
             is_hurried=prefills.is_hurried,
             is_starved=pod.is_starved,
+            gone_in_s=0 if pod.gone_s == inf else max(round(pod.gone_s - now_s), 1),
             is_recovering=prefills.is_recovering,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,

@@ -20,6 +20,7 @@ from lanternfall.pod.moves import ask_for_moves
 from lanternfall.pod.replay import ReplayBuffer, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.attempts import AttemptName
+from lanternfall.protocol.jitter import Jitter
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender
 from lanternfall.protocol.reply import Delta
@@ -42,6 +43,7 @@ from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, ROW_TOKENS, TOKEN
 
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05
+_JITTERY_SHARE = 0.8  # Of the delivery interval, while this pod or one of its schedulers is jittery.
 _MIGRATIONS_PER_TICK = 150
 # A pod that is sent streams faster than its prefills give lanes back slows every stream that it has.
 _GENTLE_MIGRATIONS_PER_TICK = 20
@@ -87,6 +89,7 @@ class DecodeStreams:
         self._migrations_until_s = 0.0
         self._starved_since_s: dict[int, float] = {}  # By attempt: those that have no memory to grow into.
         self._on_frames_sent = on_frames_sent
+        self._jitter = Jitter()
 
     def start(self, job: Job) -> DeclineReason | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
@@ -181,6 +184,7 @@ class DecodeStreams:
             self._plan_early_frames()
 
     def _tick(self) -> None:
+        self._jitter.note(self._io.now_s() - self._tick_s)
         try:
             progress = self._engine.poll()
             self._send_tokens(progress)
@@ -281,7 +285,14 @@ class DecodeStreams:
         if len(self.by_attempt) <= _QUIET_STREAMS:
             return min(_QUIET_INTERVAL_S, interval_s)
         # A migrating stream loses the time since its last frame, so a draining pod sends more often.
-        return interval_s if self._pod.open and not self._pod.winding_down else interval_s / 2
+        if self._pod.winding_down or not self._pod.open:
+            return interval_s / 2
+        is_jittery = self._jitter.is_high or self._io.now_s() < self.owners.jittery_until_s
+        return (
+            interval_s * _JITTERY_SHARE
+            if is_jittery and not self._pod.starvation.is_short_of_cpu
+            else interval_s
+        )
 
     def _surplus(self) -> int:
         """How many streams to migrate away in this tick, because the pod is slow, overfull or draining."""
@@ -311,6 +322,8 @@ class DecodeStreams:
 
         if drain.vacates and self._prefills.quickest_promise_s < inf:  # A full pod could not keep it.
             return
+        if drain.vacates:  # Prefill would otherwise take all the slack that its streams need for moving.
+            self._prefills.let_streams_gain(1.5 * _MIGRATION_PAUSE_S - self.early_frames.slack_s())
         leaving = filter(should_leave, self.by_attempt.values())
         self._ask_to_migrate(leaving, _MIGRATIONS_PER_TICK, can_wait=drain.vacates)
 

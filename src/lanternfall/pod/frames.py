@@ -28,6 +28,7 @@ class OwningSchedulers:
         self._heard_s: dict[str, float] = {}
         self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
         self._checked_s = pod.io.now_s()
+        self.jittery_until_s = -inf  # Until then, one of them is taken to be jittery.
 
     def number_of(self, scheduler: str) -> int:
         if scheduler not in self._numbers:
@@ -68,7 +69,9 @@ class OwningSchedulers:
             del self._asked_s[name]
         return silent
 
-    def on_listening(self, scheduler: str, _: Listening) -> None:
+    def on_listening(self, scheduler: str, listening: Listening) -> None:
+        if listening.is_jittery:
+            self.jittery_until_s = self._io.now_s() + 2 * _ASK_EVERY_S
         self._heard_s[scheduler] = self._io.now_s()
         self._asked_s.pop(scheduler, None)
 

@@ -42,6 +42,11 @@ class PrefillScheduler(LaneBudget):
         self.streams_memory = self._memory_share_of(context_tokens)
         self._dispatch()
 
+    def let_streams_gain(self, seconds: float) -> None:
+        """Keeps prefill out of the next steps, which then run ahead of the SLO, if all that is queued can wait."""
+        now_s = self.io.now_s()
+        self._mix_from_s = max(self._mix_from_s, now_s + min(seconds, self.slack_s()))
+
     def _memory_share_of(self, context_tokens: int) -> float:
         """What the engine holds includes streams that await their prefills, and prompts for other pods."""
         profile = self.profile

@@ -24,6 +24,9 @@ _DECODE_TOLERANCE, _PREFILL_TOLERANCE = 1.05, 1.2
 # several thousand measurements.
 _ALLOWED_DEVIATIONS, _SHIFT_DEVIATIONS = 1.0, 4.0
 _MAX_AVERAGED = 100
+_QUICK_AFTER = (
+    20  # Measurements. A new pod does not know its noise yet, and takes each lucky one for a shift.
+)
 _DEVIATION_WEIGHT, _MAX_COUNTED_STEP = 0.02, 0.4
 _MEAN_STEP_IN_DEVIATIONS = 1.128  # Between two draws from a normal distribution.
 _EARLY_S = 1e-4  # So that the timer is ahead of an engine that is exactly on time.
@@ -35,6 +38,7 @@ class Level:
 
     mean: float = 1.0
     deviation: float = 0.0  # Of one measurement, as a share of the mean.
+    believed: float = 1.0  # The mean, except that a speed-up counts only once it has lasted.
     _count: int = 1
     _last: float = 1.0
     _above: float = 0.0
@@ -50,6 +54,8 @@ class Level:
             self._count, self._above, self._below = 0, 0.0, 0.0
         self._count = min(self._count + 1, _MAX_AVERAGED)
         self.mean += (value - self.mean) / self._count
+        has_lasted = self._count >= _QUICK_AFTER
+        self.believed = self.mean if has_lasted else max(self.mean, min(self.believed, 1.0))
         # From one measurement to the next, so that a shift counts as noise only once.
         step = min(abs(value / self._last - 1), _MAX_COUNTED_STEP) / _MEAN_STEP_IN_DEVIATIONS
         self.deviation += _DEVIATION_WEIGHT * (step - self.deviation)
@@ -126,6 +132,6 @@ class SlowdownMeter:
         if is_whole and window.elapsed_s >= _WINDOW_S and window.modelled_s > 0:
             delay_s = max(window.elapsed_s - window.level.mean * window.modelled_s, 0.0)
             window.level.add((window.elapsed_s - min(delay_s, window.host_wait_s)) / window.modelled_s)
-            slowdown = window.level.mean
+            slowdown = window.level.believed
             window.elapsed_s = window.modelled_s = window.host_wait_s = 0.0
             self._on_measured(1.0 if 1 / window.tolerance < slowdown < window.tolerance else slowdown)

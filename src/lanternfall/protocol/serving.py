@@ -300,6 +300,7 @@ class Listening(Message, tag="Listening"):
     """A scheduler's answer to a `TokenFrame` with `wants_answer`."""
 
     allows_rest: bool = False  # It knows of `Load.is_resting`.
+    is_jittery: bool = False  # Its timers are often late, so frames should come sooner.
 
 
 class Attach(Message, tag="Attach"):

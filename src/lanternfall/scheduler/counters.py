@@ -3,6 +3,7 @@
 from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 
+from lanternfall.protocol.jitter import Jitter
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
@@ -63,8 +64,10 @@ class LoopLag:
     """The longest that this process has lately kept an event waiting."""
 
     seconds: float = 0.0
+    jitter: Jitter = field(default_factory=Jitter)
 
     def note(self, late_s: float) -> None:
+        self.jitter.note(late_s)
         self.seconds = max(late_s, self.seconds * _LAG_DECAY)
 
     @property

@@ -25,6 +25,7 @@ from lanternfall.scheduler.admission.shedding import LoadShedder
 from lanternfall.scheduler.admission.unserved import UnservedQueue
 from lanternfall.scheduler.admission.waiting import WaitingRoom
 from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
+from lanternfall.scheduler.routing.evacuation import Evacuation
 from lanternfall.scheduler.routing.plan import Planner
 from lanternfall.scheduler.routing.replicas import ReplicaHolders
 from lanternfall.scheduler.state.availability import Availability
@@ -37,6 +38,7 @@ from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
 _REPLACED_WITHIN_S = 600.0
+_VACATING_ROUNDS = 5  # In a second.
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,6 +68,7 @@ class Pool:
     # The lab's policies replace these parts in a subclass.
     waiting_room_kind = WaitingRoom
     replica_holders_kind = ReplicaHolders
+    evacuation_kind = Evacuation
 
     def __init__(
         self, model: ModelSpec, planner: Planner, shared: Shared, place: Callable[[Stream], None]
@@ -91,6 +94,7 @@ class Pool:
         self.reachability = shared.reachability
         self._io = node.io
         self.replica_holders = self.replica_holders_kind(state, node.io)
+        self.evacuation = self.evacuation_kind(state)
         tenants = shared.admission.tenants
         self.fairness = Fairness(tenants, node.io.rng)
         self.fair_share = FairShareLimiter(node.io.now_s, state, tenants)
@@ -137,6 +141,13 @@ class Pool:
         self._note_where_it_runs()
         self.fairness.review()
         self.shedder.review()
-        if server := self.planner.server_to_vacate():
-            self._io.send(server.name, DrainStreams(vacates=True))
+        self.evacuation.review()
+        self._vacate(_VACATING_ROUNDS)
         self.flex.review()
+
+    def _vacate(self, rounds: int) -> None:
+        """A server moves only a few streams each time that it is asked, so a scattered pool is asked often."""
+        servers = self.planner.servers_to_vacate()
+        self._io.broadcast([server.name for server in servers], DrainStreams(vacates=True))
+        if len(servers) > 1 and rounds > 1:
+            self._io.call_at(self._io.now_s() + 1 / _VACATING_ROUNDS, self._vacate, rounds - 1)

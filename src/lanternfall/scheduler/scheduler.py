@@ -286,6 +286,7 @@ class Scheduler(Node):
         self.pool.refused += 1
         self._budgeted_requests += 1
         self.health.note_no_room()
+        self._shared.lag.jitter.forget()
 
     def region_with_room(self) -> str:
         return self.health.region_with_room
@@ -317,7 +318,7 @@ class Scheduler(Node):
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
         self.partitions.token_senders.add(sender)
         if frame.wants_answer:
-            self.io.send(sender, Listening(allows_rest=True))
+            self.io.send(sender, Listening(allows_rest=True, is_jittery=self._shared.lag.jitter.is_high))
         if frame.cached_tokens is not None and len(frame.rows) == ROW_BYTES:
             self.replies.on_cache_hit(sender, CacheHit(attempt_of(frame.rows, 0), frame.cached_tokens))
         if not len(frame.rows) % ROW_BYTES:

@@ -81,8 +81,8 @@ class _HomelessSearch(PlanSearch):
 
 
 class _StraysStayPlanner(JointPlanner):
-    def server_to_vacate(self) -> PodState | None:
-        return None
+    def servers_to_vacate(self) -> list[PodState]:
+        return []
 
 
 class _ReservingSearch(PlanSearch):

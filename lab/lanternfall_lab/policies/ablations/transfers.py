@@ -1,12 +1,17 @@
-"""Worse ways to move KV cache, to measure what streaming by layer and measuring a link are each worth."""
+"""Worse ways to move KV cache, to measure what each part of our way is worth."""
 
+import dataclasses
 from functools import partial
 
 from msgspec.structs import replace
 
 from lanternfall.link.estimator import CapacityEstimator
 from lanternfall.link.gate import Gate, OutboundLink
+from lanternfall.pod.agent import Pod
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.pool import Pool
+from lanternfall.scheduler.routing.evacuation import Evacuation
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
 from lanternfall.scheduler.routing.search import PlanSearch
@@ -54,7 +59,29 @@ class _BlindGate(Gate):
     link_kind = _BlindLink
 
 
+def _pod_that_crosses_no_link(io: NodeIO, config: ClusterConfig) -> Pod:
+    """Requests still move between regions, and their contexts are computed again."""
+    pod = Pod(io, config)
+    pod.engine.capabilities = dataclasses.replace(pod.engine.capabilities, crosses_links=False)
+    return pod
+
+
+class _StaysToTheEnd(Evacuation):
+    def review(self) -> None:
+        pass
+
+
+class _PoolThatStays(Pool):
+    evacuation_kind = _StaysToTheEnd
+
+
+class _SchedulerThatStays(Scheduler):
+    pool_kind = _PoolThatStays
+
+
 TRANSFER_POLICIES = {
+    "no-crossing": Cores(pod=_pod_that_crosses_no_link),
+    "no-evacuation": Cores(scheduler=_SchedulerThatStays),
     "ship-only": Cores(scheduler=partial(Scheduler, planner=planner_with(_ShipOnlySearch))),
     "blind-gate": Cores(gate=_BlindGate),
 }

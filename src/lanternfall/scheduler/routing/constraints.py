@@ -19,6 +19,7 @@ from lanternfall.scheduler.state.pods import RegionState
 from lanternfall.scheduler.streams.stream import Stream
 
 _NO_ROOM = -1.0  # Even a context that is all cached in that region may not go there.
+_TRIES_ELSEWHERE = 3  # After so many, a request may use a region that is being evacuated.
 
 
 @dataclass(slots=True)
@@ -41,12 +42,21 @@ def routing_for(
     )
     routing.room_tokens = _room_tokens(stream, context, urgency, now_s)
     routing.can_wait = stream.pool.waiting_room.is_patient(stream)
+    if (
+        stream.pool.evacuation.odds
+        and not stream.accepted
+        and stream.waits + stream.offers < _TRIES_ELSEWHERE
+    ):
+        leaving = stream.pool.evacuation.regions_to_leave(routing, request.residency)
+        routing.room_tokens |= dict.fromkeys(leaving, _NO_ROOM)
+        routing.can_wait &= not leaving
     if request.is_deferrable and not stream.accepted:
         # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.
         routing.may_pay_egress = stream.missed_slo
     routing.is_late = stream.missed_slo and not (stream.accepted or request.flex)
     if urgency is Urgency.RECOVERY:
         routing.is_hopeful = not stream.live
+        routing.waiting_recoveries = stream.pool.waiting_recoveries
         if (rival := stream.running.rival) and now_s < rival.until_s:
             routing.busy_pod = rival.pod
     return routing

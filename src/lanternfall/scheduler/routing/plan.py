@@ -34,6 +34,7 @@ class RoutingRequest:
     busy_pod: str = ""  # It is to be avoided only for its queue, which a recovery's export would not wait in.
     # Pods are asked if they could be on time at best, whatever their queues. It has no time to wait for better.
     is_hopeful: bool = False
+    waiting_recoveries: int = 0  # For a recovery: how many others have found no room.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""
@@ -65,9 +66,9 @@ class Planner:
         """The best plan that may be on time, or `None`. Its load is added to the cluster state."""
         raise NotImplementedError
 
-    def server_to_vacate(self) -> PodState | None:
-        """Names a local server whose streams should migrate, if any. It is asked each second."""
-        return None
+    def servers_to_vacate(self) -> list[PodState]:
+        """Names the local servers whose streams should migrate. It is asked each second."""
+        return []
 
     def draw_from_pool(self, region: RegionState) -> list[PodState]:
         """A few servers of its decode pool, so that a plan costs no more in a large region."""

@@ -4,6 +4,7 @@ It also keeps a region of servers in order: streams stay packed in the decode po
 outside it. A stream that has lost its pod need respect neither, and goes to the `RecoveryPlanner`.
 """
 
+from itertools import accumulate
 from operator import attrgetter
 from random import Random
 
@@ -25,6 +26,7 @@ _SHORT_PROMPT_TOKENS = (
 _ALTERNATES, _LAST_RESORTS = 3, 12  # In each region.
 _ROOMY_FILL = 0.8  # A server with less of its memory held has room for any stream.
 _PACKED_FILL = 0.95
+_USUAL_STRAYS_SHARE = 0.2  # Of the decode pool. More are left only by a surge, or by a crowd of recoveries.
 
 
 def _fill_of(pod: PodState) -> float:
@@ -67,20 +69,21 @@ class JointPlanner(PlanSearch):
     def _up_to(self, count: int, pods: list[PodState]) -> list[PodState]:
         return pods if len(pods) <= count else self.rng.sample(pods, count)
 
-    def server_to_vacate(self) -> PodState | None:
+    def servers_to_vacate(self) -> list[PodState]:
         """A stream halves a prefill server's speed, and a long reply would stay there for minutes."""
         local = self.cluster_state.local
         others = (pod for pod in reversed(local.decoders) if not (pod.current_role.decodes or pod.is_far))
-        if (stray := next((pod for pod in others if pod.load.streams), None)) is None:
-            return None
-        if any(pod.load.is_hurried for pod in local.decode_pool):  # More streams could break its promise.
-            return None
+        strays = [pod for pod in others if pod.load.streams]
+        if not strays or any(pod.load.is_hurried for pod in local.decode_pool):  # It could break a promise.
+            return []
         if local.split.is_bound_by_memory:
-            has_room = any(pod.load.memory_fill <= _ROOMY_FILL for pod in local.decode_pool)
-        else:
-            room = sum([max(_PACKED_FILL - _fill_of(pod), 0.0) for pod in local.decode_pool])
-            has_room = _fill_of(stray) < room
-        return stray if has_room else None
+            return strays[:1] if any(pod.load.memory_fill <= _ROOMY_FILL for pod in local.decode_pool) else []
+        room = sum([max(_PACKED_FILL - _fill_of(pod), 0.0) for pod in local.decode_pool])
+        if len(strays) <= _USUAL_STRAYS_SHARE * len(local.decode_pool):
+            del strays[1:]
+        # The rest of a stray's memory holds prompts that wait there, and those stay.
+        fills = accumulate([max(pod.decode_fill, pod.load.streams_memory) for pod in strays])
+        return [pod for pod, fill in zip(strays, fills, strict=True) if fill < room]
 
     def _rank(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> str:
         options.sort(key=attrgetter("cost_usd"))

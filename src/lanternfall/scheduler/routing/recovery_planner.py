@@ -29,6 +29,7 @@ _NO_ROOM_PENALTY_S = 1.0
 _FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
 _MAX_FILLING_DELAY_S = 3.0
 _PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
+_DELAY_TO_EACH_S = 0.1  # What that costs each recovery that has found no room yet.
 
 
 @dataclass(slots=True)
@@ -109,7 +110,9 @@ class RecoveryPlanner(PlanSearch):
     ) -> tuple[float, float, float]:
         """The pause, the delay to other requests, and a penalty for a decode pod that may not keep pace."""
         decode = option.decode
-        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
+        penalty_s = 0.0
+        if decode.current_role is CurrentRole.PREFILL:
+            penalty_s = _PREFILL_SERVER_PENALTY_S + _DELAY_TO_EACH_S * routing.waiting_recoveries
         late_s = decode.load.slowdown * decode.profile.step_s(0, 0) - decode.objectives.tpot_s
         penalty_s += max(late_s, 0.0) * routing.expected_output_tokens  # A slow pod delays every token.
         penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))

@@ -1,0 +1,54 @@
+"""Moves conversations out of a region that is about to be reclaimed, while their KV cache can still follow them.
+
+A pod under notice hands its cache to its neighbours, which is no help if they are going too. Left alone, such a
+region keeps its conversations to the end, and all are then computed again at once. So it is closed to new ones, and
+each of its own leaves at one of its next turns. The planner chooses between fetching and recomputing, as usual.
+Short contexts stay, since they are cheap to lose and have little time to travel.
+See journal/evacuating-a-region.md.
+"""
+
+from statistics import median_low
+
+from lanternfall.protocol.residency import Residency
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, is_warm
+from lanternfall.protocol.sizing import NOTICE_DRAIN_S
+from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.scheduler.routing.plan import RoutingRequest
+from lanternfall.scheduler.routing.scoring import OverlapScores
+from lanternfall.scheduler.state.pods import ClusterState, RegionState
+
+# A turn leaves with odds of this over the time that is left, which spreads conversations evenly over that time.
+_USUAL_TURN_S = 15.0
+
+
+class Evacuation:
+    def __init__(self, cluster_state: ClusterState) -> None:
+        self._cluster_state = cluster_state
+        # For each region most of whose pods have a notice: the odds that a turn leaves it.
+        self.odds: dict[RegionState, float] = {}
+
+    def review(self) -> None:
+        """Called each second."""
+        self.odds = {}
+        for region in self._cluster_state.regions.values():
+            notices_s = [pod.load.gone_in_s for pod in region.pods if pod.load.gone_in_s]
+            if 2 * len(notices_s) > len(region.pods):
+                left_s = max(median_low(notices_s) - NOTICE_DRAIN_S, _USUAL_TURN_S)
+                self.odds[region] = _USUAL_TURN_S / left_s * len(notices_s) / len(region.pods)
+
+    def regions_to_leave(self, routing: RoutingRequest, residency: Residency | None) -> list[RegionState]:
+        """Those that a long context should avoid, if it may use a region that is staying."""
+        if routing.context_tokens <= LONG_CONTEXT_TOKENS or not any(
+            region.decoders and region not in self.odds and (not residency or residency.allows(name))
+            for name, region in self._cluster_state.regions.items()
+        ):
+            return []
+        overlap = OverlapScores(self._cluster_state, routing.hashes)
+        draw = int.from_bytes(routing.hashes[-2:]) / 2**16  # So every offer of one turn draws the same.
+
+        def keeps_it(region: RegionState) -> bool:
+            blocks = overlap.deepest_blocks(region)
+            is_home = blocks == overlap.max_blocks and is_warm(routing.context_tokens, blocks * BLOCK_TOKENS)
+            return is_home and draw > self.odds[region]
+
+        return [region for region in self.odds if not keeps_it(region)]

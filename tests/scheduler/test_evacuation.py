@@ -1,0 +1,53 @@
+"""Long conversations leave a region that is about to be reclaimed, and take their KV cache with them."""
+
+import pytest
+
+from lanternfall_lab.emulation.events import Preempt
+from lanternfall_lab.policies import cores_for
+from tests.scheduler.rig import Rig, pod_of, text
+from tests.scheduler.test_servers import SERVER, longer
+
+SMALL_KV = SERVER | {"kv_bytes_per_token": 20_000}
+
+
+def talk_through_a_notice(policy="lanternfall", fraction=1.0, tokens=20_000, geos=(), **ask):
+    """Returns the turns of one conversation in r0, from its notice until its pods stop taking streams."""
+    rig = Rig(decode=3, regions=2, gbps=100, geos=geos, cores=cores_for(policy), **SMALL_KV)
+    rig.run_for(10)
+    prompt, turns = text(tokens), []
+    for number in range(12):
+        turns.append(rig.ask(prompt, **ask))
+        rig.run_for(7)
+        prompt = longer(prompt, 100)
+        if not number:
+            assert pod_of(turns.pop()).startswith("r0")
+            rig.faults.apply(Preempt(region="r0", fraction=fraction, notice_s=120))
+    rig.finish()
+    assert rig.clients.borders.breaches == []
+    return turns
+
+
+def regions_of(turns):
+    return [pod_of(turn)[:2] for turn in turns]
+
+
+@pytest.mark.parametrize(("policy", "is_cached"), [("lanternfall", True), ("no-crossing", False)])
+def test_a_conversation_leaves_once_and_its_cache_follows_if_it_can(policy, is_cached):
+    turns = talk_through_a_notice(policy)
+    regions = regions_of(turns)
+    assert regions == sorted(regions) and regions[-1] == "r1"
+    assert (turns[regions.index("r1")].placements[0].cached_tokens > 19_000) is is_cached
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        {"policy": "no-evacuation"},
+        {"fraction": 0.3},
+        {"tokens": 1000},
+        {"geos": ("eu", "us"), "inference_geo": "eu"},
+    ],
+    ids=["by the baseline", "while most pods stay", "if it is short", "if it is bound"],
+)
+def test_a_conversation_stays(story):
+    assert set(regions_of(talk_through_a_notice(**story))) == {"r0"}
