@@ -162,7 +162,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
-- [how-members-are-listed](how-members-are-listed.md): registrars, who knows whom, and when a silent node is dropped.
+- [how-members-are-listed](how-members-are-listed.md): registrars, who knows whom, when a silent node is dropped, and the storm of lists when schedulers are slow.
 - [trusting-no-disk](trusting-no-disk.md): why dates could not tell a good disk, and a rule for restarts that neither loses nor deadlocks.
 - [archiving-the-store](archiving-the-store.md): Parquet files beside each node, a live log that only two archives may trim, and a restore that replays nothing.
 - [restoring-from-a-bucket](restoring-from-a-bucket.md): tables and unsettled records first, then the newest history that fits, past any unusable file.

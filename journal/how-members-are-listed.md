@@ -34,6 +34,43 @@ one scheduler of each cell, and so must reach the schedulers' HTTP ports.
 - Of two nodes with one name, the one that has run longer exits. For pods, a scheduler that hears both tells it so.
 - A store node that starts waits until its vote cannot lose a write.
 
+## When schedulers are slow
+
+At full size, two overloaded schedulers sent 5.3 MB/s of `TellMembers`, in 700 messages a second. The registry fed the overload in four ways.
+
+- A pod that changed its registrar read all 2,788 members again, about 500 KB. It changed after 3 s of silence, or as soon as its registrar missed one poll of the store.
+- It repeated its question every second, so a slow registrar sent each page several times.
+- Each move went to about 100 watchers, up to four times a second. Each asked again, and got an empty answer.
+- A look-up asked all six schedulers of a far cell, and each answer made the asker compare every connection with its member list.
+
+A fleet is now *large* if a node lists over 500 pods by the fleet file. Only there do the timings below differ from those above.
+
+| Change | Where |
+|---|---|
+| A pod that moves keeps its list, and takes its new registrar's last 15 s of changes. It reads the whole list once it has stayed for 30 to 90 s | Large |
+| Pods renew every 2 s, and so move after 4 to 6 s. They keep a registrar that has lost the store for 16 s | Large |
+| A long page is sent once in 5 s, however often it is asked for | Large |
+| A roster's news takes about 25 messages a second, so with 100 watchers it can wait 4 s. A watcher asks four schedulers a second, in turn | Large |
+| News needs no acknowledgement. A watcher asks again when it sees a gap, or if the scheduler is of 0.3.1 | All |
+| A look-up asks two schedulers, and first those that are heard. Only the connections of members that changed are compared | All |
+| A node that has no registrar or store asks after others in fewer rounds, the more members it lists beyond 200 | All |
+
+`python -m lanternfall_lab.studies.registry_storm` runs the registry alone in virtual time, with 2,592 pods and 108 schedulers. For 30 s, each scheduler stalls
+for up to 6 s about every 13 s, and fails a fifth of its polls. These are single runs, for each scheduler and second, and count both questions and answers.
+
+| | Bytes before | After | Messages before | After | Of those, across links, before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| The first 20 s | 223,000 | 219,000 | 167 | 69 | 60 | 17 |
+| At rest | 2,200 | 970 | 83 | 36 | 22 | 8 |
+| While schedulers are slow | 276,000 | **4,400** | 197 | **44** | 74 | 11 |
+| The next 90 s | 8,300 | 15,700 | 89 | 37 | 26 | 8 |
+
+We measured the changes only together, but for the renewals. Renewing every second with twice the patience gave 6,800 bytes and 70 messages while schedulers were slow.
+The study has no look-ups and no store visits, and a stall there is not caused by load, so it lacks the feedback.
+
+We rejected comparing checksums of buckets, which would spare even the later read. A page would then depend on the state that the asker had when it asked, which
+a late page can outlive. What is left is that every pod holds its whole region, so a cold start still sends each the whole list.
+
 ## Connections
 
 A node dials a peer when it has something to send. It hangs up once neither has sent the other anything for 60 s.

@@ -5,11 +5,14 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.protocol.members import AskMembers
 from lanternfall.protocol.node import POD_ROLES, Member, StoreEntry, starting_nodes
 from lanternfall.runtime.member_list import MemberList
+from lanternfall.runtime.registry import registrar, roster, scope
 from lanternfall.runtime.registry.roster import Roster, RosterCopy
 from lanternfall_lab.sim.network import Mischief
 from lanternfall_lab.sim.registry import RegistryCluster
+from lanternfall_lab.studies.registry_storm import CountedRegistry
 from tests.link.rig import two_regions
 
 PAIR = two_regions(10, schedulers=6)
@@ -23,6 +26,12 @@ def fleet():
     cluster.run(5)
     assert not cluster.misinformed()
     return cluster
+
+
+def take_for_large(monkeypatch):
+    monkeypatch.setattr(scope, "_MANY_PODS", 0)
+    monkeypatch.setattr(roster, "_PAGE", 8)
+    monkeypatch.setattr(registrar, "_LONG_PAGE", 8)
 
 
 def pods_of(fleet):
@@ -74,9 +83,13 @@ def test_a_silent_pod_is_dropped_but_not_while_the_store_is_away_and_comes_back_
     assert not fleet.misinformed()
 
 
+@pytest.mark.parametrize("size", ["fleet", "large"])
 @pytest.mark.parametrize("has_store", [True, False])
 @pytest.mark.parametrize("lost", [FIRST_CELL[:1], FIRST_CELL])
-def test_no_pod_is_forgotten_in_its_region_or_by_a_controller_when_its_schedulers_die(fleet, lost, has_store):
+def test_no_pod_is_forgotten_in_its_region_or_by_a_controller_when_its_schedulers_die(
+    request, size, lost, has_store
+):
+    fleet = request.getfixturevalue(size)
     fleet.has_store = has_store
     for name in lost:
         fleet.kill(name)
@@ -88,7 +101,7 @@ def test_no_pod_is_forgotten_in_its_region_or_by_a_controller_when_its_scheduler
     fleet.has_store = True
     for name in lost:
         fleet.start(name, "scheduler", "a")
-    fleet.run(10)
+    fleet.run(10 if size == "fleet" else 110)
     assert are_all_in_their_cells(fleet) and not fleet.misinformed()
 
 
@@ -124,8 +137,11 @@ def test_a_pod_reads_and_writes_through_its_registrar_and_always_gets_one_answer
     assert answers[0] and answers[1:] == [0, StoreEntry(b"first", answers[0]), None]
 
 
+@pytest.mark.parametrize("is_large", [False, True])
 @pytest.mark.parametrize("seed", range(10))
-def test_every_list_comes_right_after_restarts_pauses_cuts_and_a_bad_network(seed):
+def test_every_list_comes_right_after_restarts_pauses_cuts_and_a_bad_network(seed, is_large, monkeypatch):
+    if is_large:
+        take_for_large(monkeypatch)
     fleet, rng, nodes = RegistryCluster(FLEET, seed), Random(seed), starting_nodes(FLEET)
     fleet.network.mischief = Mischief(rng, lost=0.1, late=0.1, repeated=0.1)
     for _ in range(80):
@@ -144,7 +160,7 @@ def test_every_list_comes_right_after_restarts_pauses_cuts_and_a_bad_network(see
     for name, role, region in nodes:
         if role == "scheduler" and name not in fleet.hosts:
             fleet.start(name, role, region)
-    fleet.run(60)
+    fleet.run(150 if is_large else 60)
     assert not fleet.misinformed() and are_all_in_their_cells(fleet)
 
 
@@ -171,3 +187,44 @@ def test_look_ups_do_not_keep_a_dead_scheduler_listed(fleet):
             if host.me.role == "scheduler" and dead not in host.member_list.members:
                 host.registry.look_up(dead)  # As when a recorder sends it a heartbeat.
     assert not who_lists(fleet, dead)
+
+
+@pytest.fixture
+def large(monkeypatch):
+    take_for_large(monkeypatch)
+    cluster = CountedRegistry(FLEET)
+    cluster.run(30)
+    assert not cluster.misinformed()
+    cluster.reset_counts()
+    return cluster
+
+
+def test_pods_of_a_large_fleet_that_move_do_not_read_the_list_again_at_once(large):
+    stalled = large.hosts[large.hosts["a-pod-0"].registry.registrar]
+    stalled.pause()
+    large.run(8)
+    stalled.wake()
+    large.run(20)
+    assert large.hosts["a-pod-0"].registry.registrar not in ("", stalled.me.name)
+    assert large.told_to_pods == 0 and not large.misinformed()
+    large.run(90)
+    assert large.told_to_pods >= len(large.hosts["a-pod-0"].member_list.members)
+
+
+def test_a_scheduler_that_was_slow_sends_a_long_page_once_however_often_it_was_asked(large):
+    pod = large.hosts["a-pod-0"]
+    (slow := large.hosts[pod.registry.registrar]).pause()
+    pod.registry._copy.move_to(AskMembers(0, 0))
+    large.run(4)
+    slow.wake()
+    large.run(3)
+    assert large.told_to_pods == len(pod.member_list.members)
+
+
+def test_pods_of_a_large_fleet_stay_with_a_registrar_that_loses_the_store_briefly(large):
+    host = large.hosts[before := large.hosts["a-pod-0"].registry.registrar]
+    for _ in range(300):
+        host.has_store = False
+        large.run(0.1)
+        assert large.hosts["a-pod-0"].registry.registrar == before or large.clock.now_s > 40
+    assert large.hosts["a-pod-0"].registry.registrar != before

@@ -21,6 +21,9 @@ class AskRegistrar(Message, tag="AskRegistrar"):
 
 class TellRegistrar(Message, tag="TellRegistrar"):
     has_store: bool  # Whether the store answers this scheduler.
+    # A cursor from a few seconds ago, from which a pod that has a long list already can go on.
+    epoch: Id = 0
+    sequence: Id = 0
 
 
 class AskMembers(Message, tag="AskMembers"):
@@ -42,6 +45,7 @@ class TellMembers(Message, tag="TellMembers"):
     changes: list[MemberChange]
     has_more: bool
     has_store: bool
+    is_followed: bool = False  # Later changes will be sent without a further question.
 
 
 class Deregister(Message, tag="Deregister"):

@@ -66,6 +66,7 @@ class MemberList:
         self.pods_here = 0  # In this region.
         self._unlisted: set[str] = set()  # By no source.
         self.changes = 0
+        self.superseded: set[str] = set()  # Names that have gone, or started again. Its reader clears it.
         self._checked_changes = -1
         self._outsiders: tuple[int, frozenset[str]] = (-1, frozenset())  # As of that many changes.
         self.my_successor = ""  # The address of a newer node that has taken this one's name.
@@ -198,6 +199,8 @@ class MemberList:
     def _set(self, name: str, member: Member | None) -> None:
         self._suspects.pop(name, None)
         self.changes += 1
+        if name in self.members:
+            self.superseded.add(name)
         for each, change in ((self.members.get(name), -1), (member, 1)):
             if each and each.region == self._me.region:
                 self.sender_counts[each.sender_counts] += change

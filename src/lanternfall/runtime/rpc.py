@@ -229,10 +229,12 @@ class SocketIO:
         if self._changes_told == self.member_list.changes:
             return
         self._changes_told, members = self.member_list.changes, self.member_list.members
+        superseded, self.member_list.superseded = self.member_list.superseded, set()
         for outboxes in (self._outboxes, *self._bulk_outboxes):
-            for name in [name for name, outbox in outboxes.items() if outbox.peer != members.get(name)]:
-                outboxes.pop(name).close()
-        for name in self._callers.keys() - members.keys():
+            for name in superseded & outboxes.keys():
+                if outboxes[name].peer != members.get(name):
+                    outboxes.pop(name).close()
+        for name in [name for name in superseded if name in self._callers and name not in members]:
             # If it wakes it must shake hands again, and so be known again.
             for channel in self._callers[name]:
                 channel.drop(ConnectionAbortedError())

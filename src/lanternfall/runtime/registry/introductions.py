@@ -11,10 +11,13 @@ from lanternfall.protocol.node import POD_ROLES
 from lanternfall.runtime.registry.watcher import MemberIO
 
 _SOUGHT, _ASKED = 4, 2  # In each round, however large the fleet is.
+_MEMBERS_FOR_EVERY_ROUND = 200  # Among more, a node skips most rounds, or all pods would ask at once.
 
 
 def ask_after(io: MemberIO, unreached: Collection[str]) -> None:
     members = io.member_list.members
+    if io.rng.random() * len(members) > _MEMBERS_FOR_EVERY_ROUND:
+        return
     if sought := [name for name in unreached if name in members and members[name].role not in POD_ROLES]:
         others = [
             name

@@ -1,5 +1,6 @@
 """A scheduler's service to its pods: it lists them, tells them of other members, and uses the store for them."""
 
+from collections import deque
 from collections.abc import Callable
 
 from lanternfall.protocol.members import (
@@ -9,6 +10,7 @@ from lanternfall.protocol.members import (
     AskStore,
     Deregister,
     TellAddress,
+    TellMembers,
     TellRegistrar,
     TellStore,
 )
@@ -19,6 +21,9 @@ from lanternfall.runtime.registry.watcher import TICK_S, MemberIO, Watcher
 # Silence is counted in ticks, so that a scheduler which was frozen expires nobody as it wakes.
 _SILENT_TICKS = round(10 / TICK_S)
 _MANY_MEMBERS = 200
+_RECENT_TICKS = round(15 / TICK_S)  # Longer than a pod takes to give up one registrar and find another.
+_NEWS_PER_TICK = round(25 * TICK_S)  # Messages about one roster, on average, in a large fleet.
+_LONG_PAGE, _REPEAT_TICKS = 50, round(5 / TICK_S)
 
 
 class Registrar(Watcher):
@@ -29,12 +34,15 @@ class Registrar(Watcher):
         self._for_pods = Roster(io.rng)  # This scheduler's member list, less its outsiders.
         self._ticks = 0
         self._renewed_at: dict[str, int] = {}  # The tick of each pod's last question.
-        # The cursors of those who are up to date, by name. They are sent the next change without asking again.
+        # The cursors of those who are up to date, by name. They are sent changes without asking again.
         self._waiting: dict[Roster, dict[str, AskMembers]] = {self._registered: {}, self._for_pods: {}}
+        self._quiet_until = dict.fromkeys(self._waiting, 0)  # A tick.
+        self._long_pages: dict[str, tuple[AskMembers, int]] = {}  # By asker: its question, and the tick.
+        self._recent_ends = deque([self._for_pods.end], _RECENT_TICKS)
         self._non_pods: list[Member] = []
         self._has_news_for_pods = False
         self.handlers |= {
-            AskRegistrar: lambda sender, _: io.send(sender, TellRegistrar(has_store())),
+            AskRegistrar: self._on_ask_registrar,
             AskMembers: self._on_ask_members,
             Deregister: self._on_deregister,
             AskAddress: self._on_ask_address,
@@ -57,6 +65,10 @@ class Registrar(Watcher):
         self._ticks += 1
         self._expire_the_silent()
         super()._tick()
+        self._recent_ends.append(self._for_pods.end)
+        self._long_pages = {
+            name: each for name, each in self._long_pages.items() if self._ticks - each[1] < _REPEAT_TICKS
+        }
         self._send_changes(self._registered)
         # Among many, news of other pods waits for each pod's next renewal, or it would wake them all together.
         if self._has_news_for_pods:
@@ -64,16 +76,30 @@ class Registrar(Watcher):
             self._send_changes(self._for_pods)
 
     def _send_changes(self, roster: Roster) -> None:
+        if self._ticks < self._quiet_until[roster]:
+            return
         waiting = self._waiting[roster]
-        for name in [name for name, cursor in waiting.items() if cursor.sequence != roster.sequence]:
+        behind = [name for name, cursor in waiting.items() if cursor.sequence != roster.sequence]
+        self._quiet_until[roster] = self._ticks + self._io.scope.is_large * len(behind) // _NEWS_PER_TICK
+        for name in behind:
             cursor = waiting.pop(name)
             if name in self._io.member_list.members:
-                self._io.send(name, roster.page_after(cursor, self._has_store()))
+                self._send_page(name, roster, cursor)
+
+    def _send_page(self, name: str, roster: Roster, cursor: AskMembers) -> None:
+        self._io.send(name, page := roster.page_after(cursor, self._has_store()))
+        if len(page.changes) >= _LONG_PAGE:
+            self._long_pages[name] = cursor, self._ticks
+        if page.is_followed:
+            self._waiting[roster][name] = roster.end
+        else:
+            self._waiting[roster].pop(name, None)
 
     def _expire_the_silent(self) -> None:
         io = self._io
         for name in [name for name, at in self._renewed_at.items() if self._ticks - at > _SILENT_TICKS]:
             del self._renewed_at[name]
+            self._waiting[self._for_pods].pop(name, None)
             if member := self._registered.members.get(name):
                 self._registered.note(member, "expired")
                 io.member_list.expired(name, io.now_s(), io.me.name)
@@ -88,6 +114,10 @@ class Registrar(Watcher):
         self._has_news_for_pods |= non_pods != self._non_pods or len(members) < _MANY_MEMBERS
         self._non_pods = non_pods
 
+    def _on_ask_registrar(self, sender: str, _: AskRegistrar) -> None:
+        recent = self._recent_ends[0]
+        self._io.send(sender, TellRegistrar(self._has_store(), recent.epoch, recent.sequence))
+
     def _on_ask_members(self, sender: str, cursor: AskMembers) -> None:
         if (member := self._io.caller_named(sender)) is None:
             return
@@ -95,12 +125,11 @@ class Registrar(Watcher):
         if member.role in POD_ROLES:
             self._register(member)
             roster = self._for_pods
-        page = roster.page_after(cursor, self._has_store())
-        if page.sequence == page.after:
-            self._waiting[roster][sender] = cursor
+        if self._io.scope.is_large and self._long_pages.get(sender, (None,))[0] == cursor:
+            # That page is probably still on its way, and whatever delays it would only get worse.
+            self._io.send(sender, TellMembers(cursor.epoch, 0, 0, [], False, self._has_store()))
         else:
-            self._waiting[roster].pop(sender, None)
-        self._io.send(sender, page)
+            self._send_page(sender, roster, cursor)
 
     def _register(self, pod: Member) -> None:
         io = self._io

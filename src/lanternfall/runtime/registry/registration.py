@@ -1,11 +1,13 @@
 """Keeps a pod registered with a scheduler, through which it learns of other members and reaches the store."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Any
 
 from lanternfall.protocol.cells import nearest_schedulers
 from lanternfall.protocol.members import (
     AskAddress,
+    AskMembers,
     AskRegistrar,
     AskStore,
     Deregister,
@@ -20,24 +22,33 @@ from lanternfall.runtime.registry.roster import RosterCopy
 from lanternfall.runtime.registry.scope import Distance
 from lanternfall.runtime.registry.watcher import MemberIO
 
-_RENEW_S = 1.0
-# Both are counted in renewals, so that a pod which was frozen blames nobody as it wakes.
+_RENEW_S, _RENEW_IN_A_LARGE_FLEET_S = 1.0, 2.0
+# These three are counted in renewals, so that a pod which was frozen blames nobody as it wakes.
 _UNANSWERED = 2  # Then the pod asks the rest of its cell.
 _CELL_UNANSWERED = 4  # Then it asks beyond its cell too.
+_STORELESS = 8  # In a large fleet, a registrar that has lost the store is kept for so many.
+_REREAD_S = 60.0  # On average, after a pod of a large fleet has moved.
 _MAX_ASKED = 4
 _STORE_CALL_S = 5.0  # Longer than a scheduler waits for the store.
 _REGISTRAR = "the registrar"  # The member list's one source, whichever scheduler that is.
 
 
 class Registration:
-    """A pod prefers the nearest scheduler that answers, and among those one that the store answers."""
+    """A pod prefers the nearest scheduler that answers, and among those one that the store answers.
+
+    Pods move when schedulers are overloaded, which a long list for each would make worse. So a pod of a large
+    fleet keeps its list, and goes on from its new registrar's recent changes. It reads all of that one's list
+    only once it has stayed for a while.
+    """
 
     def __init__(self, io: MemberIO) -> None:
         self._io = io
         self._copy = RosterCopy(io.member_list, _REGISTRAR, delay_s=SUSPECT_S)
         self._registrar: Member | None = None
         self._has_store = False
-        self._unanswered = 0
+        self._unanswered = self._storeless = 0
+        self._renew_s = _RENEW_IN_A_LARGE_FLEET_S if io.scope.is_large else _RENEW_S
+        self._reread_at_s = inf
         self._schedulers: dict[Distance, list[str]] = {}
         self._seen_schedulers: dict[str, Member] = {}
         self._namesake: Member | None = None  # A pod of another cell that is listed under this one's name.
@@ -61,8 +72,12 @@ class Registration:
 
     def start(self) -> None:
         io = self._io
-        io.call_at(io.now_s() + _RENEW_S * io.rng.uniform(0.9, 1.1), self.start)
+        io.call_at(io.now_s() + self._renew_s * io.rng.uniform(0.9, 1.1), self.start)
         self._unanswered += 1
+        self._storeless = 0 if self._has_store else self._storeless + 1
+        if io.now_s() > self._reread_at_s:
+            self._copy.move_to(AskMembers(0, 0))
+            self._reread_at_s = inf
         if self._registrar and self._registrar.name in io.member_list.members:
             io.send(self._registrar.name, self._copy.cursor)
         self.seek()
@@ -81,7 +96,8 @@ class Registration:
         if self._registrar and self.registrar:
             limit = self._io.scope.distance_to(self._registrar)
             asked = [rng.choice(names) for distance, names in by_distance.items() if distance < limit]
-            if not self._has_store and Distance.CELL in by_distance:
+            lacks_store = not self._has_store and self._storeless >= _STORELESS * self._io.scope.is_large
+            if lacks_store and Distance.CELL in by_distance:
                 asked.append(rng.choice(by_distance[Distance.CELL]))
         else:
             nearest = by_distance[min(by_distance)] if by_distance else []
@@ -139,6 +155,14 @@ class Registration:
             present = distance_to(self._registrar), not self._has_store
             if (distance_to(scheduler), not offer.has_store) >= present:
                 return
+        if (
+            scheduler != self._registrar
+            and self._io.scope.is_large
+            and self._copy.has_read_all
+            and offer.epoch
+        ):
+            self._copy.move_to(AskMembers(offer.epoch, offer.sequence))
+            self._reread_at_s = self._io.now_s() + _REREAD_S * self._io.rng.uniform(0.5, 1.5)
         self._registrar = scheduler
         self._has_store = offer.has_store
         self._unanswered = 0
@@ -152,7 +176,8 @@ class Registration:
         self._unanswered = 0
         if not self._copy.take(page, io.now_s()):
             return
-        io.send(sender, self._copy.cursor)
+        if not page.is_followed:
+            io.send(sender, self._copy.cursor)
         for change in page.changes:
             if change.member.name == io.me.name:
                 is_elsewhere = change.state == "joined" and not io.scope.is_in_cell(change.member)

@@ -43,13 +43,18 @@ class Roster:
             if self.members.get(name) is not member:
                 self.note(member, "joined")
 
+    @property
+    def end(self) -> AskMembers:
+        return AskMembers(self._epoch, self.sequence)
+
     def page_after(self, cursor: AskMembers, has_store: bool) -> TellMembers:
         after = cursor.sequence if cursor.epoch == self._epoch else 0
         newer = list(takewhile(lambda each: each[0] > after, reversed(self._changes.values())))
         page = newer[: -_PAGE - 1 : -1]
         has_more = len(newer) > len(page)
         sequence = page[-1][0] if has_more else self.sequence
-        return TellMembers(self._epoch, after, sequence, [each for _, each in page], has_more, has_store)
+        changes = [each for _, each in page]
+        return TellMembers(self._epoch, after, sequence, changes, has_more, has_store, not has_more)
 
 
 class RosterCopy:
@@ -62,11 +67,16 @@ class RosterCopy:
         self._delay_s = delay_s
         self._read_so_far: set[str] | None = None  # Only during a read of the whole roster.
         self.cursor = AskMembers(0, 0)
+        self.has_read_all = False  # Of any roster, at any time.
+
+    def move_to(self, cursor: AskMembers) -> None:
+        """What was listed stays so, until a read from the start has ended without it."""
+        self.cursor, self._read_so_far = cursor, None
 
     def take(self, page: TellMembers, now_s: float) -> bool:
         """Returns whether the page moved the cursor on."""
         after = self.cursor.sequence if page.epoch == self.cursor.epoch else 0
-        if page.after != after or page.sequence == after:
+        if not page.after <= after < page.sequence:  # It may overlap, since it has only last changes.
             return False
         self.cursor = AskMembers(page.epoch, page.sequence)
         if not after:
@@ -82,5 +92,5 @@ class RosterCopy:
             self._read_so_far.update(change.member.name for change in page.changes)
             if not page.has_more:
                 self._member_list.listed(self._read_so_far, now_s, self._source)
-                self._read_so_far = None
+                self._read_so_far, self.has_read_all = None, True
         return True

@@ -7,6 +7,8 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
 
+_MANY_PODS = 500
+
 
 class Distance(IntEnum):
     CELL = 0
@@ -29,6 +31,11 @@ class Scope:
         # Where a region has no scheduler, its pods register anywhere, and its gates must still find them all.
         has_schedulers = any(each.schedulers for each in fleet.regions if each.name == me.region)
         self._watches_all = me.role == "controller" or (me.role == "link" and not has_schedulers)
+        watched = (
+            each.pods / (1 if each.name == me.region else fleet.cells_in(each.name)) for each in fleet.regions
+        )
+        # Lists are then long and many nodes copy them, so news is gathered, and pods are slower to move.
+        self.is_large = sum(watched) > _MANY_PODS
 
     def watches(self, member: Member) -> bool:
         return member.role not in POD_ROLES or self.watches_cell_of(member)
@@ -54,11 +61,8 @@ class Scope:
             return Distance.FLEET
         return Distance.CELL if member.cell == self._me.cell else Distance.REGION
 
-    def who_may_know(self, pod: str, schedulers: Iterable[Member]) -> list[str]:
-        """Returns the schedulers of this node's counterpart cells, each of which knows its whole region."""
+    def who_may_know(self, pod: str, schedulers: Iterable[Member]) -> list[list[Member]]:
+        """Returns the schedulers of counterpart cells, by cell. Each of them knows its whole region."""
         regions = [name for name in self._counterparts if pod.startswith(name)] or self._counterparts
-        return [
-            each.name
-            for each in schedulers
-            if each.region in regions and each.cell == self._counterparts[each.region]
-        ]
+        counterparts = [each for each in schedulers if each.cell == self._counterparts.get(each.region)]
+        return [[each for each in counterparts if each.region == region] for region in regions]

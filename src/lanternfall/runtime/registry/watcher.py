@@ -13,6 +13,8 @@ from lanternfall.runtime.registry.scope import Scope
 TICK_S = 0.25
 _ASK_EVERY_S = 4.0  # Only to make up for losses and restarts, since a scheduler sends changes as they happen.
 _FIRST_ASK_EVERY_S = 1.0
+_ASKS_PER_S = 4  # Of all the schedulers that a node of a large fleet watches.
+_ASKED_FOR_AN_ADDRESS = 2
 
 
 class MemberIO(NodeIO, Protocol):
@@ -53,8 +55,14 @@ class Watcher:
         self._tick()
 
     def look_up(self, name: str, for_pod: str = "") -> None:
-        asked = self._io.scope.who_may_know(name, [watch.scheduler for watch in self._watches.values()])
-        self._io.broadcast(asked, AskAddress(name, for_pod))
+        io, now_s = self._io, self._io.now_s()
+        for cell in io.scope.who_may_know(name, [watch.scheduler for watch in self._watches.values()]):
+            cell.sort(key=lambda each: (not io.member_list.hears(each, now_s), io.rng.random()))
+            io.broadcast([each.name for each in cell[:_ASKED_FOR_AN_ADDRESS]], AskAddress(name, for_pod))
+
+    @property
+    def _ask_every_s(self) -> float:
+        return max(_ASK_EVERY_S, self._io.scope.is_large * len(self._watches) / _ASKS_PER_S)
 
     def _tick(self) -> None:
         io = self._io
@@ -75,21 +83,27 @@ class Watcher:
             if member != io.me and io.scope.watches_cell_of(member)
         }
         for name in self._watches.keys() - wanted.keys():
-            io.member_list.listed((), self._watches.pop(name).answered_s, name)
+            # In a large fleet it may have run for long after its last answer.
+            ran_until_s = self._watches.pop(name).answered_s + io.scope.is_large * self._ask_every_s
+            io.member_list.listed((), min(ran_until_s, io.now_s()), name)
         for name, member in wanted.items():
             if name not in self._watches or self._watches[name].scheduler != member:
                 self._watches[name] = _Watch(member, RosterCopy(io.member_list, name), io.now_s())
 
     def _ask(self, name: str, watch: _Watch) -> None:
-        interval_s = _ASK_EVERY_S if watch.copy.cursor.epoch else _FIRST_ASK_EVERY_S
+        interval_s = self._ask_every_s if watch.copy.cursor.epoch else _FIRST_ASK_EVERY_S
         watch.ask_at_s = self._io.now_s() + interval_s * self._io.rng.uniform(0.5, 1)
         self._io.send(name, watch.copy.cursor)
 
     def _on_members(self, sender: str, page: TellMembers) -> None:
         if watch := self._watches.get(sender):
             watch.answered_s = self._io.now_s()
-            if watch.copy.take(page, watch.answered_s):
+            if watch.copy.take(page, watch.answered_s) and not page.is_followed:
                 self._ask(sender, watch)
+            elif page.changes and (
+                page.epoch != watch.copy.cursor.epoch or page.sequence > watch.copy.cursor.sequence
+            ):
+                watch.ask_at_s = min(watch.ask_at_s, watch.answered_s + TICK_S)  # An earlier page was lost.
 
     def _on_address(self, _: str, answer: TellAddress) -> None:
         if answer.for_pod:
