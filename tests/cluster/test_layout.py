@@ -8,6 +8,7 @@ from lanternfall.cluster.local.alone import _is_dynamic
 from lanternfall.cluster.local.layout import Layout, bind_host_for, lay_out
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
+from lanternfall_lab.emulation.cloud_process import machine_of_pod
 
 FLEET = load_fleet("lanternfall")
 
@@ -28,7 +29,7 @@ def test_wires_can_have_machines_of_their_own_on_which_no_later_pod_is_put():
     plan = lay_out(FLEET, [f"host-{n}" for n in range(27)], count(10_000).__next__, wire_machines=15)
     assert sorted(wire.machine for wire in plan.link_emulators) == list(range(12, 27))
     assert {spec.machine for spec in plan.nodes if not spec.far_region} == set(range(12))
-    later = {plan.machine_of_pod(f"new-{n}", region) for n in range(50) for region in FLEET.region_named}
+    later = {machine_of_pod(plan, f"new-{n}", region) for n in range(50) for region in FLEET.region_named}
     assert later == set(range(12))
 
 

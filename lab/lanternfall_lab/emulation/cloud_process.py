@@ -6,11 +6,12 @@ restart at either end, is put right by the next.
 
 import asyncio
 import time
+import zlib
 from contextlib import aclosing, suppress
 from random import Random
 
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
-from lanternfall.cluster.local.layout import PodOrder, Setup
+from lanternfall.cluster.local.layout import Layout, PodOrder, Setup, machines_of
 from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.protocol.sizing import Drain, PodRole
 from lanternfall.runtime.node import NodeRuntime
@@ -21,6 +22,13 @@ from lanternfall_lab.emulation.faults import LiveFaults, Notice
 
 _TICK_S = 0.25
 _REMIND_S = 1.0
+
+
+def machine_of_pod(layout: Layout, name: str, region: str) -> int:
+    """A pod that the fleet starts with keeps its machine."""
+    machines = machines_of(region, layout.fleet, len(layout.hosts) - layout.wire_machines)
+    own = (spec.machine for spec in layout.nodes if spec.name == name)
+    return next(own, machines[zlib.crc32(name.encode()) % len(machines)])
 
 
 class CloudProcess:
@@ -65,7 +73,7 @@ class CloudProcess:
                 await asyncio.sleep(_TICK_S)
 
     def start(self, name: str, role: PodRole, region: str, model: str) -> None:
-        machine = self._machine_of[name] = self._setup.layout.machine_of_pod(name, region)
+        machine = self._machine_of[name] = machine_of_pod(self._setup.layout, name, region)
         self._pods_on[machine][name] = PodOrder(name, role, region, model)
         self._changed[machine].set()
 

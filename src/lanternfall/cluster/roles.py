@@ -42,11 +42,9 @@ from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.debts import keeping_debts
-from lanternfall.cluster.tenants.doors import DoorLease
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
-from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
@@ -82,9 +80,11 @@ _AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably h
 class PodDoor(Protocol):
     """A pod's own API, which checks tenants' keys."""
 
-    tenants: TenantDirectory
-
     async def reconfigure(self, fleet: Fleet) -> None: ...
+
+    def follow_keys(self, runtime: NodeRuntime, settings: SettingsFollower) -> list[BackgroundJob]: ...
+
+    async def until_current(self) -> None: ...
 
 
 class Traffic(Protocol):
@@ -119,8 +119,10 @@ class Emulation(Protocol):
     def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, pipe: SupervisorPipe) -> BackgroundJob:
         """Checks a simulated engine's memory, and injects hardware faults into it."""
 
-    def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
-        """Lets a benchmark ask what each node has used."""
+    def join_machine(
+        self, supervisor: Supervisor, admin: AdminServer, is_serving: Callable[[], bool]
+    ) -> None:
+        """Lets the emulated cloud start and end its pods, and a benchmark ask what each node has used."""
 
     def background_traffic(self, poller: Any, alphabet: Tokens) -> Traffic: ...
 
@@ -449,17 +451,7 @@ async def _run_behind_admin_server(
         server.offer("granted", lambda: {region: link.granted_bytes for region, link in node.links.items()})
     settings = _follow_settings(setup, runtime, node, door.reconfigure if door else None, stopping)
     if door:
-        tenants = follower_for(setup, node, door.tenants, runtime.connection)
-        tenants.offer_on(server.offer)
-        lease = DoorLease(
-            settings, tenants, lambda: runtime.io.member_list.members.get(runtime.registrar()), setup
-        )
-        server.app.middlewares.append(lease.guard)
-        jobs += [tenants.follow(), lease.keep()]
-
-    async def catch_up_on_keys() -> None:
-        await asyncio.gather(settings.until_current(), tenants.until_current())
-
+        jobs += door.follow_keys(runtime, settings)
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
         if setup.notices:
@@ -470,7 +462,7 @@ async def _run_behind_admin_server(
         runtime.running(node, has_recorder=records.has_recorder),
         recording(node, runtime.site, connection, records, server.offer, lambda: stopping.within_s),
     ):
-        if door and not await _unless_stopped(catch_up_on_keys(), stopping):
+        if door and not await _unless_stopped(door.until_current(), stopping):
             return
         async with (
             server.open(runtime.site.http_port),

@@ -241,16 +241,6 @@ class Layout(Struct, frozen=True, dict=True):
         pace = paced_regions(self.fleet).index(region)
         return Relays(known, pace, store_calls_bytes_per_s(self.fleet)) if self.stores else Relays()
 
-    def machine_of_pod(self, name: str, region: str) -> int:
-        if name in self._machine_of:
-            return self._machine_of[name]
-        machines = _machines_of(region, self.fleet, len(self.hosts) - self.wire_machines)
-        return machines[zlib.crc32(name.encode()) % len(machines)]
-
-    @cached_property
-    def _machine_of(self) -> dict[str, int]:
-        return {spec.name: spec.machine for spec in self.nodes}
-
 
 def lay_out(
     fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int], wire_machines: int = 0
@@ -258,7 +248,7 @@ def lay_out(
     """Each region has machines of its own if there are enough, and spreads its nodes over them in turn."""
     placed: Counter[str] = Counter()
     first_for_emulators = len(hosts) - wire_machines
-    machines_of = {region: _machines_of(region, fleet, first_for_emulators) for region in fleet.region_named}
+    machines_in = {region: machines_of(region, fleet, first_for_emulators) for region in fleet.region_named}
 
     for_emulators = list(range(first_for_emulators, len(hosts)))
 
@@ -274,7 +264,7 @@ def lay_out(
 
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
         is_apart = for_emulators and (far_region or (role == "store" and stores_stand_apart))
-        machines, group = (for_emulators, "") if is_apart else (machines_of[region], region)
+        machines, group = (for_emulators, "") if is_apart else (machines_in[region], region)
         machine = machines[placed[group] % len(machines)]
         placed[group] += 1
         if pods_share_ports and role in POD_ROLES:
@@ -339,7 +329,7 @@ def check_can_listen(host: str, port: int) -> None:
         ) from None
 
 
-def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
+def machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
     """After one each, regions get machines in proportion to their schedulers, which take most of the CPU."""
     owners = list(fleet.regions)
     if machines <= len(owners):

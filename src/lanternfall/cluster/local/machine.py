@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.models import load_offering
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
-from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, PodOrder, Setup, Spec
+from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, Setup, Spec
 from lanternfall.cluster.local.lineage import models_served_by
 from lanternfall.cluster.local.manifest_writer import (
     AWAIT_OTHERS_S,
@@ -44,7 +44,6 @@ from lanternfall.cluster.store.server import store_admin
 from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings
 from lanternfall.migrations import entry as migrations
-from lanternfall.protocol.node import POD_ROLES, starting_model
 from lanternfall.runtime.process import tune_garbage_collector
 
 log = logging.getLogger(__name__)
@@ -77,7 +76,7 @@ class Machine:
             else:
                 run_node(setup, spec, pipe)
 
-        self._setup, self._ports, self._started_s = setup, ports, monotonic()
+        self._setup, self._started_s = setup, monotonic()
         self._origin = origin
         self._release = Release(version("lanternfall"), 0)
         self._reloading = asyncio.Lock()
@@ -123,12 +122,11 @@ class Machine:
         admin.offer("reload", self._reload)
         admin.offer("roll/claim", self._roll_lease.claim, str)
         admin.offer("roll/release", self._roll_lease.release, str)
-        admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
         admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
         admin.offer("models", lambda: models_served_by(supervisor.setup))
         if emulation := find_emulation():
-            emulation.meter_machine(setup, supervisor, admin)
+            emulation.join_machine(supervisor, admin, lambda: self._manifest.serving)
         try:
             await admin_servers.enter_async_context(admin.open(setup.layout.supervisor_ports[setup.machine]))
             for store in setup.layout.stores:
@@ -197,7 +195,7 @@ class Machine:
             launched_ms=setup.launched_ms,
             started_s=self._started_s,
             reloads=self._release.reloads + 1,
-            ports=self._ports.in_use(),
+            ports=self._supervisor.ports.in_use(),
             children=self._supervisor.bequest(),
             spent_cpu_s=dict(self._supervisor.spent_cpu_s),
             roll_holder=self._roll_lease.holder,
@@ -307,25 +305,6 @@ class Machine:
             (c for c in children if c.spec.role != "store" and not c.spec.far_region), _EXIT_S
         )
         await self._supervisor.stop(children, _EXIT_S)
-
-    def _run_only(self, orders: list[PodOrder]) -> None:
-        """Starts and ends pods, to match the whole list that the emulated cloud sends each second."""
-        if not self._manifest.serving:
-            return
-        supervisor, wanted = self._supervisor, {order.name: order.model for order in orders}
-        # A pod that is ended here for having another model starts again with the next list, once it has exited.
-        missing = [order for order in orders if order.name not in supervisor.children]
-        for name, child in list(supervisor.children.items()):
-            model = child.spec.model or starting_model(self._setup.layout.fleet, name).name
-            if child.spec.role in POD_ROLES and wanted.get(name) not in (model, ""):
-                supervisor.end(name)
-                self._ports.give_back(child.spec.port)
-                self._ports.give_back(child.spec.http_port)
-        for order in missing:
-            ports = self._ports.take(), self._ports.take()
-            supervisor.start(
-                Spec(order.name, order.role, order.region, self._setup.machine, *ports, model=order.model)
-            )
 
     def _pid_of(self, name: str) -> int:
         return self._supervisor.children[name].pid

@@ -237,7 +237,7 @@ class Supervisor:
         on_change: Callable[[], None],
         ports: FreePorts | CountedPorts,
     ) -> None:
-        self._ports = ports
+        self.ports = ports
         self.setup, self._run_node, self._on_change = setup, run_node, on_change
         self._loop = asyncio.get_running_loop()
         # By node, over its processes that have exited.
@@ -356,7 +356,7 @@ class Supervisor:
         if not child.wanted:
             if spec.relieves:
                 del self.children[spec.name]
-                self._ports.give_back(spec.port)
+                self.ports.give_back(spec.port)
             self._on_change()
             return
         if (wait_s := child.down_until_s - monotonic()) > 0:
@@ -412,7 +412,7 @@ class Supervisor:
         if is_dynamic and not layout.fleet.region_named[spec.region].guests:
             return False
         name = next(name for n in count(1) if (name := interim_name(spec.name, n)) not in self.children)
-        own = replace(spec, name=name, port=self._ports.take(), relieves=spec.name)
+        own = replace(spec, name=name, port=self.ports.take(), relieves=spec.name)
         self.children[name] = Child(own, is_dynamic=is_dynamic, drain_s=drain_s)
         self._restart(self.children[name])
         return True
