@@ -11,6 +11,7 @@ from lanternfall.protocol.cells import CellDigest
 from lanternfall.protocol.control import Ping, Status, Summary
 from lanternfall.protocol.identity import Identity, ServedModel
 from lanternfall.protocol.links import LinkReport
+from lanternfall.protocol.pod_rows import ROW_BYTES
 from lanternfall.scheduler.state.pods import Knowledge
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, Slow
 from lanternfall_lab.fuzz.run import run_seed
@@ -62,7 +63,7 @@ def test_a_pod_reports_only_to_its_own_cell_and_yet_every_scheduler_knows_it():
 def test_a_summary_is_no_larger_in_a_region_of_more_cells():
     def shown(count):
         sent = messages(cells(count, regions=2), 2)
-        return {len(message.loads) for _, _, message in sent if type(message) is Summary}
+        return {len(message.table.rows) // ROW_BYTES for _, _, message in sent if type(message) is Summary}
 
     assert shown(1) == shown(5) == {CELL_PODS}
 

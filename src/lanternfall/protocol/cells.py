@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control import KeyChanges, Load, Status
+from lanternfall.protocol.control import KeyChanges, Load, PodTable, Status
 from lanternfall.protocol.message import Amount, Id, Message, Quantity
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.sizing import Usage
@@ -98,13 +98,14 @@ class CellDigest(Message, tag="CellDigest"):
 
     number: Id
     cell: Amount
-    pods: list[str]
+    pods: list[str]  # This and the next two are in place of `table`, for a follower that does not read one.
     stamps: list[Id]  # A pod's stamp changes when its load must be read at once, as when it closes.
-    loads: list[bytes]  # Each is a packed `RelayedLoad`. Most are never read.
+    loads: list[bytes]  # Each is a packed `RelayedLoad`.
     changes: list[KeyChanges]
     rooms: dict[str, Room]  # By model.
     decoders: Amount
     lacks_pods: bool  # Some of the cell's pods do not report to the sender, so another may know more.
+    table: PodTable | None = None
 
 
 class MissedKeys(Message, tag="MissedKeys"):

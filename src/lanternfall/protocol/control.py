@@ -106,6 +106,16 @@ class Follow(Message, tag="Follow"):
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
     missed_s: Quantity = 0.0  # Since it last heard from that cell.
     incarnation: Id = 0
+    reads_tables: bool = False
+    wants_whole: bool = False  # It cannot build on the last `PodTable`.
+
+
+class PodTable(Struct, frozen=True, array_like=True, gc=False):
+    """Some pods' loads, as changes to those in the sender's last message. See `scheduler.cells.tables`."""
+
+    names: list[str] | None  # None if they are the same.
+    loads: list[Load]  # Of the pods that are new, or have changed in more than their rows show.
+    rows: bytes  # One for each pod. See `pod_rows`.
 
 
 class Holder(Struct, frozen=True, array_like=True, gc=False):
@@ -127,10 +137,20 @@ class Unshown(Struct, frozen=True, array_like=True):
 
 class Summary(Message, tag="Summary"):
     number: Id
-    loads: list[Load]  # Every pod that reports to the sender, and a few more of models that its cell lacks.
+    loads: list[Load]  # In place of `table`, for a follower that does not read one.
     changes: list[KeyChanges]
     links: list[LinkState]  # That region's outbound links.
     unshown: Unshown | None = None
+    # Every pod that reports to the sender, and a few more of models that its cell lacks.
+    table: PodTable | None = None
+    decoders: Amount = 0  # In that.
+
+
+class PassedOnSummary(Message, tag="PassedOnSummary"):
+    """From a cell's watcher to its other schedulers, so that a summary crosses its link once for them all."""
+
+    sender: str
+    summary: Summary
 
 
 class Ping(Message, tag="Ping"):

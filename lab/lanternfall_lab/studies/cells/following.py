@@ -20,14 +20,25 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet, with_models
-from lanternfall.protocol.cells import CellDigest, Room, cell_of, pack_load
-from lanternfall.protocol.control import Follow, Holder, KeyChanges, Load, Status, Summary, Unshown
+from lanternfall.protocol.cells import CellDigest, RelayedReports, Room, cell_of
+from lanternfall.protocol.control import (
+    Follow,
+    Holder,
+    KeyChanges,
+    Load,
+    PassedOnSummary,
+    PodTable,
+    Status,
+    Summary,
+    Unshown,
+)
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, starting_model, starting_nodes
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.versions import message_decoder
 from lanternfall.scheduler.cells.regions import MIN_SHOWN_PODS
 from lanternfall.scheduler.cells.siblings import ticks_per_digest
+from lanternfall.scheduler.cells.tables import whole_table
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall_lab.native.clock import Clock
@@ -36,6 +47,7 @@ from lanternfall_lab.sim.host import Host
 _TICK_S = 0.2
 _WARM_UP_TICKS = 50
 _TIMED_TICKS = 100
+_BATCHES_A_TICK = 5
 _CHANGE_ODDS = 0.8  # That a status has key changes. With the next, a pod has 40 keys a second, as on `peak`.
 _KEY_BYTES = 40  # Added, and as many removed.
 _FORWARDED_SHARE = 0.02  # Of a region's work, for each other region.
@@ -50,24 +62,38 @@ class _PlayedFleet:
         self._fleet = fleet
         self._here = fleet.regions[0].name
         self._rng = Random(0)
+        self._numbers: Counter[object] = Counter()
         self._loads: dict[str, dict[int, list[Load]]] = defaultdict(lambda: defaultdict(list))
         for pod in self.members.values():
             if pod.role in POD_ROLES:
                 self._loads[pod.region][pod.cell].append(self._load_of(pod.name))
 
-    def messages(self, tick: int) -> Iterator[tuple[str, Message]]:
-        cells = self._loads[self._here]
-        for load in cells[0]:
-            yield load.pod, Status(tick, load, self._local_changes([load], 1))
+    def messages(self, tick: int, *, is_watcher: bool) -> Iterator[tuple[str, Message]]:
+        cells, watcher = self._loads[self._here], f"{self._here}-scheduler-0"
+        statuses = [Status(tick, load, self._local_changes([load], 1)) for load in cells[0]]
+        if is_watcher or tick == 1:
+            yield from ((status.load.pod, status) for status in statuses)
+        else:
+            batches = (statuses[first::_BATCHES_A_TICK] for first in range(_BATCHES_A_TICK))
+            yield from ((watcher, RelayedReports([(0.0, each) for each in batch], {})) for batch in batches)
         for cell in range(1, len(cells)):
             if not (tick + cell) % ticks_per_digest(len(cells)):
                 yield f"{self._here}-scheduler-{cell}", self._digest(tick, cell)
         remote = [name for name in self._loads if name != self._here]
         for region in remote if tick % 2 else ():
-            yield f"{region}-scheduler-0", self._summary(tick, region)
-        if tick % 5 in (0, 2):
-            yield from ((f"{self._here}-scheduler-{cell}", Follow()) for cell in range(1, len(cells)))
-            yield from ((f"{region}-scheduler-0", Follow()) for region in remote)
+            sender, summary = f"{region}-scheduler-0", self._summary(tick, region)
+            yield (sender, summary) if is_watcher else (watcher, PassedOnSummary(sender, summary))
+        if not tick % 5:
+            follow = Follow(reads_tables=True)
+            yield from ((f"{self._here}-scheduler-{cell}", follow) for cell in range(1, len(cells)))
+            yield from ((f"{region}-scheduler-0", follow) for region in remote[: 2 - is_watcher])
+
+    def _table(self, source: object, tick: int, loads: list[Load]) -> tuple[int, PodTable]:
+        """Gives a message's number and table. One pod is news in every tenth, and the first few are whole."""
+        self._numbers[source] += 1
+        whole = whole_table([(load, 0.1, CurrentRole.PREFILL) for load in loads])
+        news = [self._rng.choice(loads)] * (self._rng.random() < 0.1)
+        return self._numbers[source], whole if tick < _WARM_UP_TICKS else PodTable(None, news, whole.rows)
 
     def _load_of(self, pod: str) -> Load:
         fill = 0.95 * (self._rng.random() < 0.28)
@@ -97,12 +123,14 @@ class _PlayedFleet:
         places = defaultdict(list)
         for place, load in enumerate(loads):
             places[load.model_name].append(place)
+        number, table = self._table(cell, tick, loads)
         return CellDigest(
-            number=tick,
+            number=number,
             cell=cell,
-            pods=[load.pod for load in loads],
-            stamps=[2**60] * len(loads),
-            loads=[pack_load(load, CurrentRole.PREFILL.value, 0.1) for load in loads],
+            pods=[],
+            stamps=[],
+            loads=[],
+            table=table,
             changes=self._local_changes(loads, ticks_per_digest(len(cells))),
             rooms={model: Room(1.0, each[::4], each[1::8]) for model, each in places.items()},
             decoders=len(loads),
@@ -114,7 +142,8 @@ class _PlayedFleet:
         everyone = {load.pod: load for loads in cells.values() for load in loads}
         changes = self._changes(list(everyone.values()), self._here, 2 * _FORWARDED_SHARE * _CHANGE_ODDS)
         if len(cells) == 1:
-            return Summary(tick, cells[0], changes, [])
+            number, table = self._table(region, tick, cells[0])
+            return Summary(number, [], changes, [], None, table, len(cells[0]))
         shown: dict[str, Load] = {}
         counts: Counter[str] = Counter()
         for place, load in enumerate(everyone.values()):
@@ -125,17 +154,14 @@ class _PlayedFleet:
             Holder(each.pod, 1, everyone[each.pod].model_name) for each in changes if each.pod not in shown
         ]
         rests = {model: (count, 1.0) for model, count in counts.items()}
+        number, table = self._table(region, tick, list(shown.values()))
         return Summary(
-            tick,
-            list(shown.values()),
-            changes,
-            [],
-            Unshown((len(everyone), len(everyone)), rests, holders, []),
+            number, [], changes, [], Unshown((len(everyone), len(everyone)), rests, holders, []), table
         )
 
 
-def measure(scale: float = 1.0, models: int = 12, cells: bool = True) -> None:
-    """With --no-cells, each region is one pool."""
+def measure(scale: float = 1.0, models: int = 12, cells: bool = True, watcher: bool = True) -> None:
+    """With --no-cells, each region is one pool. With --no-watcher, it is one of its cell's other schedulers."""
     fleet = with_models(load_fleet("servers-tiered", scale), models)
     fleet = fleet if cells else replace(fleet, cell_pods=fleet.regions[0].pods)
     played = _PlayedFleet(fleet)
@@ -149,7 +175,9 @@ def measure(scale: float = 1.0, models: int = 12, cells: bool = True) -> None:
         totals["messages_out"] += 1
         totals["bytes_out"] += last_sent[0][1]
 
-    host = Host(played.members[f"{fleet.regions[0].name}-scheduler-0"], clock, carry, Random(0))
+    here = fleet.regions[0].name
+    me = played.members[f"{here}-scheduler-{0 if watcher else fleet.cells_in(here)}"]
+    host = Host(me, clock, carry, Random(0))
     host.node = scheduler = Scheduler(host, ClusterConfig(fleet, b"study", STAND_IN_ALPHABET))
     scheduler.on_members(played.members)
     scheduler.start()
@@ -159,7 +187,8 @@ def measure(scale: float = 1.0, models: int = 12, cells: bool = True) -> None:
     for tick in range(1, _WARM_UP_TICKS + _TIMED_TICKS + 1):
         if tick == _WARM_UP_TICKS + 1:
             totals.clear()
-        frames = [(sender, msgspec.msgpack.encode(message)) for sender, message in played.messages(tick)]
+        messages = played.messages(tick, is_watcher=watcher)
+        frames = [(sender, msgspec.msgpack.encode(message)) for sender, message in messages]
         started_ns = time.process_time_ns()
         for sender, frame in frames:
             scheduler.on_message(sender, decode(frame))

@@ -7,13 +7,16 @@ Such a pod is only fetched from.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
-from lanternfall.protocol.control import Holder, KeyChanges, Summary, Unshown
-from lanternfall.protocol.followers import Followers
+from lanternfall.protocol.control import Follow, Holder, KeyChanges, PodTable, Summary, Unshown
 from lanternfall.protocol.node import Node
-from lanternfall.scheduler.cells.siblings import PodEvents, by_model
+from lanternfall.protocol.pod_rows import ROW_BYTES, unpack_row
+from lanternfall.scheduler.cells.siblings import PodEvents, by_model, extent_of
 from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Subscription
+from lanternfall.scheduler.cells.tables import TableReader, TableWriter, whole_table
+from lanternfall.scheduler.cells.working_set import WorkingSet
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
@@ -72,41 +75,59 @@ class RemoteRegions:
             remote.subscription.heard_s = float("-inf")
             self._fleet_state.rank(region, [])
 
-    def on_summary(self, sender: str, region: str, summary: Summary, reporting: list[PodState]) -> None:
-        """`reporting` are its pods that report here, since none of their own schedulers answers them."""
+    def note_passed_on(self, sender: str, region: str) -> None:
+        if remote := self._remotes.get(region):
+            remote.subscription.note_passed_on(sender)
+
+    def on_summary(self, sender: str, region: str, summary: Summary, reporting: list[PodState]) -> bool:
+        """`reporting` are its pods that report here, since none of their own schedulers answers them.
+
+        Returns whether it was news.
+        """
         fleet_state = self._fleet_state
         now_s = self._node.io.now_s()
-        if (remote := self._remotes.get(region)) is None:
-            return
         unshown = summary.unshown
-        extent = (
-            unshown.extent if unshown else (sum([load.decodes for load in summary.loads]), len(summary.loads))
-        )
-        if not remote.subscription.accepts(sender, summary.number, extent):
-            return
-        pods = [fleet_state.report(region, load, now_s) for load in summary.loads]
-        for pod in pods:
-            pod.knowledge = Knowledge.SUMMARY
-            if pod.load.ejected and pod.load.streams:
-                self._events.on_ejected(pod)
+        table = summary.table or whole_table([(load, 0.0, 0) for load in summary.loads])
+        decoders = summary.decoders if summary.table else sum([load.decodes for load in summary.loads])
+        extent = unshown.extent if unshown else (decoders, len(table.rows) // ROW_BYTES)
+        remote = self._remotes.get(region)
+        if not (remote and remote.subscription.accepts(sender, summary.number, extent, table)):
+            return False
+        pods = self._read(region, remote.subscription.table, now_s)
         pods += [pod for pod in reporting if pod.up and pod.heard_s != now_s]
-        shown = set(pods)
-        for pod in remote.shown or ():
-            if pod in shown or fleet_state.pods.get(pod.name) is not pod:
-                continue
-            if unshown and pod.up:
-                fleet_state.hear_of(region, holder_of(pod), now_s)
-            else:
-                self._events.lose(pod, False)
+        if remote.shown and remote.shown != pods:
+            shown = set(pods)
+            for pod in [
+                pod for pod in remote.shown if pod not in shown and fleet_state.pods.get(pod.name) is pod
+            ]:
+                if unshown and pod.up:
+                    fleet_state.hear_of(region, holder_of(pod), now_s)
+                else:
+                    self._events.lose(pod, False)
         remote.shown = pods
-        rests = {model: RestOfRegion(*rest) for model, rest in unshown.rests.items()} if unshown else None
-        fleet_state.rank(region, pods, rests)
+        rests = {model: RestOfRegion(*rest) for model, rest in unshown.rests.items()} if unshown else {}
+        fleet_state.rank(region, pods, (lambda model, own: (own, rests.get(model))) if rests else None)
         fleet_state.set_links(region, summary.links, now_s)
         if unshown:
             self._hear_of(region, unshown, now_s)
-        for changes in summary.changes:
-            if holder := fleet_state.pods.get(changes.pod):
-                fleet_state.note_keys(holder, changes.on_host, changes.added, changes.removed)
+        fleet_state.note_changes(summary.changes)
+        return True
+
+    def _read(self, region: str, table: TableReader, now_s: float) -> list[PodState]:
+        """Unpacks only the loads that are news. The rest wait until a plan needs them."""
+        pods, known, by_summary = [], self._fleet_state.pods, Knowledge.SUMMARY
+        for unread in table.entries():
+            pod = known.get(name := unread[0].pod)
+            if pod and pod.up and pod.knowledge is by_summary and name not in table.news:
+                pod.unread = unread
+                pod.heard_s = now_s
+            else:
+                pod = self._fleet_state.report(region, unpack_row(*unread)[0], now_s)
+                pod.knowledge, pod.region.has_news = by_summary, True
+                if pod.load.ejected and pod.load.streams:
+                    self._events.on_ejected(pod)
+            pods.append(pod)
+        return pods
 
     def _hear_of(self, region: str, unshown: Unshown, now_s: float) -> None:
         for holder in unshown.holders:
@@ -119,14 +140,33 @@ class RemoteRegions:
 class SummaryPublisher:
     """Tells the schedulers of other regions that follow this one about its region."""
 
-    def __init__(self, node: Node, fleet_state: FleetState) -> None:
+    def __init__(
+        self,
+        node: Node,
+        fleet_state: FleetState,
+        working_set: WorkingSet,
+        own_pods: Callable[[], list[PodState]],
+        extent: Callable[[], Extent | None],
+    ) -> None:
+        """`extent` gives the whole region's, if that has other cells."""
         self._node = node
         self._io = node.io
         self._fleet_state = fleet_state
-        self.followers = Followers(node.io)
+        self._working_set = working_set
+        self._own_pods = own_pods
+        self._extent = extent
+        self._table = TableWriter(node.io)
         self._to_forward: dict[str, list[KeyChanges]] = defaultdict(list)
         self._lost_s: dict[PodState, float] = {}
-        self._number = 0
+        self._shown: set[PodState] = set()
+
+    def on_follow(self, sender: str, follow: Follow) -> None:
+        if follow.if_over is not None and (self._extent() or extent_of(self._own_pods())) <= follow.if_over:
+            return
+        if not self._table.followers.current():
+            self._write()
+        if self._table.add_follower(sender, follow) or follow.wants_whole:
+            self._send([sender], self._table.whole, {})
 
     def forward(self, changes: KeyChanges) -> None:
         if changes.subscribers in self._fleet_state.regions:
@@ -135,22 +175,34 @@ class SummaryPublisher:
     def note_lost(self, pod: PodState) -> None:
         self._lost_s[pod] = self._io.now_s()
 
-    def publish(self, own: list[PodState], borrowed: list[PodState], extent: Extent | None) -> None:
-        """`extent` is the whole region's, if that has other cells."""
+    def publish(self) -> None:
         now_s = self._io.now_s()
         self._lost_s = {
             pod: at_s for pod, at_s in self._lost_s.items() if now_s < at_s + _LOSS_TOLD_FOR_S and not pod.up
         }
-        self._number += 1
-        shown = list(dict.fromkeys(own + self._top_up(own, borrowed)))
-        loads = [pod.load_for_others or pod.load for pod in shown]
-        links = list(self._fleet_state.local.links.values())
-        for follower in self.followers.current():
-            if member := self._node.members.get(follower):
-                changes = _that_fit(self._to_forward[member.region])
-                unshown = self._unshown(extent, set(shown), changes) if extent else None
-                self._io.send(follower, Summary(self._number, loads, changes, links, unshown))
+        if followers := self._table.followers.current():
+            self._send(followers, self._write(), self._to_forward)
         self._to_forward = defaultdict(list)
+
+    def _write(self) -> PodTable:
+        own = self._own_pods() + self._working_set.for_adapters()
+        shown = list(dict.fromkeys(own + self._top_up(own, self._working_set.borrowed())))
+        self._fleet_state.refresh(shown)
+        self._shown = set(shown)
+        return self._table.write(shown, tells_ages=False)
+
+    def _send(self, followers: list[str], table: PodTable, keys: dict[str, list[KeyChanges]]) -> None:
+        number, loads, extent = self._table.number, self._table.whole.loads, self._extent()
+        links, decoders = list(self._fleet_state.local.links.values()), sum([load.decodes for load in loads])
+        for names, read_tables in self._table.by_release(followers):
+            for name in names:
+                if member := self._node.members.get(name):
+                    changes = _that_fit(keys.get(member.region, []))
+                    unshown = self._unshown(extent, self._shown, changes) if extent else None
+                    if read_tables:
+                        self._io.send(name, Summary(number, [], changes, links, unshown, table, decoders))
+                    else:
+                        self._io.send(name, Summary(number, loads, changes, links, unshown))
 
     def _top_up(self, own: list[PodState], borrowed: list[PodState]) -> list[PodState]:
         """Adds pods for each model of which this cell has few. Each cell starts at a different one."""

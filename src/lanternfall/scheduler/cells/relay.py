@@ -13,7 +13,7 @@ from collections.abc import Callable
 from math import inf
 
 from lanternfall.protocol.cells import RelayedReports, ReportVia
-from lanternfall.protocol.control import Status
+from lanternfall.protocol.control import PassedOnSummary, Status, Summary
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Usage
 from lanternfall.scheduler.state.fleet_state import FleetState
@@ -66,6 +66,10 @@ class Relay:
         """It goes with the next statuses."""
         if pod in self._cell_pods and self._io.now_s() > self._pod_health.relayed_s + _TAKE_OVER_S:
             self._usages[pod] = usage
+
+    def pass_on_summary(self, sender: str, summary: Summary) -> None:
+        if self._followers and self._io.now_s() > self._pod_health.relayed_s + _TAKE_OVER_S:
+            self._io.broadcast(self._followers, PassedOnSummary(sender, summary))
 
     def _send(self, due_s: float) -> None:
         if due_s == self._due_s:

@@ -1,22 +1,26 @@
 """Exchanges digests with the other cells of this scheduler's region.
 
-A digest has the keys that a cell's pods have announced, and each pod's load, packed. The keys go into the prefix
-index, so any scheduler finds a conversation's KV cache without asking. A load is unpacked only when a plan looks at
-its pod. So a pod of another cell costs a small part of what a pod that reports here does.
+A digest has the keys that a cell's pods have announced, and a row of figures for each pod. The keys go into the
+prefix index, so any scheduler finds a conversation's KV cache without asking. A row is unpacked only when a plan
+looks at its pod. So a pod of another cell costs a small part of what a pod that reports here does.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from hashlib import blake2b
+from math import log2
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.protocol.cells import CellDigest, MissedKeys, Room, pack_load, unpack_keys, unpack_load
-from lanternfall.protocol.control import Follow, KeyChanges, Load
-from lanternfall.protocol.followers import Followers
+from lanternfall.protocol.control import Follow, KeyChanges, Load, PodTable
 from lanternfall.protocol.node import POD_ROLES, Member, NodeIO
+from lanternfall.protocol.pod_rows import ROW_BYTES, unpack_row
 from lanternfall.scheduler.cells.subscription import FOLLOW_INTERVAL_S, SILENT_S, Extent, Subscription
+from lanternfall.scheduler.cells.tables import TableWriter, whole_table
+from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState
 
@@ -43,7 +47,9 @@ class Sibling:
 
     subscription: Subscription
     names: list[str] = field(default_factory=list)
-    stamps: list[int] = field(default_factory=list)
+    is_in_step: bool = (
+        False  # Whether `pods` are just those of its last table, so that rows are all that is new.
+    )
     pods: dict[str, PodState] = field(default_factory=dict)  # In the order of `names`.
     open_pods: dict[str, list[PodState]] = field(default_factory=dict)  # By model.
     rooms: dict[str, Room] = field(default_factory=dict)
@@ -111,21 +117,22 @@ class Siblings:
     def forget_the_silent(self, now_s: float) -> None:
         for cell in self.cells.values():
             if cell.pods and now_s - cell.subscription.heard_s > SILENT_S:
-                for pod in self._replace_pods(cell, {}, {}):
+                for pod in self._replace_pods(cell, {}):
                     pod.up = False  # Its streams may be fine; each is watched on its own.
 
     def on_digest(self, sender: str, digest: CellDigest) -> None:
         cell = self.cells.get(digest.cell)
-        if not (cell and len(digest.pods) == len(digest.stamps) == len(digest.loads)):
-            return
-        if not cell.subscription.accepts(sender, digest.number, (digest.decoders, len(digest.pods))):
+        table = digest.table or whole_table(
+            [(each.load, each.age_s, each.role) for each in map(unpack_load, digest.loads) if each]
+        )
+        extent = digest.decoders, len(table.rows) // ROW_BYTES
+        if not (cell and cell.subscription.accepts(sender, digest.number, extent, table)):
             return
         cell.unanswered = 0
         cell.rooms = digest.rooms
         cell.lacks_pods = digest.lacks_pods
-        is_same = digest.stamps == cell.stamps and digest.pods == cell.names
-        if not (is_same and self._set_loads(cell, digest.loads)):
-            self._read_changed_pods(cell, digest)
+        if cell.subscription.table.has_changed or not (cell.is_in_step and self._set_rows(cell)):
+            self._read_changed_pods(cell)
         self._events.on_keys(digest.changes)
 
     def on_missed_keys(self, _: str, missed: MissedKeys) -> None:
@@ -134,59 +141,53 @@ class Siblings:
         self._events.on_keys(unpack_keys(missed.changes))
         self._fleet_state.apply_keys()
 
-    def _set_loads(self, cell: Sibling, loads: list[bytes]) -> bool:
+    def _set_rows(self, cell: Sibling) -> bool:
         """Returns False if a pod has been given up since the last digest, and so must be read again."""
-        now_s = self._io.now_s()
-        by_digest = Knowledge.DIGEST
-        for pod, packed in zip(cell.pods.values(), loads, strict=True):
+        now_s, by_digest = self._io.now_s(), Knowledge.DIGEST
+        for pod, unread in zip(cell.pods.values(), cell.subscription.table.entries(), strict=True):
             if not pod.up:
                 return False
             if pod.knowledge is by_digest:
-                pod.unread = packed
+                pod.unread = unread
                 pod.heard_s = now_s
         return True
 
-    def _read_changed_pods(self, cell: Sibling, digest: CellDigest) -> None:
-        now_s = self._io.now_s()
-        before = dict(zip(cell.names, cell.stamps, strict=True))
+    def _read_changed_pods(self, cell: Sibling) -> None:
+        now_s, table = self._io.now_s(), cell.subscription.table
         pods: dict[str, PodState] = {}
-        stamps: dict[str, int] = {}
-        for name, stamp, packed in zip(digest.pods, digest.stamps, digest.loads, strict=True):
-            pod = self._fleet_state.pods.get(name)
-            if not (pod and pod.up and (pod.knowledge is Knowledge.REPORTS or before.get(name) == stamp)):
-                pod = self._read(name, packed, now_s)
+        for unread in table.entries():
+            pod = self._fleet_state.pods.get(name := unread[0].pod)
+            is_old = name in cell.pods and name not in table.news
+            is_same = is_old and pod and pod.load.incarnation == unread[0].incarnation
+            if not (pod and pod.up and (is_same or pod.knowledge is Knowledge.REPORTS)):
+                pod = self._read(unpack_row(*unread)[0], now_s)
             if pod:
                 pods[name] = pod
-                stamps[name] = stamp
                 if pod.knowledge is Knowledge.DIGEST:
-                    pod.unread = packed
+                    pod.unread = unread
                     pod.heard_s = now_s
-        for pod in self._replace_pods(cell, pods, stamps):
+        for pod in self._replace_pods(cell, pods):
             self._events.lose(pod, False)
 
-    def _read(self, name: str, packed: bytes, now_s: float) -> PodState | None:
-        known = self._fleet_state.pods.get(name)
-        relayed = unpack_load(packed)
-        if relayed is None or relayed.load.pod != name or (known and not known.region.is_local):
+    def _read(self, load: Load, now_s: float) -> PodState | None:
+        known = self._fleet_state.pods.get(load.pod)
+        if known and not known.region.is_local:
             return None
-        load = relayed.load
         if known and known.load.incarnation != load.incarnation:
             self._events.lose(known, True)
         pod = self._fleet_state.report(self._io.me.region, load, now_s)
         pod.knowledge = Knowledge.DIGEST
-        pod.is_far = True  # Until the working set is next drawn.
+        pod.is_far = pod.region.has_news = True  # Until the working set is next drawn.
         if load.ejected and load.streams:
             self._events.on_ejected(pod)
         return pod
 
-    def _replace_pods(
-        self, cell: Sibling, pods: dict[str, PodState], stamps: dict[str, int]
-    ) -> list[PodState]:
+    def _replace_pods(self, cell: Sibling, pods: dict[str, PodState]) -> list[PodState]:
         """Returns the pods that nobody speaks for any more."""
         gone = [self._fleet_state.pods.get(name) for name in cell.pods if name not in pods]
         cell.pods = pods
         cell.names = list(pods)
-        cell.stamps = list(stamps.values())
+        cell.is_in_step = len(pods) == len(cell.subscription.table.loads)
         cell.open_pods = by_model(
             pod
             for pod in pods.values()
@@ -199,7 +200,7 @@ class Siblings:
         pod.knowledge = Knowledge.DIGEST
         for cell in self.cells.values():
             if pod.name in cell.pods:
-                cell.stamps[cell.names.index(pod.name)] = -1  # So the next digest's load is read.
+                cell.is_in_step = False
 
 
 def by_model(pods: Iterable[PodState]) -> dict[str, list[PodState]]:
@@ -224,14 +225,14 @@ class DigestPublisher:
         self.listed_pods = 0  # How many the member list has in this cell.
         self._io = io
         self._own_pods = own_pods
-        self._followers = Followers(io)
+        self._table = TableWriter(io)
+        self._last = CellDigest(0, io.me.cell, [], [], [], [], {}, 0, True)
         self._every_ticks = ticks_per_digest(cells)
         self._history_s = _HISTORY_S * min(_HISTORY_CELLS / cells, 1.0) if cells > 1 else 0.0
         self._history: deque[tuple[float, MissedKeys]] = deque()
         self._incarnations: dict[str, int] = {}  # Of its followers.
         self._changes: list[KeyChanges] = []
         self._ticks = 0
-        self._number = 0
 
     def note_keys(self, changes: list[KeyChanges]) -> None:
         self._changes += changes
@@ -241,12 +242,14 @@ class DigestPublisher:
         if follow.if_over is not None and extent_of(self._own_pods()) <= follow.if_over:
             return
         now_s = self._io.now_s()
-        is_new = sender not in self._followers.current()
-        self._followers.add(sender)
+        if not self._table.followers.current():
+            self._write()
+        is_new = self._table.add_follower(sender, follow) or self._incarnations[sender] != follow.incarnation
+        if is_new or follow.wants_whole:
+            self._send([sender], replace(self._last, table=self._table.whole))
         # One that is only slow has the digests still to read, and must not be sent more.
-        if is_new or self._incarnations[sender] != follow.incarnation:
+        if is_new:
             self._incarnations[sender] = follow.incarnation
-            self._io.send(sender, self._digest([]))
             for sent_s, missed in self._history:
                 if sent_s > now_s - follow.missed_s:
                     self._io.send(sender, missed)
@@ -260,34 +263,41 @@ class DigestPublisher:
         now_s = self._io.now_s()
         changes = self._changes
         self._changes = []
-        if followers := self._followers.current():
-            self._io.broadcast(followers, self._digest(changes))
+        if followers := self._table.followers.current():
+            table = self._write()
+            self._send(followers, replace(self._last, changes=changes, table=table))
         if self._history_s and (own := [each for each in changes if each.subscribers == self._io.me.region]):
             self._history.append((now_s, MissedKeys(msgspec.msgpack.encode(own))))
         while self._history and self._history[0][0] < now_s - self._history_s:
             self._history.popleft()
 
-    def _digest(self, changes: list[KeyChanges]) -> CellDigest:
-        now_s = self._io.now_s()
+    def _write(self) -> PodTable:
         pods = self._own_pods()
-        loads = [pod.load_for_others or pod.load for pod in pods]
-        self._number += 1
-        return CellDigest(
-            number=self._number,
-            cell=self._io.me.cell,
-            pods=[pod.name for pod in pods],
-            stamps=[
-                _stamp(load, pod.is_crawling, self._number) for pod, load in zip(pods, loads, strict=True)
-            ],
-            loads=[
-                pack_load(load, pod.current_role.value, now_s - pod.heard_s)
-                for pod, load in zip(pods, loads, strict=True)
-            ],
-            changes=changes,
+        table = self._table.write(pods, tells_ages=True)
+        self._last = replace(
+            self._last,
+            number=self._table.number,
             rooms=_rooms(pods),
             decoders=extent_of(pods)[0],
             lacks_pods=len(pods) < max(self.listed_pods, 1),
         )
+        return table
+
+    def _send(self, followers: list[str], digest: CellDigest) -> None:
+        for names, read_tables in self._table.by_release(followers):
+            self._io.broadcast(names, digest if read_tables else _without_table(digest, self._table.whole))
+
+
+def _without_table(digest: CellDigest, whole: PodTable) -> CellDigest:
+    """Puts it as release 0.3.1 reads it."""
+    rows = [unpack_row(load, whole.rows, place) for place, load in enumerate(whole.loads)]
+    return replace(
+        digest,
+        pods=whole.names,
+        stamps=[_stamp(load, digest.number) for load in whole.loads],
+        loads=[pack_load(load, role or CurrentRole.PREFILL, age_s) for load, age_s, role in rows],
+        table=None,
+    )
 
 
 def _rooms(pods: list[PodState]) -> dict[str, Room]:
@@ -306,9 +316,16 @@ def _rooms(pods: list[PodState]) -> dict[str, Room]:
     }
 
 
-def _stamp(load: Load, is_crawling: bool, number: int) -> int:
+def _stamp(load: Load, number: int) -> int:
     """Covers what a follower must know at once. An ejected pod is news each time, until its streams have left."""
     served = load.model and (load.model.identity.id, load.model.identity.rank, *load.model.adapters)
-    state = load.open, load.decodes, load.is_waking, load.fault, load.window_tokens, is_crawling
+    state = (
+        load.open,
+        load.decodes,
+        load.is_waking,
+        load.fault,
+        load.window_tokens,
+        round(log2(load.slowdown) / 3),
+    )
     news = msgspec.msgpack.encode((load.incarnation, load.model_name, state, served, load.ejected and number))
     return int.from_bytes(blake2b(news, digest_size=8).digest()) >> 1  # `hash` differs between processes.

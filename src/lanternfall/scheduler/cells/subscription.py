@@ -3,13 +3,17 @@
 from collections.abc import Sequence
 from math import inf
 
-from lanternfall.protocol.control import Follow
+from lanternfall.protocol.control import Follow, PodTable
 from lanternfall.protocol.node import NodeIO
+from lanternfall.scheduler.cells.tables import TableReader
 
 FOLLOW_INTERVAL_S = 0.5
 SILENT_S = 2.0  # Beyond the round trip. No new work is then planned on the pods that it spoke for.
 _TRY_ANOTHER_S = 0.9
+_RENEW_S = 0.75  # So at every other chance, while all is well.
 _MAX_REORDERED = 5
+# Among so many pods one is always coming or going, and each change of publisher costs a whole table.
+_PODS_PER_TURN_SKIPPED = 48
 
 Extent = tuple[int, int]  # How much a scheduler sees: the pods that decode, which count first, and all pods.
 
@@ -24,11 +28,15 @@ class Subscription:
         self.followed = ""
         self.extent: Extent = (0, 0)
         self.heard_s = -inf
+        self.table = TableReader()
         self._io = io
         self._rtt_s = rtt_s
-        self._chosen_s = -inf
+        self._chosen_s = self._renewed_s = -inf
         self._last_sender = ""
         self._last_number = 0
+        self._has_gap = False
+        self._watchers_choice = ""
+        self._passed_on_s = -inf  # When the cell's watcher last passed on a message of that one.
 
     @property
     def has_answered(self) -> bool:
@@ -37,34 +45,58 @@ class Subscription:
     def renew(self, group: Sequence[str], preferred: Sequence[str], *, is_broken: bool = False) -> None:
         """Asks for more news. The first choice is one of `preferred`, which spreads followers evenly."""
         now_s = self._io.now_s()
+        is_well = now_s - self.heard_s < FOLLOW_INTERVAL_S and not (is_broken or self._has_gap)
+        is_passed_on = now_s - self._passed_on_s < FOLLOW_INTERVAL_S
+        if is_well and (now_s - self._renewed_s < _RENEW_S or (is_passed_on and self._shares_choice)):
+            return
         if is_broken or now_s - max(self._chosen_s, self.heard_s) > _TRY_ANOTHER_S + self._rtt_s:
             if not group:
                 return
             others = [name for name in group if name != self.followed] if self.followed else preferred
             self.followed = self._io.rng.choice(others or group)
             self._chosen_s = now_s
-        self._io.send(
-            self.followed,
-            Follow(missed_s=min(now_s - self.heard_s, 1e6), incarnation=self._io.me.incarnation),
-        )
+        self._renewed_s = now_s
+        self._ask(self.followed)
+        if is_passed_on and not self._shares_choice:
+            self._ask(self._watchers_choice, (self.extent[0], self.extent[1] - 1))  # If it sees as much.
+
+    @property
+    def _shares_choice(self) -> bool:
+        return self._watchers_choice == self.followed
+
+    def _ask(self, name: str, if_over: Extent | None = None) -> None:
+        missed_s = 0.0 if if_over else min(self._io.now_s() - self.heard_s, 1e6)
+        wants_whole = self._has_gap or name != self._last_sender
+        self._io.send(name, Follow(if_over, missed_s, self._io.me.incarnation, True, wants_whole))
 
     def seek_more(self, group: Sequence[str], turn: int) -> None:
-        if others := [name for name in group if name != self.followed]:
-            self._io.send(others[turn % len(others)], Follow(if_over=self.extent))
+        turn, skipped = divmod(turn, 1 + self.extent[1] // _PODS_PER_TURN_SKIPPED)
+        is_settled = self._io.now_s() > self._chosen_s + SILENT_S  # One that has just started sees few pods.
+        if is_settled and not skipped and (others := [name for name in group if name != self.followed]):
+            self._ask(others[turn % len(others)], self.extent)
 
-    def accepts(self, sender: str, number: int, extent: Extent) -> bool:
-        """Says whether a message is news. It turns to another sender only if that sees more."""
+    def note_passed_on(self, sender: str) -> None:
+        """If it follows the same scheduler as its cell's watcher, it need not ask for messages of its own."""
+        self._watchers_choice, self._passed_on_s = sender, self._io.now_s()
+
+    def accepts(self, sender: str, number: int, extent: Extent, table: PodTable) -> bool:
+        """Takes a message's table if it is news. It turns to another sender only if that is a better one."""
         now_s = self._io.now_s()
-        if sender != self.followed:
-            if not self.followed or extent <= self.extent:
-                return False
-            self.followed = sender
-            self._chosen_s = now_s
+        is_shared = sender == self._watchers_choice and now_s - self._passed_on_s < FOLLOW_INTERVAL_S
+        is_better = extent > self.extent or (is_shared and extent == self.extent)
+        if sender != self.followed and not (self.followed and is_better):
+            return False
         # A far lower number means that the sender restarted.
         if sender == self._last_sender and 0 <= self._last_number - number < _MAX_REORDERED:
             return False
-        self._last_sender = sender
-        self._last_number = number
+        if not self.table.take(
+            table, follows_on=(sender, number) == (self._last_sender, self._last_number + 1)
+        ):
+            self._has_gap |= sender == self.followed
+            return False
+        if sender != self.followed:
+            self.followed, self._chosen_s = sender, now_s
+        self._last_sender, self._last_number, self._has_gap = sender, number, False
         self.extent = extent
         self.heard_s = now_s
         return True

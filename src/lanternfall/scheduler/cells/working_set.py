@@ -8,10 +8,10 @@ Prefills may go anywhere in the region, since only the decode pod speaks to the 
 of the lightest pods outside the group are drawn. They even out the cells' loads, and take a full group's streams.
 """
 
-from itertools import chain, islice
+from itertools import islice
 from random import Random
 
-from lanternfall.scheduler.cells.siblings import Sibling, Siblings, by_model
+from lanternfall.scheduler.cells.siblings import Sibling, Siblings
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
@@ -45,37 +45,44 @@ def groups_of(cells: dict[int, list[PodState]], min_pods: int) -> list[list[int]
 
 class WorkingSet:
     def __init__(self, fleet_state: FleetState, siblings: Siblings, cell: int, rng: Random) -> None:
-        self.borrowed: list[PodState] = []  # The pods of its groups that belong to other cells.
-        self.for_adapters: list[PodState] = []  # Those of them that have an adapter which this cell lacks.
+        self._borrowed: dict[str, list[PodState]] = {}  # By model: the pods of its group in other cells.
+        self._for_adapters: dict[str, list[PodState]] = {}  # Those with an adapter which this cell lacks.
         self._fleet_state = fleet_state
         self._siblings = siblings
         self._cell = cell
         self._rng = rng
         self._min_pods = min(_MIN_GROUP_PODS, fleet_state.fleet.cell_pods // 3)
 
+    def borrowed(self) -> list[PodState]:
+        return [pod for pods in self._borrowed.values() for pod in pods]
+
+    def for_adapters(self) -> list[PodState]:
+        return [pod for pods in self._for_adapters.values() for pod in pods if pod.up]
+
     def rank(self, own: list[PodState]) -> None:
-        """Redraws the local region's short lists. `own` are the pods that report here."""
-        fleet_state = self._fleet_state
-        for pod in self.borrowed:
-            pod.is_far = pod.knowledge is Knowledge.DIGEST
-        self.borrowed = []
-        self.for_adapters = []
-        rests: dict[str, RestOfRegion] = {}
-        if self._siblings.cells:
-            own_by_model = by_model(pod for pod in own if pod.usable)
-            for model in fleet_state.of_model:
-                cells = self._cells_with(model, own_by_model.get(model, []))
-                for number in self._group_among(cells):
-                    self.borrowed += cells.pop(number)
-                rests[model] = self._rest_of_region(model, [self._siblings.cells[number] for number in cells])
-                self.for_adapters += self._with_missing_adapters(model, own_by_model.get(model, []))
-        self.borrowed += self.for_adapters
+        """Called at each tick. `own` are the pods that report here."""
+        self._fleet_state.rank(
+            self._fleet_state.local.spec.name, own, self._widen if self._siblings.cells else None
+        )
+
+    def _widen(self, model: str, own: list[PodState]) -> tuple[list[PodState], RestOfRegion]:
+        by_digest = Knowledge.DIGEST
+        for pod in self._borrowed.get(model, ()):
+            pod.is_far = pod.knowledge is by_digest
+        own = [pod for pod in own if pod.knowledge is not by_digest]
+        usable = [pod for pod in own if pod.up and pod.load.open]
+        cells = self._cells_with(model, usable)
+        group = [pod for number in self._group_among(cells) for pod in cells.pop(number)]
+        rest = self._rest_of_region(model, [self._siblings.cells[number] for number in cells])
+        self._for_adapters[model] = self._with_missing_adapters(model, usable)
         # A pod that is being adopted, or given back, is in two cells for a moment.
-        self.borrowed = [pod for pod in dict.fromkeys(self.borrowed) if pod.knowledge is Knowledge.DIGEST]
-        for pod in self.borrowed:
+        borrowed = [
+            pod for pod in dict.fromkeys(group + self._for_adapters[model]) if pod.knowledge is by_digest
+        ]
+        for pod in borrowed:
             pod.is_far = False
-        fleet_state.refresh(chain(self.borrowed, *[rest.drawn for rest in rests.values()]))
-        fleet_state.rank(fleet_state.local.spec.name, own + self.borrowed, rests)
+        self._borrowed[model] = borrowed
+        return own + borrowed, rest
 
     def _cells_with(self, model: str, own: list[PodState]) -> dict[int, list[PodState]]:
         siblings = self._siblings.cells.items()

@@ -68,6 +68,7 @@ class Offers:
             is_on_its_engine = stream.has_first_token or stream.request.resume or len(hedge.pods) == 1
             stream.avoid.update(hedge.pods[:1] if is_on_its_engine else ())
         output_tokens = self._counters.expected_output_tokens(stream.request)
+        stream.pool.planner.freshen(urgency)
         routing = routing_for(stream, context, urgency, due_s, output_tokens, now_s)
         if (plan := self._plan(stream, routing, plans or stream.pool.planner.plan)) is None:
             return False

@@ -66,6 +66,11 @@ class Planner:
         """The best plan that may be on time, or `None`. Its load is added to the cluster state."""
         raise NotImplementedError
 
+    def freshen(self, urgency: Urgency) -> None:
+        """Called before each plan. Brings the regions that it may look at up to date."""
+        for region in self.cluster_state.regions.values():
+            region.freshen()
+
     def servers_to_vacate(self) -> list[PodState]:
         """Names the local servers whose streams should migrate. It is asked each second."""
         return []

@@ -123,7 +123,7 @@ class OverlapScores:
             if not (pod and pod.up) or pod.load.ejected or pod.is_deaf:
                 continue
             if pod.unread:
-                cluster_state.refresh(pod)
+                cluster_state.refresh((pod,))
             elif pod.knowledge is Knowledge.HEARSAY and not pod.region.pods:
                 continue
             if number == pod.number:

@@ -19,7 +19,7 @@ from random import Random
 from msgspec import structs
 
 from lanternfall.protocol.placement import Alternative
-from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Hop, Stay
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Hop, Stay, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
 from lanternfall.scheduler.routing.homes import is_home, stay_on
 from lanternfall.scheduler.routing.plan import Plan, Planner, RoutingRequest
@@ -50,6 +50,17 @@ class PlanSearch(Planner):
             return plan
         return self._plan(routing, overlap)
 
+    def freshen(self, urgency: Urgency) -> None:
+        """New work seldom looks abroad, so `_light_pods_in` does it for that."""
+        if urgency >= Urgency.NEW and self.cluster_state.local.pods:
+            self.cluster_state.local.freshen()
+        else:
+            super().freshen(urgency)
+
+    def _light_pods_in(self, region: RegionState) -> list[PodState]:
+        region.freshen()
+        return region.light_pods
+
     def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
         """The pods to use only if there is no plan without them."""
         raise NotImplementedError
@@ -76,15 +87,15 @@ class PlanSearch(Planner):
         cluster_state = self.cluster_state
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
         if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
-            pods += self._some(pods[0].region.light_pods)
+            pods += self._some(self._light_pods_in(pods[0].region))
         if not cluster_state.local.pods:  # It must travel, and may have time for only one offer.
             for region in cluster_state.regions.values():
                 pods += [*overlap.by_region.get(region, ())[:1], *self._some(region.light_pods)]
         elif remote := self._cheaper_region(routing, overlap):
-            pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
+            pods += [*overlap.by_region.get(remote, ())[:1], *self._some(self._light_pods_in(remote))]
         options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
         if routing.can_wait and (holder := _holder_to_wait_for(overlap, options)):
-            near = holder.region.light_pods
+            near = self._light_pods_in(holder.region)
             options += self._options(routing, overlap, [*self._some(near), *self._some(near)], across=False)
             if _holder_to_wait_for(overlap, options):
                 return None
@@ -105,7 +116,7 @@ class PlanSearch(Planner):
         known, pods = self.cluster_state.pods, []
         tried_in = {known[name].region for name in routing.avoid if name in known}
         for region in self.cluster_state.regions.values():
-            untried = region.light_pods
+            untried = self._light_pods_in(region)
             if region in tried_in:  # Only then, since the list grows with the fleet.
                 untried = [pod for pod in untried if pod.name not in routing.avoid]
             if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
@@ -228,6 +239,7 @@ class PlanSearch(Planner):
         A large pool always has some servers that only just seem to have room, and have none by now. A long context
         would use up its offers on those, so after each decline the next server must have room for one more of it.
         """
+        region.freshen()
         known, declines = self.cluster_state.pods, 0
         for name in routing.avoid:
             declines += name in known and known[name].current_role is CurrentRole.DECODE

@@ -1,6 +1,6 @@
 """Decides which of a region's servers decode, from their load reports alone."""
 
-from enum import Enum, auto
+from enum import IntEnum, auto
 from math import ceil, inf
 
 from lanternfall.protocol.control import MEMORY_BINDS_FROM, Load
@@ -36,7 +36,7 @@ _IN_PLACE_SHARE = 0.6  # Of a server's time, while it prefills in place. Its str
 _BUSY_PREFILL, _SATURATED_PREFILL = 0.8, 0.95
 
 
-class CurrentRole(Enum):
+class CurrentRole(IntEnum):
     """Which of a region's servers decode, and so which are left to prefill.
 
     A server with any stream pays a decode step's fixed cost twenty times a second, which is about half of its

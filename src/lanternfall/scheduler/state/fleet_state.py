@@ -6,20 +6,38 @@ judge pods and links, whatever they run.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from statistics import median_low
+from functools import partial
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.models import ModelSpec
-from lanternfall.protocol.control import Holder, Load
+from lanternfall.protocol.control import Holder, KeyChanges, Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.sizing import Prices
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
-from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RestOfRegion, prefix_index_for
+from lanternfall.scheduler.state.pods import (
+    ClusterState,
+    Knowledge,
+    PodState,
+    RegionState,
+    RestOfRegion,
+    prefix_index_for,
+    usual_stall_s,
+)
 from lanternfall.scheduler.state.prefix_index import PodNumbers
+
+_MAX_UNRANKED_TICKS = 4
+_LAZY_FROM_CELL_SHARE = (
+    1 / 3
+)  # Of `cell_pods`. Fewer pods are cheap to rank, and need every sample of their noise.
+
+_is_up = attrgetter("up")
+# Given a model and its pods, gives its working set and the rest of the region.
+Draw = Callable[[str, list[PodState]], tuple[list[PodState], RestOfRegion | None]]
 
 
 @dataclass(slots=True, eq=False)
@@ -93,7 +111,7 @@ class FleetState:
         """Reads the loads that digests have brought for those pods."""
         for pod in pods:
             if pod.unread and pod.up:
-                self.of_pod[pod.name].refresh(pod)
+                self.of_pod[pod.name].refresh((pod,))
 
     def pods_in(self, region: str) -> list[PodState]:
         """Lists every pod of a region whose load is known, for an operator."""
@@ -146,26 +164,42 @@ class FleetState:
                 by_state[self.of_pod[pod.name]].append(pod)
         return by_state
 
-    def rank(self, name: str, pods: list[PodState], rests: Mapping[str, RestOfRegion] | None = None) -> None:
-        """Redraws a region's short lists and prices, as `ClusterState.rank` does. `rests` are by model."""
-        by_state = self._by_state(pods)
-        parts = []
+    def rank(self, name: str, pods: list[PodState], draw: Draw | None = None) -> None:
+        """Called at each tick with a region's pods. It puts off most models' `ClusterState.rank`.
+
+        Few of a large fleet's models have a request at each tick, and fewer send one to each region. So a model's
+        lists are redrawn when a plan needs them, when its pods come or go, and otherwise only every few ticks.
+        """
+        by_state, parts = self._by_state(pods), []
+        patience = _MAX_UNRANKED_TICKS if len(pods) >= _LAZY_FROM_CELL_SHARE * self.fleet.cell_pods else 1
         for model, state in self.of_model.items():
-            if (part := state.regions[name]).pods or part.decoders or state in by_state:
-                state.rank(part, by_state[state], rests.get(model) if rests else None)
+            if (
+                (part := state.regions[name]).pods
+                or part.decoders
+                or part.has_news
+                or draw
+                or state in by_state
+            ):
+                part.redraw = partial(_redraw, model, state, part, by_state[state], draw)
+                part.unranked_ticks += 1
+                if part.unranked_ticks >= patience or part.has_news or not all(map(_is_up, part.pods)):
+                    part.freshen()
                 parts.append(part)
             else:
                 part.stall_s = 0.0
         region = self.regions[name]
         region.pods = [pod for part in parts for pod in part.pods]
         region.decoders = [pod for part in parts for pod in part.decoders]
-        region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
+        region.stall_s = usual_stall_s(pods or region.pods)
         if region.pods:
             region.occupancy = sum([part.occupancy * (len(part.pods) / len(region.pods)) for part in parts])
             region.idle = sum([part.idle * (len(part.pods) / len(region.pods)) for part in parts])
 
-    def note_keys(self, pod: PodState, on_host: bool, added: bytes, removed: bytes = b"") -> None:
-        self.of_pod[pod.name].prefix_index.note(pod.number + on_host, added, removed)
+    def note_changes(self, all_changes: Iterable[KeyChanges]) -> None:
+        pods, of_pod = self.pods, self.of_pod
+        for each in all_changes:
+            if pod := pods.get(each.pod):
+                of_pod[each.pod].prefix_index.note(pod.number + each.on_host, each.added, each.removed)
 
     def apply_keys(self) -> None:
         """A routing policy may have given each model an index of its own."""
@@ -186,3 +220,11 @@ class FleetState:
         self._prices = prices
         for state in self.of_model.values():
             state.set_prices(prices)
+
+
+def _redraw(
+    model: str, state: ClusterState, part: RegionState, pods: list[PodState], draw: Draw | None
+) -> None:
+    pods, rest = draw(model, pods) if draw else (pods, None)
+    state.refresh([*pods, *rest.drawn] if rest else pods)
+    state.rank(part, pods, rest)

@@ -9,7 +9,7 @@ queue, which spreads work inside the region.
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
@@ -22,9 +22,9 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.objectives import Objectives, pays_to_split
-from lanternfall.protocol.cells import unpack_load
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.pod_rows import unpack_row
 from lanternfall.protocol.serving import DeclineReason, Urgency
 from lanternfall.protocol.sizing import Prices
 from lanternfall.protocol.tokens import BLOCK_TOKENS
@@ -86,6 +86,15 @@ class RegionState:
     links_heard_s: float = float("-inf")
     backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
     stall_s: float = 0.0  # How long its pods stand still at a time, while most of them keep doing so.
+    # The lists and prices above are redrawn only when they are needed. See `FleetState.rank`.
+    redraw: Callable[[], None] | None = None
+    unranked_ticks: int = 0
+    has_news: bool = False  # A pod has come, opened or closed since they were drawn.
+
+    def freshen(self) -> None:
+        if redraw := self.redraw:
+            self.redraw = None
+            redraw()
 
     @property
     def is_starved(self) -> bool:
@@ -106,7 +115,7 @@ class PodState:
     resynced_s: float = float("-inf")
     up: bool = True
     knowledge: Knowledge = Knowledge.REPORTS
-    unread: bytes = b""  # A newer load, from a digest. See `ClusterState.refresh`.
+    unread: tuple[Load, bytes, int] | None = None  # A newer load, as `unpack_row` takes it.
     is_far: bool = (
         False  # It is in this region, but outside the cells in which this scheduler's streams decode.
     )
@@ -263,7 +272,8 @@ class ClusterState:
         if pod.load.window_tokens != load.window_tokens:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
-        if pod.load.model != load.model or pod.load.open != load.open:
+        if pod.load.model != load.model or pod.load.open != load.open or not pod.up:
+            region.has_news = True
             self._adapters.clear()
         if load.model and (load.open or not pod.adapters):
             pod.adapters = load.model.adapters
@@ -275,7 +285,7 @@ class ClusterState:
         elif pod.load.is_waking:
             self.waking.discard(pod.name)
         pod.load, pod.heard_s, pod.up = load, now_s, True
-        pod.unread = b""
+        pod.unread = None
         occupancy, wait_s, decode_fill, slack_s = pod.occupancy, pod.wait_s, pod.decode_fill, pod.slack_s
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         pod.timing.read_load(pod)
@@ -292,18 +302,14 @@ class ClusterState:
         """A pod of another cell is heard from again only once it is planned with."""
         self.starved = {name: at_s for name, at_s in self.starved.items() if at_s > before_s}
 
-    def refresh(self, pod: PodState) -> None:
-        """Reads the load that the last digest had for a pod."""
-        relayed = unpack_load(pod.unread)
-        pod.unread = b""
-        if (
-            relayed
-            and pod.up
-            and (relayed.load.pod, relayed.load.incarnation) == (pod.name, pod.load.incarnation)
-        ):
-            self.report(pod.region, relayed.load, pod.heard_s - relayed.age_s)
-            if pod.is_server and pod.is_far:
-                pod.current_role = _ROLES[relayed.role]
+    def refresh(self, pods: Iterable[PodState]) -> None:
+        """Reads the loads that the last digest or summary had for those pods."""
+        for pod in pods:
+            if pod.unread and pod.up:
+                load, age_s, role = unpack_row(*pod.unread)
+                self.report(pod.region, load, pod.heard_s - age_s)
+                if pod.is_server and pod.is_far:
+                    pod.current_role = _ROLES.get(role, pod.current_role)
 
     def reconfigure(self, fleet: Fleet) -> None:
         self.fleet = fleet
@@ -360,7 +366,8 @@ class ClusterState:
 
     def rank(self, region: RegionState, pods: list[PodState], rest: RestOfRegion | None = None) -> None:
         """Redraws a region's short lists and prices. `pods` are its working set."""
-        region.working_set = pods
+        weight = 1 - (1 - _SMOOTHING) ** max(region.unranked_ticks, 1)
+        region.working_set, region.unranked_ticks, region.has_news = pods, 0, False
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.size = len(usable) + (rest.size if rest and usable else 0)
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
@@ -370,8 +377,8 @@ class ClusterState:
             [min(max(pod.load.decode_fill, pod.load.memory_fill), 1.0) for pod in decoders if pod.is_server]
         )
         region.servers_fill = held / max(len(decoders), 1)
-        region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
-        prefillers = self._assign_roles(region)
+        region.stall_s = usual_stall_s(pods)
+        prefillers = self._assign_roles(region, weight)
         region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:
             self._weigh_regions()
@@ -384,9 +391,9 @@ class ClusterState:
         if rest:
             occupancy += (rest.occupancy - occupancy) * rest.size / region.size
             _add_far_pods(region, [pod for pod in rest.drawn if pod.usable and pod.is_far])
-        region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
+        region.occupancy += weight * (occupancy - region.occupancy)
         idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
-        region.idle += _SMOOTHING * (idle - region.idle)
+        region.idle += weight * (idle - region.idle)
         excess = max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
         region.congestion = 1 + usable[0].timing.region_slope * excess
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
@@ -394,7 +401,7 @@ class ClusterState:
             pod.partner = decoders[index % len(decoders)] if decoders else None
         self._weigh_regions()
 
-    def _assign_roles(self, region: RegionState) -> list[PodState]:
+    def _assign_roles(self, region: RegionState, weight: float) -> list[PodState]:
         """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
         servers = [pod for pod in region.decoders if pod.is_server]
         # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
@@ -415,7 +422,7 @@ class ClusterState:
         region.next_decoders = both + [pod for pod in servers if pod.current_role is CurrentRole.STANDBY]
         prefillers = [pod for pod in region.pods if pod.current_role is not CurrentRole.DECODE]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
-        region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
+        region.prefill_idle += weight * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
         too_few = 1 if region.split.is_bound_by_memory else _MIN_PREFILL_SERVERS
         region.has_prefill_pool = len(prefillers) > too_few
         return prefillers or region.pods
@@ -450,6 +457,7 @@ class ClusterState:
 
     def _set_profile(self, pod: PodState, load: Load) -> None:
         self._adapters.clear()
+        pod.region.has_news = True
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
         pod.decode_room_s = pod.objectives.decode_room_s(profile)
@@ -486,6 +494,11 @@ def _add_far_pods(region: RegionState, far: list[PodState]) -> None:
     decoders = [pod for pod in far if pod.load.decodes]
     region.decoders += decoders
     region.next_decoders += [pod for pod in decoders if pod.current_role is not CurrentRole.PREFILL]
+
+
+def usual_stall_s(pods: list[PodState]) -> float:
+    stalls_s = [pod.load.stall_s for pod in pods if pod.up]
+    return median_low(stalls_s) if any(stalls_s) else 0.0
 
 
 def _bounded(factor: float) -> float:

@@ -14,6 +14,7 @@ from lanternfall.protocol.control import (
     AllKeys,
     Follow,
     KeyChanges,
+    PassedOnSummary,
     Resync,
     Status,
     Summary,
@@ -34,6 +35,9 @@ from lanternfall.scheduler.state.pods import Knowledge, PodState
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
 _BAD_NEWS_S = 0.02  # Pods that were lost together go in one message.
+_MIN_BAD_NEWS_GAP_S = (
+    0.1  # Or pods that keep coming and going would flood the network when it can least bear it.
+)
 _POD_SILENT_S = 1.0
 _OVERDUE_S = _POD_SILENT_S - MAX_STATUS_GAP_S
 _ASK_AFTER_S = 0.35  # Overdue. A watcher holds a resting pod's status for less.
@@ -63,7 +67,7 @@ class StateSync:
         self._working_set = WorkingSet(fleet_state, self.siblings, io.me.cell, io.rng)
         self._digests = DigestPublisher(io, fleet_state.fleet.cells_in(io.me.region), self.own_pods)
         self._remotes = RemoteRegions(node, fleet_state, events)
-        self._summaries = SummaryPublisher(node, fleet_state)
+        self._summaries = SummaryPublisher(node, fleet_state, self._working_set, self.own_pods, self._extent)
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
         self._direct_s: dict[str, float] = {}  # When each of those last did, if it is in another region.
         self._members: Mapping[str, Member] | None = None  # The list that the next two were read from.
@@ -71,6 +75,7 @@ class StateSync:
         self._listed_pods: Counter[str] = Counter()  # By region.
         self._follows = 0
         self._has_bad_news = False
+        self._bad_news_s = float("-inf")
         self._has_lost_own_pod = False
         self._checked_s = io.now_s()
 
@@ -78,7 +83,7 @@ class StateSync:
         self._follow()
         self._node.every(_RANK_INTERVAL_S, self._check)
         self._node.every(FOLLOW_INTERVAL_S, self._follow)
-        self._node.every(_SUMMARY_INTERVAL_S, self._send_summaries)
+        self._node.every(_SUMMARY_INTERVAL_S, self._summaries.publish)
 
     def own_pods(self) -> list[PodState]:
         """Lists the pods of this region that are reporting here."""
@@ -105,13 +110,15 @@ class StateSync:
             self._has_lost_own_pod |= pod.knowledge is Knowledge.REPORTS
             if not self._has_bad_news:
                 self._has_bad_news = True
-                self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_bad_news)
+                due_s = max(self._io.now_s() + _BAD_NEWS_S, self._bad_news_s + _MIN_BAD_NEWS_GAP_S)
+                self._io.call_at(due_s, self._send_bad_news)
 
     def _send_bad_news(self) -> None:
+        self._has_bad_news, self._bad_news_s = False, self._io.now_s()
         if self._has_lost_own_pod:
             self._has_lost_own_pod = False
             self._digests.publish()
-        self._send_summaries()
+        self._summaries.publish()
 
     def forget_summary(self, region: str) -> None:
         """Plans no more work in a remote region, until its next summary."""
@@ -166,18 +173,20 @@ class StateSync:
         self._on_keys(status.changes)
 
     def _on_keys(self, all_changes: list[KeyChanges]) -> None:
-        fleet_state = self._fleet_state
         here = self._io.me.region
+        own = []
         for changes in all_changes:
-            if changes.subscribers != here:
+            if changes.subscribers == here:
+                own.append(changes)
+            else:
                 self._summaries.forward(changes)
-            elif pod := fleet_state.pods.get(changes.pod):
-                fleet_state.note_keys(pod, changes.on_host, changes.added, changes.removed)
+        self._fleet_state.note_changes(own)
 
     def on_all_keys(self, sender: str, keys: AllKeys) -> None:
         if (pod := self._fleet_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
-            self._fleet_state.note_keys(pod, False, keys.keys)
-            self._fleet_state.note_keys(pod, True, keys.host_keys)
+            index = self._fleet_state.of_pod[sender].prefix_index
+            index.note(pod.number, keys.keys, b"")
+            index.note(pod.number + 1, keys.host_keys, b"")
 
     def on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
         """Names pods to take a leaving pod's KV cache. It avoids the decode pool, which would soon evict it."""
@@ -197,8 +206,8 @@ class StateSync:
         member = self._node.members.get(sender)
         if member and member.region == self._io.me.region:
             self._digests.on_follow(sender, follow)
-        elif follow.if_over is None or self._extent(self.own_pods()) > follow.if_over:
-            self._summaries.followers.add(sender)
+        else:
+            self._summaries.on_follow(sender, follow)
 
     def on_digest(self, sender: str, digest: CellDigest) -> None:
         if (member := self._node.members.get(sender)) and member.region == self._io.me.region:
@@ -210,7 +219,12 @@ class StateSync:
             reporting = [
                 pod for name, pod in self._direct[member.region].items() if self._direct_s[name] > since_s
             ]
-            self._remotes.on_summary(sender, member.region, summary, reporting)
+            if self._remotes.on_summary(sender, member.region, summary, reporting):
+                self.relay.pass_on_summary(sender, summary)
+
+    def on_passed_on_summary(self, _: str, passed_on: PassedOnSummary) -> None:
+        self._remotes.note_passed_on(passed_on.sender, self._node.region_of(passed_on.sender))
+        self.on_summary(passed_on.sender, passed_on.summary)
 
     # Timers.
 
@@ -284,15 +298,8 @@ class StateSync:
         self._direct[pod.region.spec.name].pop(pod.name, None)
         self._direct_s.pop(pod.name, None)
 
-    def _extent(self, own: list[PodState]) -> Extent:
-        decoders, pods = zip(extent_of(own), *self.siblings.extents(), strict=True)
+    def _extent(self) -> Extent | None:
+        if not self.siblings.cells:
+            return None
+        decoders, pods = zip(extent_of(self.own_pods()), *self.siblings.extents(), strict=True)
         return sum(decoders), sum(pods)
-
-    def _send_summaries(self) -> None:
-        self._has_bad_news = False
-        own = self.own_pods()
-        self._summaries.publish(
-            own + [pod for pod in self._working_set.for_adapters if pod.up],
-            self._working_set.borrowed,
-            self._extent(own) if self.siblings.cells else None,
-        )

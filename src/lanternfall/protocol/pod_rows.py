@@ -1,0 +1,50 @@
+"""Packs the parts of a pod's `Load` that change all the time into a row of 46 bytes. A whole one takes about 220.
+
+The row is part of the wire format, so its fields never change. A field that is added to `Load` counts as *steady*.
+Fractions and times keep three digits, which is finer than a load that is a tenth of a second old can be trusted.
+"""
+
+import struct
+from math import inf
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from lanternfall.protocol.control import Load
+
+_FIGURES = (
+    *("prefill_lanes", "busy_lanes", "waiting", "streams", "queued_tokens", "context_tokens"),
+    *("is_hurried", "is_recovering", "is_resting", "next_lane_s", "queued_s", "decode_fill", "memory_fill"),
+    *(
+        "slowdown",
+        "turned_away",
+        "deferrable_s",
+        "slack_s",
+        "host_fill",
+        "fabric_fill",
+        "lent_s",
+        "streams_memory",
+    ),
+)
+_ROW = struct.Struct("<4H2I3?12eeB")  # Those, and then its age in seconds and its `CurrentRole`.
+_SLOWDOWN, _MIN_SLOWDOWN = _FIGURES.index("slowdown"), 1e-6
+_figures_of = attrgetter(*_FIGURES)
+
+ROW_BYTES = _ROW.size
+NO_ROW = bytes(ROW_BYTES)  # For a load that does not fit, and must be sent whole.
+steady_part_of = attrgetter(*[name for name in Load.__struct_fields__ if name not in _FIGURES])
+
+
+def pack_row(load: Load, age_s: float, role: int) -> bytes:
+    try:
+        return _ROW.pack(*_figures_of(load), age_s, role)
+    except (struct.error, OverflowError):
+        return NO_ROW
+
+
+def unpack_row(earlier: Load, rows: bytes, place: int) -> tuple[Load, float, int]:
+    """Brings a load up to date, and gives its age and role. A row that cannot be true changes nothing."""
+    *figures, age_s, role = row = _ROW.unpack_from(rows, place * ROW_BYTES)
+    if not (sum(row) < inf and min(row) >= 0 and figures[_SLOWDOWN] >= _MIN_SLOWDOWN):
+        return earlier, 0.0, 0
+    return replace(earlier, **dict(zip(_FIGURES, figures, strict=True))), age_s, role
