@@ -6,9 +6,9 @@ Fractions and times keep three digits, which is finer than a load that is a tent
 
 import struct
 from math import inf
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
-from msgspec.structs import replace
+from msgspec.structs import astuple
 
 from lanternfall.protocol.control import Load
 
@@ -29,6 +29,10 @@ _FIGURES = (
 _ROW = struct.Struct("<4H2I3?12eeB")  # Those, and then its age in seconds and its `CurrentRole`.
 _SLOWDOWN, _MIN_SLOWDOWN = _FIGURES.index("slowdown"), 1e-6
 _figures_of = attrgetter(*_FIGURES)
+# Picks a load's fields from a row and an earlier load, end to end. Passing them by name takes three times as long.
+_fields_of = itemgetter(
+    *map((*_FIGURES, "age", "role", *Load.__struct_fields__).index, Load.__struct_fields__)
+)
 
 ROW_BYTES = _ROW.size
 NO_ROW = bytes(ROW_BYTES)  # For a load that does not fit, and must be sent whole.
@@ -44,7 +48,7 @@ def pack_row(load: Load, age_s: float, role: int) -> bytes:
 
 def unpack_row(earlier: Load, rows: bytes, place: int) -> tuple[Load, float, int]:
     """Brings a load up to date, and gives its age and role. A row that cannot be true changes nothing."""
-    *figures, age_s, role = row = _ROW.unpack_from(rows, place * ROW_BYTES)
-    if not (sum(row) < inf and min(row) >= 0 and figures[_SLOWDOWN] >= _MIN_SLOWDOWN):
+    row = _ROW.unpack_from(rows, place * ROW_BYTES)
+    if not (sum(row) < inf and min(row) >= 0 and row[_SLOWDOWN] >= _MIN_SLOWDOWN):
         return earlier, 0.0, 0
-    return replace(earlier, **dict(zip(_FIGURES, figures, strict=True))), age_s, role
+    return Load(*_fields_of(row + astuple(earlier))), row[-2], row[-1]

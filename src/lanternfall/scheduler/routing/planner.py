@@ -74,6 +74,9 @@ class JointPlanner(PlanSearch):
         local = self.cluster_state.local
         others = (pod for pod in reversed(local.decoders) if not (pod.current_role.decodes or pod.is_far))
         strays = [pod for pod in others if pod.load.streams]
+        if strays and local.redraw:  # They may have joined the decode pool since.
+            local.freshen()
+            return self.servers_to_vacate()
         if not strays or any(pod.load.is_hurried for pod in local.decode_pool):  # It could break a promise.
             return []
         if local.split.is_bound_by_memory:

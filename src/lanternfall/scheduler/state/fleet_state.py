@@ -32,7 +32,7 @@ from lanternfall.scheduler.state.prefix_index import PodNumbers
 
 _MAX_UNRANKED_TICKS = 4
 _LAZY_FROM_CELL_SHARE = (
-    1 / 3
+    1 / 6
 )  # Of `cell_pods`. Fewer pods are cheap to rank, and need every sample of their noise.
 
 _is_up = attrgetter("up")

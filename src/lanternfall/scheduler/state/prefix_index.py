@@ -104,7 +104,7 @@ class PrefixIndex:
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
         """Records a pod's changes of keys. They take effect at the next `apply`."""
-        table = self._table_of(pod)
+        table = self._tables.get(pod // _NUMBERS_PER_TABLE) or self._table_of(pod)
         if added:
             table.added.append((pod % _NUMBERS_PER_TABLE, added))
         if removed:
