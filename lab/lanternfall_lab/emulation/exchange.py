@@ -24,7 +24,6 @@ from lanternfall.runtime.connection import is_local_exhaustion, set_tcp_timeouts
 from lanternfall.runtime.tls import signed_line
 from lanternfall_lab.emulation.relay import Direction, End, Sockets
 
-_TICK_S = 0.01
 _DIAL_TIMEOUT_S = 10.0
 _BACKLOG = 4096
 _USABLE_FILES = 0.9  # Of the limit.
@@ -46,8 +45,14 @@ def listener(host: str, port: int, *, shared: bool = False) -> socket.socket:
 
 
 class CallExchange:
-    def __init__(self, directions: Mapping[str, Direction], cache_shrink: int, secret: bytes | None) -> None:
-        """`directions` are the two between a pair of regions, by source."""
+    def __init__(
+        self,
+        directions: Mapping[str, Direction],
+        cache_shrink: int,
+        secret: bytes | None,
+        delay_s: float = 0.0,
+    ) -> None:
+        """`directions` are the two between a pair of regions, by source. Neither takes under `delay_s`."""
         one, other = directions
         self._from, self._back_to = directions, {one: directions[other], other: directions[one]}
         self._weights, self._secret = (1, cache_shrink), secret
@@ -56,11 +61,9 @@ class CallExchange:
         # Gain: an audit can search all that crossed. Why off: it writes prompts to disk. Turn on: only as
         # `tools.audit.residency` does, with a folder. See journal/keeping-content-in-its-geography.md.
         self._tap = os.environ.get("LANTERNFALL_LINK_TAP")
-        self._sockets = Sockets()
+        self._sockets = Sockets(list(directions.values()), delay_s)
         self._servers: list[asyncio.Server] = []
         self._dials: set[asyncio.Task[None]] = set()
-        self._timer: asyncio.TimerHandle | None = None
-        self._ticked_at_s = monotonic()
 
     async def listen(self, sock: socket.socket) -> None:
         """Relays connections that begin with the line."""
@@ -86,8 +89,7 @@ class CallExchange:
             dial.cancel()
         for end in list(self._sockets.open):
             end.close()
-        if self._timer:
-            self._timer.cancel()
+        self._sockets.stop()
 
     async def _serve(self, sock: socket.socket, accept: Callable[[], End]) -> None:
         def answer() -> asyncio.Protocol:
@@ -98,8 +100,7 @@ class CallExchange:
 
         loop = asyncio.get_running_loop()
         self._servers.append(await loop.create_server(answer, sock=sock, backlog=_BACKLOG))
-        if self._timer is None:
-            self._tick()
+        self._sockets.wake_by(monotonic())
 
     def _on_line(self, near: End, line: bytes) -> None:
         if self._secret is not None:  # Or anyone could use it to reach any address.
@@ -137,10 +138,3 @@ class CallExchange:
         except (OSError, OverflowError, ValueError) as error:
             self._refused_calls += is_local_exhaustion(error)
             far.connection_lost(error)  # The refusal travels back over the link, like any other news.
-
-    def _tick(self) -> None:
-        # The loop has polled every socket between the last tick and this one.
-        self._sockets.looked_at_s, self._ticked_at_s = self._ticked_at_s, monotonic()
-        self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
-        for end in list(self._sockets.waiting):
-            end.resume_if_room()

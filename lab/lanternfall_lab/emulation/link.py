@@ -27,6 +27,7 @@ class Meter:
         self.violations = 0  # At most one a second.
         self.peak_bytes_per_s = 0
         self.blurred_bytes = 0
+        self.on_violation: Callable[[], None] = lambda: None
         self._limit_bytes = limit_bytes_per_s
         self._window: deque[tuple[float, int]] = deque()
         self._window_bytes = 0
@@ -65,6 +66,7 @@ class Meter:
         if now_s >= self._violated_at_s + 1.0:
             self.violations += 1
             self._violated_at_s = now_s
+            self.on_violation()
 
 
 QUEUE_REAL_BYTES = 32_000_000  # For each queue. It stands for routers and socket buffers together.

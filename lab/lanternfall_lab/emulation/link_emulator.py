@@ -21,7 +21,6 @@ from lanternfall_lab.emulation.relay_shards import Strand
 
 log = logging.getLogger(__name__)
 
-_WATCH_S = 0.05
 _SAVE_S = 1.0
 
 
@@ -43,13 +42,14 @@ class Emulator:
         }
         self._cache_shrink, self._save, self._secret = fleet.cache_shrink, save, secret
         directions = {source: Direction(link, link.meter.add) for source, link in self._from.items()}
-        self._exchange = CallExchange(directions, fleet.cache_shrink, secret)
+        delay_s = min(fleet.link_between[pair].delay_s for pair in self._far.items())
+        self._exchange = CallExchange(directions, fleet.cache_shrink, secret, delay_s)
         self.shards: list[Strand] = []
         self._timer: asyncio.TimerHandle | None = None
-        self._saved_at_s = monotonic()
         for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):
             self._from[reading.source].restore(reading)
-        self._saved_violations = self._violations()
+        for link in self._from.values():
+            link.meter.on_violation = self._save_now
         self._refusals_told = 0
 
     async def listen(self, host: str, port: int, shards: int = 0) -> int:
@@ -101,10 +101,9 @@ class Emulator:
         return self._from[source]
 
     def _watch(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(_WATCH_S, self._watch)
-        if monotonic() > self._saved_at_s + _SAVE_S or self._violations() > self._saved_violations:
-            self._tell_of_refusals()
-            self._save_now()
+        self._timer = asyncio.get_running_loop().call_later(_SAVE_S, self._watch)
+        self._tell_of_refusals()
+        self._save_now()
 
     def _tell_of_refusals(self) -> None:
         counts = self.counts()
@@ -115,10 +114,6 @@ class Emulator:
                 extra={"refused": self._refusals_told - told, "sockets": [c.open_sockets for c in counts]},
             )
 
-    def _violations(self) -> int:
-        return sum(link.meter.violations for link in self._from.values())
-
     def _save_now(self) -> None:
-        self._saved_at_s, self._saved_violations = monotonic(), self._violations()
         if self._save:
             self._save(msgspec.json.encode(self.readings()))

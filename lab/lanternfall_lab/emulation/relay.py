@@ -4,29 +4,69 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from pathlib import Path
 from time import monotonic
 from typing import Any, Protocol, cast
+
+from lanternfall_lab.emulation import stamped_reads
 
 _LINE_BYTES, LINE_S = 512, 10.0
 _BULK_PIECE_BYTES = 2048  # Real bytes arrive in pieces, so a long read does not arrive all at its end.
 _PIECE_BYTES = 65_536
 _CATCH_UP_S = 0.1  # After a large read or a wait, the socket may hold old bytes for this much longer.
+_LOOK_S, _MIN_LOOK_S = 0.01, 0.004
+_LOOK_AHEAD_S = 0.002  # Bytes are read at least this long before they are due.
 
 
-def call_at(at_s: float, callback: Callable[[], None]) -> None:
+def call_at(at_s: float, callback: Callable[[], None]) -> asyncio.TimerHandle:
     """The loop's own clock is coarse, and it would spin on a wait that it rounds to nothing."""
-    asyncio.get_running_loop().call_later(max(at_s - monotonic(), 0.001), callback)
+    loop = asyncio.get_running_loop()
+    wait_s = at_s - min(monotonic(), loop.time())
+    return loop.call_later(max(math.ceil(wait_s * 1000), 1) / 1000, callback)
 
 
-@dataclass
 class Sockets:
-    """What the connections of one process share."""
+    """What the connections of one process share. One timer looks at them all, and lands what is due."""
 
-    open: set["End"] = field(default_factory=set)
-    waiting: set["End"] = field(default_factory=set)  # Not being read, for want of room further on.
-    looked_at_s: float = field(default_factory=monotonic)  # Whatever is read now came after this.
+    def __init__(self, directions: list["Direction"], delay_s: float) -> None:
+        """On links of at least that delay, small messages are read only by the timer, if the delay hides that."""
+        self.open: set[End] = set()
+        self.waiting: set[End] = set()  # Not being read, for want of room further on.
+        self.looked_at_s = self._rang_at_s = monotonic()  # Whatever is read now came after the first.
+        is_lazy = stamped_reads.IS_SUPPORTED and delay_s - _LOOK_AHEAD_S >= _MIN_LOOK_S
+        self.reader = stamped_reads.StampedReader() if is_lazy else None
+        self._look_s = min(delay_s - _LOOK_AHEAD_S, _LOOK_S) if is_lazy else _LOOK_S
+        self._directions = directions
+        self._timer: asyncio.TimerHandle | None = None
+        self._due_s = math.inf
+        for direction in directions:
+            direction.wake_by = self.wake_by
+
+    def wake_by(self, at_s: float) -> None:
+        if at_s < self._due_s:
+            if self._timer:
+                self._timer.cancel()
+            self._due_s, self._timer = at_s, call_at(at_s, self._ring)
+
+    def stop(self) -> None:
+        self._due_s = -math.inf
+        if self._timer:
+            self._timer.cancel()
+
+    def _ring(self) -> None:
+        self._timer, self._due_s = None, -math.inf  # No timer is set until the end.
+        # The loop has polled every socket between the last ring and this one.
+        self.looked_at_s, self._rang_at_s = self._rang_at_s, monotonic()
+        due_s = self._rang_at_s + self._look_s
+        try:
+            if self.reader:
+                self.reader.read()
+            for direction in self._directions:
+                due_s = min(due_s, direction.land())
+            for end in list(self.waiting):
+                end.resume_if_room()
+        finally:
+            self._due_s, self._timer = due_s, call_at(due_s, self._ring)
 
 
 class Crossing(Protocol):
@@ -43,6 +83,8 @@ def hand_back(at_s: float, launch: Callable[..., None], *rest: Any) -> None:
 
 
 class Direction:
+    wake_by: Callable[[float], None]
+
     def __init__(self, link: Crossing, meter: Callable[[int, float, float], None]) -> None:
         """`meter` is called as `Meter.add` is."""
         self.link, self.meter = link, meter
@@ -51,15 +93,15 @@ class Direction:
     def launch(self, at_s: float, to: "End", piece: bytes) -> None:
         self._flying.append((at_s, to, piece))
         if len(self._flying) == 1:
-            call_at(at_s, self._land)
+            self.wake_by(at_s)
 
-    def _land(self) -> None:
-        now_s = monotonic()
-        while self._flying and self._flying[0][0] <= now_s:
-            _, to, piece = self._flying.popleft()
+    def land(self) -> float:
+        """Writes what is due. Returns when the next piece is."""
+        flying, now_s = self._flying, monotonic()
+        while flying and flying[0][0] <= now_s:
+            _, to, piece = flying.popleft()
             to.write(piece)
-        if self._flying:
-            call_at(self._flying[0][0], self._land)
+        return flying[0][0] if flying else math.inf
 
 
 class End(asyncio.Protocol):
@@ -77,6 +119,7 @@ class End(asyncio.Protocol):
         self._early: list[bytes] = []
         self._transport: asyncio.Transport | None = None
         self._line = b""
+        self._lent = -1  # Its descriptor, while the timer reads it in place of the loop.
         self._unread_since_s = sockets.looked_at_s
         self._behind_until_s = monotonic() + _CATCH_UP_S
 
@@ -107,9 +150,30 @@ class End(asyncio.Protocol):
                 self._on_line(self, line)
             if self.outward is None:
                 return
-        self._cross(self.outward, data)
+        if reader := self._sockets.reader:
+            reader.read()  # What came earlier enters the link first.
+        self._cross(self.outward, data, monotonic())
+        is_small = self.weight == 1 and len(data) < _PIECE_BYTES // 2
+        if reader and is_small and self._transport and self._transport.is_reading():
+            self._transport.pause_reading()
+            self._lent = self._transport.get_extra_info("socket").fileno()
+            reader.add(self._lent, self._on_stamped_read)
 
-    def _cross(self, outward: Direction, data: bytes) -> None:
+    def _on_stamped_read(self, data: bytes, came_s: float) -> None:
+        assert self.outward and self._transport
+        if not 0 < len(data) < _PIECE_BYTES // 2:  # The loop sees to a long message, or the connection's end.
+            self._take_back()
+            if not self._transport.is_closing():
+                self._transport.resume_reading()
+        if data:
+            self._cross(self.outward, data, came_s)
+
+    def _take_back(self) -> None:
+        if self._sockets.reader and self._lent >= 0:
+            self._sockets.reader.remove(self._lent)
+            self._lent = -1
+
+    def _cross(self, outward: Direction, data: bytes, came_s: float) -> None:
         link, now_s, bulk = outward.link, monotonic(), self.weight > 1
         if self._sockets.looked_at_s > self._behind_until_s:
             self._unread_since_s = self._sockets.looked_at_s
@@ -122,8 +186,9 @@ class End(asyncio.Protocol):
         step = _BULK_PIECE_BYTES if bulk else _PIECE_BYTES
         for start in range(0, len(data), step):
             piece = data[start : start + step]
-            link.enter(now_s, len(piece) * self.weight, bulk, (outward.launch, self.peer, piece))
+            link.enter(came_s, len(piece) * self.weight, bulk, (outward.launch, self.peer, piece))
         if self._transport and (self.peer.blocked or link.is_full(bulk)):
+            self._take_back()
             self._transport.pause_reading()
             self._behind_until_s = math.inf
             self._sockets.waiting.add(self)
@@ -142,6 +207,7 @@ class End(asyncio.Protocol):
             if self.blocked:  # Still dialling.
                 self._early.append(piece)
         elif not piece:
+            self._take_back()
             self._transport.close()
         elif not self._transport.is_closing():
             self._transport.write(piece)
@@ -153,11 +219,13 @@ class End(asyncio.Protocol):
         self.blocked = False
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._take_back()
         self._transport, self.blocked = None, False
         self._sockets.open.discard(self)
         if outward := self.outward:
             outward.link.enter(monotonic(), 1, self.weight > 1, (outward.launch, self.peer, b""))
 
     def close(self) -> None:
+        self._take_back()
         if self._transport:
             self._transport.abort()
