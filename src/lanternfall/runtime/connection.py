@@ -196,6 +196,8 @@ class Handshake:
 HANDSHAKE_S = 5.0
 # How long a silent peer is waited for. TCP's own retries would grow too far apart to notice its return.
 _GIVE_UP_S = 10
+# Longer than a caller keeps an unused connection, so probes find only callers that vanished, and cost nothing.
+_PROBE_AFTER_S = 75
 # Most connections carry a few small frames a second, so a lost one waits for a timeout. With the usual doubling,
 # three losses in a row would look like a dead pod.
 _TCP_THIN_LINEAR_TIMEOUTS = 16
@@ -266,7 +268,7 @@ class Channel(asyncio.Protocol):
 
 
 def set_tcp_timeouts(sock: socket.socket) -> None:
-    options = {"TCP_USER_TIMEOUT": _GIVE_UP_S * 1000, "TCP_KEEPIDLE": _GIVE_UP_S, "TCP_KEEPINTVL": 2}
+    options = {"TCP_USER_TIMEOUT": _GIVE_UP_S * 1000, "TCP_KEEPIDLE": _PROBE_AFTER_S, "TCP_KEEPINTVL": 2}
     try:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in options.items():
