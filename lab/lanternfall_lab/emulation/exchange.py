@@ -52,7 +52,7 @@ class CallExchange:
         secret: bytes | None,
         delay_s: float = 0.0,
     ) -> None:
-        """`directions` are the two between a pair of regions, by source. Neither takes under `delay_s`."""
+        """`directions` are the two between a pair of regions, by source."""
         one, other = directions
         self._from, self._back_to = directions, {one: directions[other], other: directions[one]}
         self._weights, self._secret = (1, cache_shrink), secret
@@ -61,7 +61,7 @@ class CallExchange:
         # Gain: an audit can search all that crossed. Why off: it writes prompts to disk. Turn on: only as
         # `tools.audit.residency` does, with a folder. See journal/keeping-content-in-its-geography.md.
         self._tap = os.environ.get("LANTERNFALL_LINK_TAP")
-        self._sockets = Sockets(list(directions.values()), delay_s)
+        self._sockets = Sockets(list(directions.values()))
         self._servers: list[asyncio.Server] = []
         self._dials: set[asyncio.Task[None]] = set()
 

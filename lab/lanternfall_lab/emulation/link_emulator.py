@@ -42,8 +42,7 @@ class Emulator:
         }
         self._cache_shrink, self._save, self._secret = fleet.cache_shrink, save, secret
         directions = {source: Direction(link, link.meter.add) for source, link in self._from.items()}
-        delay_s = min(fleet.link_between[pair].delay_s for pair in self._far.items())
-        self._exchange = CallExchange(directions, fleet.cache_shrink, secret, delay_s)
+        self._exchange = CallExchange(directions, fleet.cache_shrink, secret)
         self.shards: list[Strand] = []
         self._timer: asyncio.TimerHandle | None = None
         for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):

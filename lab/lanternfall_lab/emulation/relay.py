@@ -8,34 +8,25 @@ from pathlib import Path
 from time import monotonic
 from typing import Any, Protocol, cast
 
-from lanternfall_lab.emulation import stamped_reads
-
 _LINE_BYTES, LINE_S = 512, 10.0
 _BULK_PIECE_BYTES = 2048  # Real bytes arrive in pieces, so a long read does not arrive all at its end.
 _PIECE_BYTES = 65_536
 _CATCH_UP_S = 0.1  # After a large read or a wait, the socket may hold old bytes for this much longer.
-_LOOK_S, _MIN_LOOK_S = 0.01, 0.004
-_LOOK_AHEAD_S = 0.002  # Bytes are read at least this long before they are due.
+_LOOK_S = 0.01
 
 
 def call_at(at_s: float, callback: Callable[[], None]) -> asyncio.TimerHandle:
     """The loop's own clock is coarse, and it would spin on a wait that it rounds to nothing."""
-    loop = asyncio.get_running_loop()
-    wait_s = at_s - min(monotonic(), loop.time())
-    return loop.call_later(max(math.ceil(wait_s * 1000), 1) / 1000, callback)
+    return asyncio.get_running_loop().call_later(max(at_s - monotonic(), 0.001), callback)
 
 
 class Sockets:
     """What the connections of one process share. One timer looks at them all, and lands what is due."""
 
-    def __init__(self, directions: list["Direction"], delay_s: float) -> None:
-        """On links of at least that delay, small messages are read only by the timer, if the delay hides that."""
+    def __init__(self, directions: list["Direction"]) -> None:
         self.open: set[End] = set()
         self.waiting: set[End] = set()  # Not being read, for want of room further on.
         self.looked_at_s = self._rang_at_s = monotonic()  # Whatever is read now came after the first.
-        is_lazy = stamped_reads.IS_SUPPORTED and delay_s - _LOOK_AHEAD_S >= _MIN_LOOK_S
-        self.reader = stamped_reads.StampedReader() if is_lazy else None
-        self._look_s = min(delay_s - _LOOK_AHEAD_S, _LOOK_S) if is_lazy else _LOOK_S
         self._directions = directions
         self._timer: asyncio.TimerHandle | None = None
         self._due_s = math.inf
@@ -57,10 +48,8 @@ class Sockets:
         self._timer, self._due_s = None, -math.inf  # No timer is set until the end.
         # The loop has polled every socket between the last ring and this one.
         self.looked_at_s, self._rang_at_s = self._rang_at_s, monotonic()
-        due_s = self._rang_at_s + self._look_s
+        due_s = self._rang_at_s + _LOOK_S
         try:
-            if self.reader:
-                self.reader.read()
             for direction in self._directions:
                 due_s = min(due_s, direction.land())
             for end in list(self.waiting):
@@ -119,7 +108,6 @@ class End(asyncio.Protocol):
         self._early: list[bytes] = []
         self._transport: asyncio.Transport | None = None
         self._line = b""
-        self._lent = -1  # Its descriptor, while the timer reads it in place of the loop.
         self._unread_since_s = sockets.looked_at_s
         self._behind_until_s = monotonic() + _CATCH_UP_S
 
@@ -150,30 +138,9 @@ class End(asyncio.Protocol):
                 self._on_line(self, line)
             if self.outward is None:
                 return
-        if reader := self._sockets.reader:
-            reader.read()  # What came earlier enters the link first.
-        self._cross(self.outward, data, monotonic())
-        is_small = self.weight == 1 and len(data) < _PIECE_BYTES // 2
-        if reader and is_small and self._transport and self._transport.is_reading():
-            self._transport.pause_reading()
-            self._lent = self._transport.get_extra_info("socket").fileno()
-            reader.add(self._lent, self._on_stamped_read)
+        self._cross(self.outward, data)
 
-    def _on_stamped_read(self, data: bytes, came_s: float) -> None:
-        assert self.outward and self._transport
-        if not 0 < len(data) < _PIECE_BYTES // 2:  # The loop sees to a long message, or the connection's end.
-            self._take_back()
-            if not self._transport.is_closing():
-                self._transport.resume_reading()
-        if data:
-            self._cross(self.outward, data, came_s)
-
-    def _take_back(self) -> None:
-        if self._sockets.reader and self._lent >= 0:
-            self._sockets.reader.remove(self._lent)
-            self._lent = -1
-
-    def _cross(self, outward: Direction, data: bytes, came_s: float) -> None:
+    def _cross(self, outward: Direction, data: bytes) -> None:
         link, now_s, bulk = outward.link, monotonic(), self.weight > 1
         if self._sockets.looked_at_s > self._behind_until_s:
             self._unread_since_s = self._sockets.looked_at_s
@@ -186,9 +153,8 @@ class End(asyncio.Protocol):
         step = _BULK_PIECE_BYTES if bulk else _PIECE_BYTES
         for start in range(0, len(data), step):
             piece = data[start : start + step]
-            link.enter(came_s, len(piece) * self.weight, bulk, (outward.launch, self.peer, piece))
+            link.enter(now_s, len(piece) * self.weight, bulk, (outward.launch, self.peer, piece))
         if self._transport and (self.peer.blocked or link.is_full(bulk)):
-            self._take_back()
             self._transport.pause_reading()
             self._behind_until_s = math.inf
             self._sockets.waiting.add(self)
@@ -207,7 +173,6 @@ class End(asyncio.Protocol):
             if self.blocked:  # Still dialling.
                 self._early.append(piece)
         elif not piece:
-            self._take_back()
             self._transport.close()
         elif not self._transport.is_closing():
             self._transport.write(piece)
@@ -219,13 +184,11 @@ class End(asyncio.Protocol):
         self.blocked = False
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._take_back()
         self._transport, self.blocked = None, False
         self._sockets.open.discard(self)
         if outward := self.outward:
             outward.link.enter(monotonic(), 1, self.weight > 1, (outward.launch, self.peer, b""))
 
     def close(self) -> None:
-        self._take_back()
         if self._transport:
             self._transport.abort()
