@@ -11,6 +11,6 @@ Of 192 resumes that were traced, 166 timed out before a status line, and none af
 
 One reason for the first silence was found by reading. In a long turn of the loop, a scheduler sends keep-alives between requests, and that sweep left out held endings.
 
-**Fix.** None has been merged, for lack of time.
+**Fix.** The sweep now covers held endings ([the journal](../a-leaner-reply-path.md)). A process that is not run at all still writes nothing.
 
-**Test.** `test_it_gets_them_during_a_long_turn_of_the_loop_too` in `tests/api/test_record_safety.py` covers the keep-alives alone. It is expected to fail.
+**Test.** `test_it_gets_them_during_a_long_turn_of_the_loop_too` in `tests/api/test_record_safety.py` covers the keep-alives alone.

@@ -17,7 +17,7 @@ import pytest
 from openai._streaming import SSEDecoder
 
 from lanternfall.api import errors
-from lanternfall.api.reply import delivery as output
+from lanternfall.api.reply import sweep
 from lanternfall.client import AsyncPools, AsyncResumingTransport, connect_async
 from lanternfall.cluster.local.layout import FreePorts
 from tests.api.rig import FLEET, completion, eventually, expected
@@ -34,7 +34,7 @@ def post(body, version, more=""):
 
 
 async def test_only_a_request_in_http_1_0_is_refused_for_having_waited_long(site, send, monkeypatch):
-    monkeypatch.setattr(output, "MAX_PROXIED_WAIT_S", 0.1, raising=False)
+    monkeypatch.setattr(sweep, "MAX_PROXIED_WAIT_S", 0.1)
     monkeypatch.setattr(site.core, "submit", lambda request: None)
     flex, later = completion(service_tier="flex"), "X-Deadline-Ms: 3600000\r\n"
     await send(site, post(flex, b"1.1", later))
@@ -46,7 +46,7 @@ async def test_only_a_request_in_http_1_0_is_refused_for_having_waited_long(site
 @pytest.fixture
 async def long_reply(rig, send, monkeypatch):
     """One that is not streamed, and all that its proxy has had after a while."""
-    monkeypatch.setattr(output, "MAX_PROXIED_WAIT_S", 0.1)
+    monkeypatch.setattr(sweep, "MAX_PROXIED_WAIT_S", 0.1)
     site = await rig.start(stepping=True)
     reader, _ = await send(site, post(completion(stream=False), b"1.0"))
     async with asyncio.timeout(10):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.api import server
 from lanternfall.api.http.request import HttpRequest
-from lanternfall.api.overload import MAX_QUEUED
+from lanternfall.api.overload import GATHER_S, MAX_QUEUED, CpuGate
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.tenants import Tenant, key_digest
@@ -95,6 +95,27 @@ def test_the_retries_of_sdks_do_not_defeat_it(times, tenants):
         assert all("retry-after" in each.headers for each in settled if each.status == 429)
 
     run(story, CROWD[:tenants])
+
+
+@pytest.mark.parametrize(
+    ("gathers", "apart_s", "turns"), [(True, 0.007, 25), (True, 0.04, 100), (False, 0.007, 100)]
+)
+def test_a_loaded_scheduler_serves_close_requests_together_and_keeps_none_waiting_long(
+    gathers, apart_s, turns
+):
+    async def story(world):
+        gate, cpu, times = CpuGate(), CpuBudget(1.0), []
+        gate.gathers = gathers
+        for _ in range(100):
+            gate.submit(
+                cpu, now_s := time.monotonic(), lambda _, at_s=now_s: times.append((at_s, time.monotonic()))
+            )
+            await asyncio.sleep(apart_s)
+        await asyncio.sleep(GATHER_S)
+        assert len(times) == 100 and max(served_s - at_s for at_s, served_s in times) <= GATHER_S
+        assert len({round(served_s, 4) for _, served_s in times}) == pytest.approx(turns, abs=2)
+
+    run(story)
 
 
 def test_a_brief_shortage_is_retried_even_after_a_lasting_one():

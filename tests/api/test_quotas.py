@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.api.http import connection as http
+from lanternfall.api.http import admission
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
 from lanternfall.api.reply import delivery as streams
 from lanternfall.api.tenants import cpu
@@ -174,7 +174,7 @@ async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(
     assert await is_served(site)
     for path in ("/health", "/metrics"):
         assert await status(await send(site, head(path))) == 200
-    site.api_server.listener.sweep(asyncio.get_running_loop().time() + http.MAX_WAIT_FOR_CPU_S + 1)
+    site.api_server.listener.sweep(asyncio.get_running_loop().time() + admission.MAX_WAIT_FOR_CPU_S + 1)
     assert await status(waiting) == 429
 
 

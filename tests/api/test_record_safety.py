@@ -264,7 +264,6 @@ async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, patient, 
     assert resumable == "1" or b"keep-alive\ndata" not in heard.raw
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The sweep skips held endings.")
 async def test_it_gets_them_during_a_long_turn_of_the_loop_too(rig, patient, monkeypatch):
     site = await rig.start(stepping=True)
     heard = await site.open(completion(7))

@@ -484,7 +484,9 @@ async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_
     await eventually(lambda: len(site.core.jobs) == 2)
     so_far, at_ms = Outcome.so_far, rig.clock.now_ms()
     monkeypatch.setattr(
-        Outcome, "so_far", lambda outcome: with_fields(so_far(outcome), at_ms=at_ms, opened_ms=at_ms)
+        Outcome,
+        "so_far",
+        lambda *own, **ending: with_fields(so_far(*own, **ending), at_ms=at_ms, opened_ms=at_ms),
     )
     site.core.emit(10)
     site.core.emit(10)

@@ -11,7 +11,9 @@ from contextlib import suppress
 import httpx2
 import pytest
 
+from lanternfall.api.errors import BUG
 from lanternfall.api.http import connection as http
+from lanternfall.api.http.request import Routed
 from lanternfall.cluster.local.up import tls_from
 from tests.api.rig import completion, eventually, expected
 from tests.api.test_quotas import head, is_served, status
@@ -86,7 +88,7 @@ async def test_a_header_that_never_ends_is_not_kept(site, send, sent):
     try:
         for _, writer in connections:
             writer.write(sent)
-        await eventually(lambda: all(each._ignores_input for each in site.api_server.listener.connections))
+        await eventually(lambda: all(each.ignores_input for each in site.api_server.listener.connections))
         ours = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, http.__file__)])
     finally:
         tracemalloc.stop()
@@ -171,7 +173,7 @@ async def test_the_kernel_is_not_left_holding_an_unread_answer_for_free(site, se
     (connection,) = site.api_server.listener.connections
     # As the kernel does by itself for a caller that has been reading quickly.
     connection.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**21)
-    connection.busy = True
+    connection.queue.serving = Routed(connection.quota, BUG)
     connection.respond(200, bytes(380_000))
     await asyncio.sleep(0.05)
     assert site.api_server.quotas.unread_bytes.used == 380_000

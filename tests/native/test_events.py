@@ -11,8 +11,8 @@ from lanternfall.native.events import (
     NUMBER,
     SseEncoder,
     digest_of,
+    due_for_check,
     write_rows,
-    written_before,
 )
 from lanternfall.protocol.tokens import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
 from tests.native.fallbacks import fallback_of
@@ -102,12 +102,13 @@ def test_a_write_may_close_every_stream():
     assert [each.position for each in every] == [1, 0, 0]
 
 
-def test_quiet_streams_are_found_as_by_the_fallback():
-    sse_encoders = {SseEncoder(0, 0, 0, 9.0): written_s for written_s in (3.0, 1.0, 2.0, 0.0)}
-    for each, written_s in sse_encoders.items():
-        each.written_s = written_s
-    for find in written_before, fallback_of(written_before):
-        assert [sse_encoders[each] for each in find(sse_encoders, 2.0)] == [1.0, 0.0]
+def test_streams_that_are_quiet_or_due_are_found_as_by_the_fallback():
+    times = [(3.0, 0.5, 9.0), (1.0, 0.5, 9.0), (1.0, 1.0, 9.0), (3.0, 0.5, 1.0)]
+    sse_encoders = {SseEncoder(0, 0, 0, 9.0): number for number in range(len(times))}
+    for each, number in sse_encoders.items():
+        each.written_s, each.quiet_s, each.check_s = times[number]
+    for find in due_for_check, fallback_of(due_for_check):
+        assert [sse_encoders[each] for each in find(sse_encoders, 2.0)] == [1, 3]
 
 
 def test_a_writes_exception_is_the_callers():

@@ -5,13 +5,13 @@ import zlib
 from base64 import b64decode
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
-from dataclasses import dataclass, replace
-from functools import partial
+from dataclasses import replace
+from functools import lru_cache, partial
 from hashlib import blake2s, sha256
 
 import msgspec
 
-from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
+from lanternfall.api.dialects.base import Dialect, ReplyOptions
 from lanternfall.api.errors import ApiError, invalid, unsupported
 from lanternfall.api.http.headers import client_request_id, deadline_ms_of, may_defer, tries_before
 from lanternfall.api.http.request import HttpRequest
@@ -64,12 +64,12 @@ from lanternfall.runtime.connection import MAX_FRAME_BYTES
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _MAX_RENDER_BYTES = MAX_FRAME_BYTES - 2**16
 _USUAL_EXTRA_BYTES = 1024
+_REMEMBERED_ROOTS = 1024
 _ALWAYS_TOKENIZED_TOKENS = 512_000
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
-@dataclass(slots=True)
-class ParsedRequest:
+class ParsedRequest(msgspec.Struct, eq=False):
     """A request that has passed every check, and how its reply is wanted."""
 
     request: Request
@@ -91,36 +91,15 @@ class ParsedRequest:
     says_latest: bool  # A resume's client has no later event than the one that it resumes from.
     may_be_hedged: bool  # Its proxy will send it elsewhere too, if no status line comes.
     is_cut_to_fit: bool  # Its prompt's length may depend on the engines' window.
-
-    @property
-    def streamed(self) -> bool:
-        return self.reply_options.streamed
-
-    @property
-    def has_events(self) -> bool:
-        """A reply that is not streamed can be resumed only if it is sent as the last of some events."""
-        return self.streamed or self.is_resumable
-
-    @property
-    def repeats_reply(self) -> bool:
-        return self.dialect.repeats_reply and self.streamed
-
-    @property
-    def tries_known(self) -> int:
-        """Orders a request's connections as their client sent them, whichever arrived first. The first has -1."""
-        return max(self.resume_token.stem.rank, self.tries_before) if self.resume_token else -1
-
-    @property
-    def held_bytes(self) -> int:
-        """What its stream keeps of the request, beyond the few kilobytes that any stream takes."""
-        passthrough = self.request.sampling and self.request.sampling.passthrough
-        more_bytes = len(self.authorization) + len(self.traceparent) + 4 * sum(map(len, self.stops))
-        more_bytes += len(self.reply_options.echo) + (len(passthrough.fields) if passthrough else 0)
-        return len(self.request.tokens) + max(more_bytes - _USUAL_EXTRA_BYTES, 0)
+    streamed: bool
+    has_events: bool  # A reply that is not streamed can be resumed only as the last of some events.
+    repeats_reply: bool  # Its stream ends with its whole text.
+    # Orders a request's connections as their client sent them, whichever arrived first. The first has -1.
+    tries_known: int
+    held_bytes: int  # What its stream keeps of the request, beyond the few kilobytes that any stream takes.
 
 
-@dataclass(slots=True)
-class _ReplyTerms:
+class _ReplyTerms(msgspec.Struct):
     """How a reply is made and where it ends. They are the same for a request and for each of its resumes."""
 
     max_tokens: int  # Of each choice.
@@ -152,6 +131,7 @@ class Preprocessor:
         self._wall_s = wall_s
         self._any_model_samples = any(model.abilities.samples for model in config.fleet.model_named.values())
         self._hasher = PrefixHasher(config.secret)
+        self._root_of = lru_cache(_REMEMBERED_ROOTS)(self._hasher.root)
         self._pages = Pages(scheduler=scheduler)
 
     def to_render(
@@ -202,9 +182,9 @@ class Preprocessor:
         fields = read_fields(http.body, http.window_tokens)
         for name in read_elsewhere:
             fields.pop(name, None)
-        fields, echo, may_join, wants_least_effort, only_prefills = (
-            dialect.translate(fields) if dialect else Translation(fields)
-        )
+        echo, may_join, wants_least_effort, only_prefills = b"", False, False, False
+        if dialect and dialect.translate:
+            fields, echo, may_join, wants_least_effort, only_prefills = dialect.translate(fields)
         options = read_options(fields, len(http.body), samples=self._any_model_samples)
         model = model or self._model_for(http, options, account)
         samples = model.spec.abilities.samples
@@ -264,16 +244,17 @@ class Preprocessor:
         is_guess: bool = False,
     ) -> ParsedRequest:
         """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
-        chat = dialect.is_chat
+        chat, headers = dialect.is_chat, http.headers
+        event_id = headers.get(b"last-event-id", b"")
         options, model, echo, _ = self._read(http, account, dialect, model, read_elsewhere)
         asked_ms = deadline_ms_of(http)
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
-        resumed = self.resumed_id(http, account)
+        resumed = self.resumed_id(http, account) if event_id else None
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
         is_bound = options.inference_geo or model.spec.regions or account.tenant.geos
         residency = self._residency_of(account, options, model) if is_bound else None
-        root = self._hasher.root(
+        root = self._root_of(
             account.cache_domain, options.cache_salt, model.adapter, model.spec.salt, residency
         )
         tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
@@ -281,23 +262,24 @@ class Preprocessor:
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         is_cut_to_fit = options.truncate_prompt_tokens == -1
-        cut_to_tokens = cut_to_tokens_in(http.headers.get(b"last-event-id", b"")) if is_cut_to_fit else 0
-        tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
+        window_tokens = self._models.window_tokens(model)
+        if options.truncate_prompt_tokens is not None:
+            cut_to_tokens = cut_to_tokens_in(event_id) if is_cut_to_fit else 0
+            tokens = truncated(tokens, options, window_tokens, cut_to_tokens)
         terms_of = partial(self._terms_of, http, dialect, options, model, tokens, rendered)
         renders = model.spec.abilities.renders_chats
         terms = terms_of(relays := renders and self._models.needs_engines_text(model, options, chat))
         if resumed and renders and not self._is_signed_over(terms, http, account):
             terms = terms_of(not relays)  # Its first scheduler may have heard more of the engines, or less.
         prompt_tokens = len(tokens) // TOKEN_BYTES
-        room_tokens = self._models.window_tokens(model) - prompt_tokens
         allowed_ms = asked_ms or default_deadline_ms(
-            min(min(terms.max_tokens, room_tokens) * options.n, MAX_CONTEXT_TOKENS)
+            min(min(terms.max_tokens, window_tokens - prompt_tokens) * options.n, MAX_CONTEXT_TOKENS)
         )
         has_default_deadline = not asked_ms and _was_allowed(resumed, allowed_ms)
         call_key = _call_key(account.name, http, options)
         is_resumable = _is_resumable(http, options)
         resume_token = resume = None
-        if event_id := http.headers.get(b"last-event-id"):
+        if event_id:
             try:
                 resume_token = self._id_signer.read_resume_token(account.name, terms.fingerprint, event_id)
             except ApiError:
@@ -315,6 +297,7 @@ class Preprocessor:
             call_seed = seed_from(call_key) if call_key and terms.is_sampled else 0
             page = self._pages.next(call_key, time.monotonic())
             signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms)
+        stops = [] if terms.passthrough else options.stops  # The engine matches a passthrough's.
         request = Request(
             id=signed_id.id,
             tenant=account.name,
@@ -341,35 +324,39 @@ class Preprocessor:
             model=model.spec.name,
             identity=resume_token.stem.identity if resume_token else 0,
             window_tokens=resume_token.stem.window_tokens if resume_token else 0,
-            has_stops=bool(options.stops) and not terms.passthrough,
+            has_stops=bool(stops),
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
             continues_on_loss=options.given.get(ON_ENGINE_LOSS, account.tenant.on_engine_loss) == "continue",
             has_default_deadline=has_default_deadline,
-            may_defer=may_defer(http),
+            may_defer=options.service_tier == "flex" and may_defer(http),
             residency=residency,
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         options.return_token_ids &= not terms.hides_reasoning
+        authorization, traceparent = headers.get(b"authorization", b""), headers.get(b"traceparent", b"")
+        extra_bytes = len(authorization) + len(traceparent) + 4 * sum(map(len, stops)) + len(echo)
+        extra_bytes += len(terms.passthrough.fields) if terms.passthrough else 0
+        tries = tries_before(http)
         return ParsedRequest(
             request=request,
             model=model,
             account=account,
-            authorization=http.headers.get(b"authorization", b""),
+            authorization=authorization,
             x_tenant=http.headers.get(b"x-tenant"),
             signed_id=signed_id,
             resume_token=resume_token,
             fingerprint=terms.fingerprint,
-            stops=[] if terms.passthrough else options.stops,  # The engine matches a passthrough's.
+            stops=stops,
             dialect=dialect,
             reply_options=_reply_options(
                 options, model, request, signed_id, resume_token, echo, self._models.served(model)
             ),
-            traceparent=http.headers.get(b"traceparent", b""),
+            traceparent=traceparent,
             client_request_id=client_request_id(http).decode() or options.request_id,
             is_resumable=is_resumable,
             call_key=call_key,
-            tries_before=tries_before(http),
+            tries_before=tries,
             # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler, and
             # its resume waits for no other region; not measured. Why off: only the client knows that it has no
             # later event. Turn on: in a client that resumes from its last, as the shipped one does.
@@ -377,6 +364,11 @@ class Preprocessor:
             says_latest=http.headers.get(b"x-is-latest") == b"1",
             may_be_hedged=options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
             is_cut_to_fit=is_cut_to_fit,
+            streamed=options.stream,
+            has_events=options.stream or is_resumable,
+            repeats_reply=options.stream and dialect.repeats_reply,
+            tries_known=max(resume_token.stem.rank, tries) if resume_token else -1,
+            held_bytes=len(tokens) + max(extra_bytes - _USUAL_EXTRA_BYTES, 0),
         )
 
     def _is_signed_over(self, terms: _ReplyTerms, http: HttpRequest, account: Account) -> bool:
@@ -532,7 +524,8 @@ class Preprocessor:
 
     def _model_for(self, http: HttpRequest, options: RequestOptions, account: Account | None) -> ApiModel:
         caller = (account.name, account.tenant.models, account.tenant.geos) if account else ("", None, None)
-        return self._resumed_model(http) or self._models.for_request(options, *caller)
+        resumed = self._resumed_model(http) if b"last-event-id" in http.headers else None
+        return resumed or self._models.for_request(options, *caller)
 
     def _resumed_model(self, http: HttpRequest) -> ApiModel | None:
         event_id = http.headers.get(b"last-event-id")
@@ -589,7 +582,10 @@ def _is_resumable(http: HttpRequest, options: RequestOptions) -> bool:
     # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
     # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
     # resumes, as the shipped one does. See journal/a-drop-in-front.md and journal/leaving-a-bad-scheduler.md.
-    asks_for_ids = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
+    header = b"x-resumable" if options.stream else b"x-resumable-whole"
+    if (value := http.headers.get(header, b"0").strip()) not in (b"0", b"1"):
+        raise invalid(header.decode().title(), "must be 1 or 0")
+    asks_for_ids = value == b"1"
     if http.headers.get(b"last-event-id"):
         if not (options.stream or asks_for_ids):
             raise invalid("stream", "must be true to resume with Last-Event-ID")
@@ -597,13 +593,6 @@ def _is_resumable(http: HttpRequest, options: RequestOptions) -> bool:
     if b"x-is-resume" in http.headers or options.delivered_text:
         raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
     return asks_for_ids
-
-
-def _asks_for_ids(http: HttpRequest, header: str) -> bool:
-    value = http.headers.get(header.lower().encode(), b"0").strip()
-    if value not in (b"0", b"1"):
-        raise invalid(header, "must be 1 or 0")
-    return value == b"1"
 
 
 def _call_key(tenant: str, http: HttpRequest, options: RequestOptions) -> bytes:

@@ -4,7 +4,7 @@ from math import inf
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
-from lanternfall.api.reply.delivery import SWEEP_S
+from lanternfall.api.reply.sweep import SWEEP_S
 from lanternfall.protocol.request import FAST_QUIET_S, QUIET_S
 
 _PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"

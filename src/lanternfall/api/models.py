@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache
 from typing import Annotated, Any, NamedTuple
 
@@ -37,7 +37,7 @@ _OPENING_TOKENS = 512
 _MAX_NAMES_IN_ERROR = 8
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class ApiModel:
     """A model, or one of its adapters, with all that turns its requests into tokens and back."""
 
@@ -48,15 +48,13 @@ class ApiModel:
     token_ids: Any  # The type of a prompt that is given as ids.
     digest: str
     adapter: str = ""
+    name: str = field(init=False)
+    # Names it in an event id, so that a resume finds it whatever an alias means by then.
+    tag: int = field(init=False)
 
-    @property
-    def name(self) -> str:
-        return self.adapter or self.spec.name
-
-    @property
-    def tag(self) -> int:
-        """Names it in an event id, so that a resume finds it whatever an alias means by then."""
-        return model_tag_of(self.name)
+    def __post_init__(self) -> None:
+        self.name = self.adapter or self.spec.name
+        self.tag = model_tag_of(self.name)
 
 
 class Offering(NamedTuple):

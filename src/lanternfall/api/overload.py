@@ -4,6 +4,9 @@ Pods decline what they have no room for, but nothing else protects a scheduler's
 its other work: tokens, resumes, probes and reports. New requests get what is left of `TURN_S`, and the rest wait
 here. So turns stay short at any load, and accepted streams never give way to new ones.
 
+A request that is served alone finds cold caches, and takes several times as long as the one after it. So a loaded
+scheduler *gathers* a few, and their offers, grants and records then come together too.
+
 A burst may fill the queue. Once it is full, or has not been empty for a second, the scheduler is *overloaded*, and
 keeps only as many waiting as it can serve on time. See journal/refusing-at-the-headers.md.
 """
@@ -13,13 +16,16 @@ import time
 from bisect import insort
 from collections.abc import Callable
 from math import exp, inf, log
-from typing import NamedTuple
+
+from msgspec import Struct, structs
 
 from lanternfall.api.errors import SATURATED, STILL_SATURATED, ApiError
 from lanternfall.api.tenants.cpu import CpuBudget
 
 TURN_S = 0.04  # A first token waits for about four turns.
 MAX_QUEUED = 1024
+# It gathers for this long, or for as long as that many requests take to come. See journal/a-leaner-reply-path.md.
+GATHER_S, _GATHERED = 0.03, 4
 _BURST_S = 1.0
 _MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the process was paused with it.
 # In an overload the queue holds what is served in the first of these, and no flood's for longer than the second.
@@ -35,7 +41,7 @@ _LASTING_S, _MANY_REFUSED = 2.0, 0.25
 _TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1
 
 
-class _Waiter(NamedTuple):
+class _Waiter(Struct, order=True):
     heaviness: float  # Its tenant's, when it came.
     number: int
     queued_s: float
@@ -54,6 +60,7 @@ class CpuGate:
     """
 
     def __init__(self, turn_s: float = TURN_S) -> None:
+        self.gathers = False
         self._turn_s = turn_s
         self._queue: list[_Waiter] = []
         self._numbers = 0
@@ -101,6 +108,8 @@ class CpuGate:
         """Calls `proceed` once, with whether the request is to be served. Returns whether that may be later."""
         now_s, queue = time.monotonic(), self._queue
         is_overloaded = now_s < self._overloaded_until_s
+        if self.gathers and self._serves_until_s is None:
+            self._gather(now_s)
         self._note_turn(now_s)
         self._promised = max(self._promised - 1, 0)
         if is_overloaded and len(cpu.waiting) > self._room:  # It has waited long for its tenant's share.
@@ -155,6 +164,12 @@ class CpuGate:
         self._served = self._served * exp(self._served_s - now_s) + 1
         self._served_s = now_s
 
+    def _gather(self, now_s: float) -> None:
+        """Puts the next turn off, if the last has only just been."""
+        if (wait_s := self._served_s + min(GATHER_S, _GATHERED / (1 + self._served)) - now_s) > 0.001:
+            self._serves_until_s = 0.0
+            asyncio.get_running_loop().call_later(wait_s, self._take_turn)
+
     def _note_turn(self, now_s: float) -> None:
         if self._serves_until_s is None:
             self._begin_turn(now_s + self._turn_s)
@@ -187,7 +202,7 @@ class CpuGate:
             if waiter.queued_s >= now_s - _STALE_S:
                 kept.append(waiter)
             elif self._heaviness(waiter.cpu, now_s) < heavy:
-                kept.append(waiter._replace(queued_s=now_s))
+                kept.append(structs.replace(waiter, queued_s=now_s))
             else:
                 stale.append(waiter)
         self._queue[:] = kept

@@ -48,8 +48,9 @@ from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.batch import Batch, may_be_batch, split_batch
-from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
+from lanternfall.api.reply.delivery import OutputProcessor
 from lanternfall.api.reply.services import ReplyServices
+from lanternfall.api.reply.sweep import SWEEP_S
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.resume.unread import UnreadResumes, last_event
@@ -65,6 +66,7 @@ from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.residency import residency_of
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
+from lanternfall.runtime.ticks import LOADED_STREAMS
 from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
@@ -131,12 +133,11 @@ class ApiServer:
         )
         self._tracer = Tracer(scheduler.io.me, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
-        services = ReplyServices(scheduler, self._id_signer, records, self.kept)
+        services = ReplyServices(scheduler, self._id_signer, records, self.kept, self._metrics)
         self._unread_resumes = UnreadResumes(services)
         self.streams = scheduler.api_server = OutputProcessor(
             scheduler,
             services,
-            self._metrics,
             self._tracer,
             TokenLimits(scheduler.token_buckets),
             self.port_usage,
@@ -280,9 +281,11 @@ class ApiServer:
         self.acceptor.close()
         self.lost_to_drain.set_result(self.streams.end_all_for_drain())
         await asyncio.sleep(0)  # An operator who waits for that count is answered before connections close.
-        for task in {*self._background_tasks, *self._task_pool.tasks}:
+        sweeping, *others = self._background_tasks
+        for task in {*others, *self._task_pool.tasks}:
             task.cancel()
         await _until(lambda: not self.streams.ending, 1.0)
+        sweeping.cancel()  # Held endings needed its keep-alives.
         self.streams.stop_holding_for_drain()
         await asyncio.sleep(0)  # A call with several prompts fails in the next turn.
         for connection in list(listener.connections):
@@ -323,6 +326,7 @@ class ApiServer:
                 if self.port_usage.other_tables():
                     self.streams.limits.end_superseded()
             self.listener.sweep(time.monotonic())
+            self.listener.gate.gathers = len(self.streams.open) >= LOADED_STREAMS
             self._keyring.close_idle(time.monotonic())
             self._models.review_windows()
             self.streams.limits.tokens.charge_replies()
@@ -349,7 +353,9 @@ class ApiServer:
     def _route(self, http: HttpRequest) -> Routed:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
         path, _, http.query = http.target.partition(b"?")
-        http.target = path = plain_path(path)
+        if path not in self._routes or path.endswith(b"/"):
+            path = plain_path(path)
+        http.target = path
         if not (route := self._routes.get(path)):
             prefixes = [prefix for prefix in (outcomes.PATH, _MODEL_PATH) if path.startswith(prefix)]
             route = self._routes[prefixes[0]] if prefixes else None
@@ -484,7 +490,7 @@ class ApiServer:
         assert account
         if not self._is_wanted(connection, http):
             return
-        if not http.headers.get(b"last-event-id"):
+        if not (is_resume := bool(http.headers.get(b"last-event-id"))):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
         begin = partial(self._begin, connection, http)
         if dialect is COMPLETIONS and may_be_batch(http):
@@ -496,7 +502,9 @@ class ApiServer:
             parsed = partial(self._rendering.parse, connection, http, account, dialect)
             self._task_pool.finish(connection, len(http.body), parsed, begin)
         else:
-            size_bytes = weigh_body(http, self._preprocessor.most_renderings(http, account))
+            size_bytes = len(http.body)
+            if is_resume:
+                size_bytes = weigh_body(http, self._preprocessor.most_renderings(http, account))
             self._task_pool.read(
                 connection, size_bytes, partial(self._preprocessor.parse, http, account, dialect), begin
             )

@@ -19,9 +19,10 @@
 
 typedef struct {
     PyObject_HEAD
+    double written_s, quiet_s, check_s; /* First, so that a sweep seldom reads a second cache line. */
     uint32_t position, number;
     unsigned long long digest, digest_key, uncounted_tokens;
-    double deadline_s, written_s;
+    double deadline_s;
     PyObject *key, *pattern, *write, *texts;
 } SseEncoder;
 
@@ -168,7 +169,8 @@ static PyTypeObject SseEncoderType = {
     .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
                                   MEMBER(texts, T_OBJECT), MEMBER(uncounted_tokens, T_ULONGLONG),
-                                  MEMBER(write, T_OBJECT), MEMBER(number, T_UINT), {NULL}},
+                                  MEMBER(write, T_OBJECT), MEMBER(number, T_UINT), MEMBER(quiet_s, T_DOUBLE),
+                                  MEMBER(check_s, T_DOUBLE), {NULL}},
 };
 
 /* A borrowed reference, or NULL. */
@@ -255,15 +257,18 @@ static PyObject *write_rows(PyObject *module, PyObject *args) {
     return left;
 }
 
-static PyObject *written_before(PyObject *module, PyObject *args) {
+static PyObject *due_for_check(PyObject *module, PyObject *args) {
     PyObject *encoders, *each;
-    double time_s;
-    if (!PyArg_ParseTuple(args, "O!d", &PyDict_Type, &encoders, &time_s)) return NULL;
-    PyObject *quiet = PyList_New(0);
-    for (Py_ssize_t position = 0; quiet && PyDict_Next(encoders, &position, &each, NULL);)
-        if (Py_IS_TYPE(each, &SseEncoderType) && ((SseEncoder *)each)->written_s < time_s && PyList_Append(quiet, each))
-            Py_CLEAR(quiet);
-    return quiet;
+    double now_s;
+    if (!PyArg_ParseTuple(args, "O!d", &PyDict_Type, &encoders, &now_s)) return NULL;
+    for (Py_ssize_t position = 0; PyDict_Next(encoders, &position, &each, NULL);) prefetch(each, 1);
+    PyObject *due = PyList_New(0);
+    for (Py_ssize_t position = 0; due && PyDict_Next(encoders, &position, &each, NULL);) {
+        const SseEncoder *sse = (SseEncoder *)each;
+        if (!Py_IS_TYPE(each, &SseEncoderType)) continue;
+        if (now_s > Py_MIN(sse->written_s + sse->quiet_s, sse->check_s) && PyList_Append(due, each)) Py_CLEAR(due);
+    }
+    return due;
 }
 
 static PyObject *digest_of(PyObject *module, PyObject *args) {
@@ -278,7 +283,7 @@ static PyObject *digest_of(PyObject *module, PyObject *args) {
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "_events", .m_size = -1,
     .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {"digest_of", digest_of, METH_VARARGS},
-                                 {"written_before", written_before, METH_VARARGS}, {NULL}}};
+                                 {"due_for_check", due_for_check, METH_VARARGS}, {NULL}}};
 
 PyMODINIT_FUNC PyInit__events(void) {
     PyObject *hashlib = PyImport_ImportModule("hashlib");

@@ -60,6 +60,9 @@ class SseEncoder:
         self.position, self.digest, self.deadline_s = position, digest, deadline_s
         self._digest_key = digest_key
         self.written_s = 0.0
+        # Its stream needs a look once it has been silent for that long, and by that time in any case.
+        self.quiet_s = 0.0
+        self.check_s = 0.0
         self.number = 0  # Of the next event whose pattern has a `NUMBER`.
         self.key = b""  # Of `KEY_BYTES`, or empty if events have no id and so no hole for one.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
@@ -108,5 +111,5 @@ def write_rows(
 
 
 @compiled
-def written_before(sse_encoders: dict[SseEncoder, Any], time_s: float) -> list[SseEncoder]:
-    return [each for each in sse_encoders if each.written_s < time_s]
+def due_for_check(sse_encoders: dict[SseEncoder, Any], now_s: float) -> list[SseEncoder]:
+    return [each for each in sse_encoders if now_s > min(each.written_s + each.quiet_s, each.check_s)]

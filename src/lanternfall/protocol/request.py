@@ -1,7 +1,7 @@
 """A request as the API server hands it to the scheduler core, and the timing that its deadline implies."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import InitVar, dataclass, field
 from math import inf
 from typing import Any
 
@@ -138,7 +138,7 @@ class Request:
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
-    margin_s: float | None = None  # In place of the usual, if its client cannot go on to another scheduler.
+    margin_s: InitVar[float | None] = None  # In place of the usual, if its client cannot go elsewhere.
     may_resume: bool = False  # If it is cancelled, its client may still come back for the rest.
     names_a_sample: bool = (
         True  # Whether its client chose the seed. If not, any fair sample is a right reply.
@@ -158,6 +158,16 @@ class Request:
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
     group: PromptGroup | None = None
     residency: Residency | None = None  # If it is bound. Its `root` then depends on that.
+    allowed_s: float = field(init=False)  # From its first try's arrival to its deadline.
+    give_up_s: float = field(init=False)  # When it is ended with an error. That is alike for every resume.
+    heartbeat_s: float = field(init=False)  # The longest that a running scheduler promises to stay silent.
+
+    def __post_init__(self, margin_s: float | None) -> None:
+        exact_s = self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
+        # Rounded, so that every resume falls on the same side of a threshold as the first try did.
+        self.allowed_s = allowed_s = (exact_s * 1e6 + 0.5) // 1 / 1e6 if exact_s < inf else inf
+        self.give_up_s = self.deadline_s - (deadline_margin_s(allowed_s) if margin_s is None else margin_s)
+        self.heartbeat_s = FAST_HEARTBEAT_S if allowed_s < _SHORT_DEADLINE_S else HEARTBEAT_S
 
     @property
     def is_passthrough(self) -> bool:
@@ -176,21 +186,3 @@ class Request:
         return self.flex and (
             self.may_defer or (not self.has_default_deadline and self.allowed_s >= DEFERRABLE_DEADLINE_S)
         )
-
-    @property
-    def allowed_s(self) -> float:
-        """Rounded, so that every resume falls on the same side of a threshold as the first try did."""
-        exact_s = self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
-        return (exact_s * 1e6 + 0.5) // 1 / 1e6 if exact_s < inf else inf  # `round` would go by way of text.
-
-    @property
-    def give_up_s(self) -> float:
-        """When the request is ended with an error. It is the same instant for every resume."""
-        return self.deadline_s - (
-            deadline_margin_s(self.allowed_s) if self.margin_s is None else self.margin_s
-        )
-
-    @property
-    def heartbeat_s(self) -> float:
-        """The longest that a running scheduler promises to stay silent on this stream."""
-        return FAST_HEARTBEAT_S if self.allowed_s < _SHORT_DEADLINE_S else HEARTBEAT_S

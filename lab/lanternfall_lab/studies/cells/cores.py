@@ -140,6 +140,7 @@ class _CellScheduler(Scheduler):
         there.requests[request] = None
         request.arrived_s += there.host.skew_s - here.host.skew_s
         request.deadline_s += there.host.skew_s - here.host.skew_s
+        request.give_up_s += there.host.skew_s - here.host.skew_s
         request.client.delay_s = IN_REGION_DELAY_S * (target is not self)
         target.io.call_at(
             target.io.now_s() + (2 * round_trips + 1) * IN_REGION_DELAY_S, target._receive, request

@@ -34,7 +34,7 @@ class Translation(NamedTuple):
     only_prefills: bool = False  # It fills the cache, and wants no token. Its `max_completion_tokens` is 1.
 
 
-class ReplyOptions(NamedTuple):
+class ReplyOptions(msgspec.Struct, frozen=True, gc=False):
     """How a client wants its reply."""
 
     request_id: str
@@ -59,7 +59,7 @@ class ReplyOptions(NamedTuple):
     only_prefills: bool = False  # The one token that a pod must make is neither sent nor billed.
 
 
-class Frame(NamedTuple):
+class Frame(msgspec.Struct, frozen=True, gc=False):
     """One server-sent event without its `id:` line, as an `SseEncoder` takes it."""
 
     pattern: bytes  # With a hole for `filling`, and optionally a second hole for the token ids.
@@ -100,7 +100,7 @@ class Dialect:
     operation: str  # In OpenTelemetry's GenAI conventions.
     is_chat: bool  # Whether its prompt is a conversation, which goes through the chat template.
     encoder: Callable[[ReplyOptions, Said], Encoder]
-    translate: Callable[[Fields], Translation] = Translation
+    translate: Callable[[Fields], Translation] | None = None  # None if it has those fields already.
     errors: ErrorFormat = field(default_factory=ErrorFormat)
     repeats_reply: bool = False  # Whether a stream ends with its whole text.
     has_blocks: bool = False  # Whether reasoning, text and each tool call must come one after another.

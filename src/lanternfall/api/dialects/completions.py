@@ -61,7 +61,8 @@ class CompletionsEncoder:
 
     def event(self, event: ReplyEvent, usage: Usage) -> Frame:
         if isinstance(event, Text):
-            return Frame(self._with_running_usage(self._pattern, usage), to_json(event.text)[1:-1])
+            pattern = self.text_pattern or self._with_running_usage(self._pattern, usage)
+            return Frame(pattern, to_json(event.text)[1:-1])
         chunk = self._with_running_usage(b"data: %b\n\n" % self._chunk([self._choice_of(event)]), usage)
         return Frame(HOLE, chunk)
 

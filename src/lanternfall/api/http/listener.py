@@ -25,8 +25,6 @@ class Listener:
     connections: set["HttpConnection"] = field(default_factory=set)
     # The one that has been silent longest comes first.
     unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
-    # Those that have finished a response, oldest first. Any may be busy again.
-    served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
     gate: CpuGate = field(default_factory=CpuGate)
     orphans: Orphans = field(default_factory=Orphans)
     draining: bool = False
@@ -39,7 +37,7 @@ class Listener:
             connection.expire()
 
     def close_one_idle(self, quota: Quota) -> bool:
-        served = self.served.get(quota, {})
+        served = quota.served
         while served:
             del served[connection := next(iter(served))]
             if connection.is_idle:

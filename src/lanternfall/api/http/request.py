@@ -2,17 +2,16 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
-from lanternfall.api.errors import CROWDED, OVER_QUOTA, ApiError, ErrorFormat
+from lanternfall.api.errors import ApiError, ErrorFormat
 from lanternfall.api.tenants.quotas import Quota
 
 if TYPE_CHECKING:
     from lanternfall.api.http.connection import HttpConnection
 
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
-_NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
 _MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 
 
@@ -83,18 +82,3 @@ class Routed:
         self.serve = error
         self.keeps_body = False
         self.skips_queue = True
-
-
-def no_room_for(routed: Routed) -> ApiError:
-    """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
-    if not (last_call := routed.last_call):
-        return replace(OVER_QUOTA)
-    return replace(CROWDED if last_call.left_s > _NEXT_TRY_S else last_call.error)
-
-
-def refuse_instead(request: HttpRequest, routed: Routed, error: ApiError) -> None:
-    """Frees the body. A request that was to be refused anyway keeps its own reason."""
-    routed.quota.buffered_bytes.add(-len(request.body))
-    request.body, routed.keeps_body = bytearray(), False
-    if not isinstance(routed.serve, ApiError):
-        routed.serve = error

@@ -39,7 +39,7 @@ def read_fields(body: bytes | bytearray, window_tokens: int = 0) -> Fields:
         raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
     if not isinstance(fields, dict):
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
-    return without_nulls(fields)
+    return without_nulls(fields) if None in fields.values() else fields
 
 
 def _read_as_vllm_does(body: bytes | bytearray) -> Any:

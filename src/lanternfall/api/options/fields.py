@@ -7,7 +7,8 @@ silently ignored.
 import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, compress
+from operator import attrgetter
 from typing import Annotated, Any, Literal, get_args
 
 import msgspec
@@ -100,6 +101,8 @@ _REFUSED = {
 }
 # Templates read these, and so may the engine's parsers.
 _FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "continue_final_message")
+_chat_fields_of = attrgetter(*_FOR_CHAT)
+_tool_calls_of = attrgetter("tool_calls")
 # These change no reply. `parallel_tool_calls` matters only with tools, and is passed on with them.
 LABELS = {
     *("user", "metadata", "safety_identifier", "session_id", "store", "parallel_tool_calls"),
@@ -185,7 +188,7 @@ class RequestOptions(Struct):
     @property
     def chat_field(self) -> str | None:
         """The name of the first chat-only field that is set."""
-        return next((name for name in _FOR_CHAT if getattr(self, name)), None)
+        return next(compress(_FOR_CHAT, _chat_fields_of(self)), None)
 
     @property
     def served_tier(self) -> str:
@@ -218,7 +221,11 @@ _TYPES = {
 
 def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> RequestOptions:
     """Checks the fields of a body of that size. None of them may be null."""
-    given = {name: _in_its_type(name, value) for name, value in fields.items() if name not in _DERIVED}
+    given = {
+        name: _in_its_type(name, value) if type(value) in (str, int, float) else value
+        for name, value in fields.items()
+        if name not in _DERIVED
+    }
     if given.get("model") == "":
         del given["model"]
     if "inference_geo" in given and given["inference_geo"] == ANY_GEO:
@@ -237,7 +244,7 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
         if not (samples or name in _LIMITS_ON_REASONING):
             raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
     options = convert(given, RequestOptions)
-    if options.chat_field or options.messages:
+    if options.tools or options.chat_template_kwargs or any(map(_tool_calls_of, options.messages or ())):
         _refuse_deep_json(options, size_bytes + _FREE_LEVELS)
     if samples:
         unknown = given.keys() - KNOWN_FIELDS

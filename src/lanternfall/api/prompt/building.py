@@ -88,6 +88,8 @@ def one_prompt(prompt: Any) -> Any:
 
 
 def refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
+    if chat and options.prompt is None and not options.return_token_strs:
+        return
     for field, is_stray, route in (
         ("prompt", chat and options.prompt is not None, "/v1/completions"),
         ("messages", not chat and options.messages is not None, "/v1/chat/completions"),

@@ -47,8 +47,8 @@ class IncrementalDetokenizer:
         return self.fragments.keys().isdisjoint(tokens)
 
     def text(self, tokens: Sequence[int]) -> str:
-        if self.are_plain(tokens):
-            return "".join(map(self._text_of, tokens))
+        if self.are_plain(tokens) and max(tokens, default=0) < len(self.texts):
+            return "".join(map(self.texts.__getitem__, tokens))
         return b"".join(map(self._bytes_of, tokens)).decode(errors="replace")
 
     def pieces(self, tokens: Sequence[int]) -> list[str]:

@@ -22,7 +22,8 @@ import msgspec
 from lanternfall.api import errors
 from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.errors import BUG, CROWDED, ApiError
-from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection
+from lanternfall.api.http.admission import MAX_WAIT_FOR_CPU_S
+from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.models import ApiModel

@@ -12,6 +12,8 @@ from dataclasses import replace
 from functools import partial
 from typing import cast
 
+from msgspec import structs
+
 from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
 from lanternfall.api.errors import DEADLINE, UNREAD, ApiError, invalid, unsupported
@@ -85,7 +87,9 @@ class Batch:
         for number, parsed in enumerate(requests):
             parsed.request.group = group
             first_choice = number * (sampling.choices if sampling else 1)
-            parsed.reply_options = parsed.reply_options._replace(batch_id=self.id, first_choice=first_choice)
+            parsed.reply_options = structs.replace(
+                parsed.reply_options, batch_id=self.id, first_choice=first_choice
+            )
 
     def start(self, begin: Callable[[HttpConnection, ParsedRequest, MakeStream], None]) -> None:
         for parsed in self._requests:

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from lanternfall.api import errors
-from lanternfall.api.observe.metrics import Metrics, ModelMetrics
+from lanternfall.api.observe.metrics import ModelMetrics
 from lanternfall.api.reply.claims import EndingClaims
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.tenants.accounts import Account
@@ -19,30 +19,26 @@ _MAX_UNCOUNTED = 20_000
 
 
 class ReplyCounter:
-    def __init__(self, metrics: Metrics, claims: EndingClaims) -> None:
-        self._metrics = metrics
+    def __init__(self, claims: EndingClaims) -> None:
         self._claims = claims
         self._uncounted: set[asyncio.Task[None]] = set()
 
-    def _of(self, stream: ResponseStream) -> ModelMetrics:
-        return self._metrics.of_model[stream.parsed.request.model]
-
     def count_acceptance(self, stream: ResponseStream) -> None:
-        self._of(stream).queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
-        self._of(stream).prompt_tokens += stream.outcome.prompt_tokens
+        stream.metrics.queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
+        stream.metrics.prompt_tokens += stream.outcome.prompt_tokens
         stream.parsed.account.totals.prompt_tokens += stream.outcome.prompt_tokens
 
     def count_first_token(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:
             self.count_cache_hit(stream)
             ttft_s = max(stream.outcome.first_token_s, stream.accepted_s) - stream.parsed.request.arrived_s
-            self._of(stream).first_token_s.observe(ttft_s)
+            stream.metrics.first_token_s.observe(ttft_s)
             stream.parsed.account.totals.first_tokens += 1
             stream.parsed.account.totals.ttft_s += ttft_s
 
     def count_cache_hit(self, stream: ResponseStream) -> None:
         """Counters cannot fall, so this waits for the prefill. An unknown hit adds to neither hits nor queries."""
-        outcome, metrics = stream.outcome, self._of(stream)
+        outcome, metrics = stream.outcome, stream.metrics
         if (cached_tokens := outcome.cached_tokens) is None or stream.is_hit_counted:
             return
         stream.is_hit_counted = True
@@ -68,8 +64,9 @@ class ReplyCounter:
 
     def _count_first_leg(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
         account, request, outcome = stream.parsed.account, stream.parsed.request, stream.outcome
-        metrics, position, now_s = self._of(stream), stream.sse_encoder.position, time.monotonic()
-        self.count_cache_hit(stream)
+        metrics, position, now_s = stream.metrics, stream.sse_encoder.position, time.monotonic()
+        if not stream.is_hit_counted:
+            self.count_cache_hit(stream)
         if outcome.cached_tokens is None:
             metrics.transports[outcome.plans[0][1].transport] += 1
         account.totals.output_tokens += position
@@ -86,7 +83,7 @@ class ReplyCounter:
         _count_request(metrics, account, ending, reason)
 
     def _count_resume(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
-        account, outcome, metrics = stream.parsed.account, stream.outcome, self._of(stream)
+        account, outcome, metrics = stream.parsed.account, stream.outcome, stream.metrics
         own = replace(outcome.leg, ending=ending, reason=reason, position=stream.sse_encoder.position)
         came_late = own.opened_ms >= own.request.deadline_ms
         if reason in _LEFT_BY_CLIENT or came_late or not outcome.is_recorded:

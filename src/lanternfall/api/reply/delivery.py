@@ -1,7 +1,7 @@
 """All the open streams of one API server: where the scheduler core's tokens become writes to clients.
 
-This is the API server as the core sees it. It runs once for every delivery to every stream, so it keeps no task
-or timer for a stream, and it limits how many each tenant has open.
+This is the API server as the core sees it. It runs once for every delivery to every stream, and it limits how
+many each tenant has open.
 """
 
 import logging
@@ -9,13 +9,10 @@ import time
 from collections import deque
 from dataclasses import replace
 from random import random
-from socket import socket
 
 from lanternfall.api import errors
 from lanternfall.api.http.connection import HttpConnection
-from lanternfall.api.http.sockets import is_unanswered
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
 from lanternfall.api.reply.batch import MakeStream
 from lanternfall.api.reply.claims import EndingClaims
@@ -24,17 +21,18 @@ from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.reply.sweep import SweptStreams
 from lanternfall.api.reply.transcript import Transcript
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.port_usage import PortUsage
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.window import OVERFLOW, overflow
-from lanternfall.native.events import SseEncoder, write_rows, written_before
+from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import CUT_OFF, TAKEN_OVER, Delta, Ending, EngineFailure, Refusal
-from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request
+from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import AT_LENGTH, SLOT, STOPPED, PackedPrompt, Rows
 from lanternfall.records.facts import Fact, Resumes
 
@@ -42,76 +40,44 @@ log = logging.getLogger(__name__)
 
 
 ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
-SWEEP_S = 0.05
-_SCAN_S = 1.3 * SWEEP_S
-_PAUSE_S, _LONG_PAUSE_S = 5 * SWEEP_S, 1.0
-_CHECK_PATHS_S, _PATHS_AT_ONCE = 0.5, 50
 # Resumes are never refused, so this is what stops one request from becoming many.
 MAX_CONNECTIONS_PER_REQUEST = 4
 _LONG_OVERDUE_MS = 5000
-# HTTP/1.0 comes from an nginx at its defaults, which takes a scheduler for dead after 60 s without a status line.
-MAX_PROXIED_WAIT_S = 45.0
 _RECENT_REQUESTS = 6
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
-def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
-    connection = stream.connection
-    is_silent = stream.may_be_padded and not (connection.chunked or connection.congested)
-    return is_silent and now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S
-
-
-def _overdue(stream: ResponseStream, now_s: float) -> errors.ApiError | None:
-    """A reply that only waits for a slow reader has left the core, so its deadline is enforced here."""
-    if stream.awaits_others:
-        return None
-    if stream.sse_encoder.deadline_s < now_s:
-        return errors.DEADLINE
-    return errors.STALLED if stream.stall_watch.has_stalled(stream.sse_encoder.position, now_s) else None
-
-
-class OutputProcessor:
+class OutputProcessor(SweptStreams):
     """Every open stream of one scheduler.
 
     `deliver` is the hottest loop in the system, so it is one native call for a whole table of tokens, and only
-    unusual rows come back to their `ResponseStream`. Keep-alives and deadlines are a sweep over all streams, so
-    that none needs a timer.
+    unusual rows come back to their `ResponseStream`.
     """
 
     def __init__(
         self,
         scheduler: SchedulerInterface,
         services: ReplyServices,
-        metrics: Metrics,
         tracer: Tracer,
         token_limits: TokenLimits,
         port_usage: PortUsage,
     ) -> None:
+        super().__init__(services.records)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
-        # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
-        self.open: dict[SseEncoder, ResponseStream] = {}
-        self.ending: dict[ResponseStream, None] = {}  # Those that have closed, and whose endings are held.
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits, port_usage)
         self.running = RunningLegs(services.node, self._running_here)
-        self.counter = ReplyCounter(metrics, EndingClaims(services.node, self._running_here))
+        self.counter = ReplyCounter(EndingClaims(services.node, self._running_here))
         self._scheduler = scheduler
         self._services = services
-        self._metrics = metrics
+        self._metrics = services.metrics
         self._tracer = tracer
-        self._nearly_quiet: list[SseEncoder] = []
-        self._sockets: dict[ResponseStream, socket] = {}
-        self._unchecked: list[tuple[ResponseStream, socket]] = []
-        self._scan_at_s = 0.0
-        self._check_at_s = 0.0
-        self._awake_s = time.monotonic()
-        self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._slots: dict[int, ResponseStream] = {}
         self._sse_encoders: dict[int, SseEncoder] = {}  # By slot.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
         self._resolvers: dict[ResponseStream, Resolver] = {}
         self._pace = Pace()
-        metrics.count_open_streams = self._count_open_streams
+        self._metrics.count_open_streams = self._count_open_streams
 
     def begin(
         self, connection: HttpConnection, parsed: ParsedRequest, make: MakeStream = ResponseStream
@@ -119,21 +85,20 @@ class OutputProcessor:
         request = parsed.request
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
-        clock = self._services.records.clock
+        clock = self._records.clock
         if not clock.is_settled and clock.now_ms() > parsed.signed_id.deadline_ms + _LONG_OVERDUE_MS:
             raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.
-        if parsed.resume_token and self._services.records.writer.is_full:
+        if parsed.resume_token and self._records.writer.is_full:
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
-        if others := self._open_streams_of(request.id):
+        if request.id in self._streams_by_request and (others := self._open_streams_of(request.id)):
             self._make_way(connection, parsed, others)
         self.limits.open(connection, parsed)
         stream = request.client = make(self, self._services, connection, parsed)
         connection.responder = stream.responder
         self.open[stream.sse_encoder] = stream
-        self._sockets[stream] = connection.socket
-        self.limits.count_tokens_of(stream)
-        if request.heartbeat_s == FAST_HEARTBEAT_S:
-            self._fast_heartbeats.add(stream.sse_encoder)
+        self._sockets[stream.sse_encoder] = connection.socket
+        if parsed.account.has_token_limits:
+            self.limits.count_tokens_of(stream)
         self._streams_by_request.setdefault(request.id, []).append(stream)
         if parsed.resume_token:
             self._resume(stream)
@@ -204,9 +169,8 @@ class OutputProcessor:
 
     def note_closed(self, stream: ResponseStream) -> None:
         self._free_slot(stream)
-        del self.open[stream.sse_encoder], self._sockets[stream]
+        del self.open[stream.sse_encoder], self._sockets[stream.sse_encoder]
         self.ending[stream] = None
-        self._fast_heartbeats.discard(stream.sse_encoder)
         self._resolvers.pop(stream, None)
         self.limits.close(stream)
         stream.parsed.request.client = None
@@ -221,71 +185,7 @@ class OutputProcessor:
         self._tracer.note(stream, outcome.ending, outcome.reason)
         self.counter.count_ending(stream, outcome.ending, outcome.reason)
 
-    # Timers.
-
-    def sweep(self, now_s: float) -> None:
-        """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
-        self._note_awake(now_s)
-        self._check_paths(now_s)
-        quiet_since_s = now_s - QUIET_S
-        # Reading every SSE encoder is most of a sweep's cost, so only every second sweep does it.
-        if now_s >= self._scan_at_s:
-            self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
-            self._nearly_quiet = written_before(self.open, soon_s)
-        quiet = [
-            sse_encoder
-            for sse_encoder in self._nearly_quiet
-            if sse_encoder.written_s < quiet_since_s and sse_encoder in self.open
-        ]
-        quiet += [
-            sse_encoder
-            for sse_encoder in self._fast_heartbeats
-            if quiet_since_s <= sse_encoder.written_s < now_s - FAST_QUIET_S
-        ]
-        for stream in [self.open[sse_encoder] for sse_encoder in quiet]:
-            if stream.closed:
-                continue
-            if overdue := _overdue(stream, now_s):
-                if stream.accepted:
-                    stream.fail(overdue)
-                else:
-                    stream.refuse(errors.BUSY)
-            elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
-                if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
-                    stream.refuse(errors.KEPT_WAITING)
-            elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
-                stream.writer.send_keep_alive(now_s)
-            elif stream.connection.is_unheard and stream.check_path():
-                continue
-            elif _keeps_proxy_waiting(stream, now_s):
-                stream.sse_encoder.written_s = now_s
-                stream.pad()
-            elif stream.accepted and not stream.parsed.has_events:  # Only its deadline needs a punctual look.
-                next_look_s = min(now_s + _CHECK_PATHS_S, stream.sse_encoder.deadline_s)
-                stream.sse_encoder.written_s = next_look_s - QUIET_S
-
-    def _note_awake(self, now_s: float) -> None:
-        """After a pause, pods' tokens may be read before their clients' hang-ups, and would be billed."""
-        if now_s > self._awake_s + _PAUSE_S:
-            for stream in [each for each in self._sockets if each.connection.has_hung_up()]:
-                stream.sse_encoder.write = None
-                stream.connection.transport.abort()
-        if now_s > self._awake_s + _LONG_PAUSE_S:
-            self._services.records.lookups.note_woken()
-        self._awake_s = now_s
-
-    def _check_paths(self, now_s: float) -> None:
-        """Stops writing, and so billing, to connections that have died in silence, and records each position.
-
-        Each takes a system call.
-        """
-        if not self._unchecked and now_s > self._check_at_s:
-            self._unchecked, self._check_at_s = list(self._sockets.items()), now_s + _CHECK_PATHS_S
-        for stream, sock in self._unchecked[-_PATHS_AT_ONCE:]:
-            if stream.accepted and not stream.closed and is_unanswered(sock):
-                stream.check_path()
-            stream.record_progress()
-        del self._unchecked[-_PATHS_AT_ONCE:]
+    # Draining.
 
     def end_all_for_drain(self) -> int:
         """Ends every stream with an error that asks its client to resume elsewhere. Returns how many cannot."""
@@ -321,7 +221,9 @@ class OutputProcessor:
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: ResponseStream = request.client
-        self._take_slot(stream, slot)
+        stream.slot = slot
+        self._slots[slot] = stream
+        self._sse_encoders[slot] = stream.sse_encoder
         if not request.resume:  # A resume has had its `200`.
             resumes = Resumes.SAME_REPLY if self._repeats(request) else Resumes.ANY_REPLY
             stream.grant(resumes if stream.parsed.is_resumable else Resumes.NEVER)
@@ -341,21 +243,21 @@ class OutputProcessor:
                 affected.fail_for_a_bug()
             return
         self._metrics.deliveries += len(rows)
+        started_s = time.monotonic()
         # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
         if len(rows) > len(unwritten) and (
             stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))
         ):
-            stream.parsed.account.quota.cpu.charge_delivery(now_s)
+            started_s = stream.cpu.charge_delivery(now_s)
         for slot, tokens, end in unwritten:
             if stream := self._slots.get(slot):
                 if not stream.outcome.first_token_s:
                     self._first_token(stream, now_s)
-                started_s = time.monotonic()
                 try:
                     stream.take(tokens, end)
                 except Exception:  # The other streams must still get their rows.
                     stream.fail_for_a_bug()
-                stream.parsed.account.quota.cpu.charge_delivery(started_s)
+                started_s = stream.cpu.charge_delivery(started_s)
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
@@ -430,27 +332,18 @@ class OutputProcessor:
             self.counter.count_first_token(stream)
 
     def _count_open_streams(self) -> None:
-        models = self._metrics.of_model
-        for model in models.values():
+        for model in self._metrics.of_model.values():
             model.running = model.waiting = 0
         for stream in self.open.values():
-            model = models[stream.parsed.request.model]
-            model.running += stream.accepted
-            model.waiting += not stream.accepted
+            stream.metrics.running += stream.accepted
+            stream.metrics.waiting += not stream.accepted
         for stream in self._slots.values():
             self._count_tokens(stream)
 
     def _count_tokens(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:  # A resume's tokens are counted when it ends.
-            metrics = self._metrics.of_model[stream.parsed.request.model]
-            metrics.generation_tokens += stream.sse_encoder.uncounted_tokens
+            stream.metrics.generation_tokens += stream.sse_encoder.uncounted_tokens
         stream.sse_encoder.uncounted_tokens = 0
-
-    def _take_slot(self, stream: ResponseStream, slot: int) -> None:
-        stream.slot = slot
-        self._slots[slot] = stream
-        self._sse_encoders[slot] = stream.sse_encoder
-        stream.sse_encoder.texts = stream.parsed.model.escaped_texts
 
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:

@@ -58,7 +58,8 @@ class StreamLimits:
         account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
             account.check_streams(more=0)  # Again, since others may have opened while it was being tokenised.
-            self.check_tokens(connection, parsed)
+            if account.has_token_limits:
+                self.check_tokens(connection, parsed)
         if not account.quota.prompt_bytes.has_room(size_bytes):
             if parsed.resume_token:
                 raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
@@ -103,7 +104,7 @@ class StreamLimits:
         ):  # Its resolver is trying again, and its hold already keeps it within the limit.
             self._scheduler.submit(request)
             return
-        is_within_limit = self._free_places(account) >= 0
+        is_within_limit = account.tenant.max_streams is None or self._free_places(account) >= 0
         # A resume must not wait for its own earlier connection, which another process at this port may have.
         if (
             is_within_limit

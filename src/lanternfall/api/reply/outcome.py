@@ -26,6 +26,7 @@ from lanternfall.records.writer import Wait
 
 _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
 PROGRESS_EVERY_MS = 10_000  # A stream that dies with its scheduler goes unbilled for about this long at most.
+_STUCK_S = 0.5  # While facts cannot be saved, progress is tried again this often.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
 
@@ -59,10 +60,12 @@ class Outcome:
         self.ending: Ending | None = None
         self.reason = ""
         self.is_recorded = False
+        self.has_recorded_tokens = False
         self.must_record_failure = False  # Even one that comes before its open.
         self._hit = Hit.FIXED if token else Hit.MEASURED
-        self._inherited = self._outline_plans() if token else ()
-        self._dating = Dating.WAITING
+        self._inherited = self._stored_plans = self._outline_plans() if token else ()
+        self._first_token_ms = 0
+        self.dating = Dating.WAITING
         self._request = request
         self._model_tag = parsed.model.tag
         self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
@@ -74,7 +77,7 @@ class Outcome:
             rank = min(max(token.stem.rank, parsed.tries_before) + 1, _MAX_RANK)
             self._token_ms = token.token_at_ms - parsed.signed_id.arrived_ms
             if token.stem.dating is Dating.COMPLETED:
-                self._dating = Dating.COMPLETED
+                self.dating = Dating.COMPLETED
         self.leg = Fact(
             request=parsed.signed_id,
             tenant=request.tenant,
@@ -98,14 +101,14 @@ class Outcome:
     def usage(self, completion_tokens: int, reasoning_tokens: int | None = None) -> Usage:
         return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
 
-    def stem(self, identity: int) -> Stem:
+    def stem(self) -> Stem:
         cached_tokens = None if self._hit is Hit.PLANNED else self.cached_tokens
         return Stem(
             self.leg.rank,
             cached_tokens,
-            identity,
+            self._request.identity,
             self.attempt,
-            self._dating,
+            self.dating,
             self._token_ms,
             self.outline,
             self._model_tag,
@@ -141,6 +144,7 @@ class Outcome:
             placement.prefill_pod, placement.decode_pod, transport, placement.reason, number
         )
         self.plans.append((time.monotonic(), placement))
+        self._store_plans()
         if self.attempt:
             self._begin_attempt(attempt_number)
         elif not self.leg.opened_ms:
@@ -159,23 +163,16 @@ class Outcome:
             self._correct_plan(self.plans[-1][1].without_hand_off())
 
     def note_first_token(self, now_s: float) -> None:
-        self.first_token_s = now_s
+        self.first_token_s, self._first_token_ms = now_s, self._ms(now_s)
         if self._hit is Hit.PLANNED:
             self._hit = Hit.MEASURED
-
-    def note_token_sent(self) -> None:
-        if self._dating is Dating.WAITING:
-            self._dating = Dating.STREAMING
-
-    def note_completed_elsewhere(self) -> None:
-        self._dating = Dating.COMPLETED
 
     def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
         """Goes on with another leg's attempt."""
         if outline != self.outline or self.plans:
             self.outline = outline
             self.plans = []
-            self._inherited = self._outline_plans()
+            self._inherited = self._stored_plans = self._outline_plans()
         if self.leg.resumes is Resumes.ANY_REPLY:
             self._set_attempt(Attempt(attempt, branch, self.pod_run(outline.decode_pod)))
 
@@ -188,20 +185,17 @@ class Outcome:
 
     # Its records.
 
-    def so_far(self) -> Fact:
-        """Returns the leg as it is now, but for its ending."""
-        plans = list(enumerate(self.plans))
-        if len(plans) > _MAX_RECORDED_PLANS:
-            plans = [plans[0], *plans[1 - _MAX_RECORDED_PLANS :]]
+    def so_far(self, **ending: object) -> Fact:
+        """Returns the leg as it is now. It has an ending only if that is given."""
         return replace(
             self.leg,
-            at_ms=self._ms(time.monotonic()),
+            at_ms=int(1000 * (self._epoch_s + time.monotonic())),
             position=self._sent.position,
             digest=self._sent.digest,
             cached_tokens=self.cached_tokens,
-            first_token_ms=self._ms(self.first_token_s) if self.first_token_s else 0,
-            plans=self._inherited
-            + tuple([Plan.of(plan, self._ms(at_s), self._plan_number(n)) for n, (at_s, plan) in plans]),
+            first_token_ms=self._first_token_ms,
+            plans=self._stored_plans,
+            **ending,
         )
 
     def record(self) -> None:
@@ -209,11 +203,11 @@ class Outcome:
         self._records.writer.record(self._next_fact())
 
     def record_progress(self) -> None:
-        """Records the position after the leg's first tokens, and then from time to time."""
-        last = self.last_fact
-        if self._sent.position > last.position and not self._records.writer.is_stuck:
-            is_first = last.position == last.start_position
-            if is_first or self._ms(time.monotonic()) >= last.at_ms + PROGRESS_EVERY_MS:
+        """Called after the leg's first tokens, and then whenever its SSE encoder's `check_s` has come."""
+        if self._sent.position > self.last_fact.position:
+            if self._records.writer.is_stuck:
+                self._sent.check_s = min(self._sent.check_s, time.monotonic() + _STUCK_S)
+            else:
                 self.record()
 
     def save_open(self, then: Callable[[], None]) -> Wait:
@@ -277,11 +271,13 @@ class Outcome:
         if self.is_recorded:
             self.leg = replace(self.leg, step=self.leg.step + 1)
         self.is_recorded = True
-        fact = self.so_far()
         if self.ending:
-            fact = replace(
-                fact, ending=self.ending, reason=self.reason, is_unsent=is_unsent, is_refused=is_refused
+            fact = self.so_far(
+                ending=self.ending, reason=self.reason, is_unsent=is_unsent, is_refused=is_refused
             )
+        elif (fact := self.so_far()).position > fact.start_position:
+            self.has_recorded_tokens = True
+            self._sent.check_s = time.monotonic() + PROGRESS_EVERY_MS / 1000
         self.last_fact = fact
         return fact
 
@@ -297,6 +293,14 @@ class Outcome:
     def _correct_plan(self, plan: Placement) -> None:
         self.plans[-1] = self.plans[-1][0], plan
         self.outline = self.outline._replace(prefill_pod=plan.prefill_pod, transport=plan.transport)
+        self._store_plans()
+
+    def _store_plans(self) -> None:
+        plans = [
+            Plan.of(plan, self._ms(at_s), self._plan_number(n)) for n, (at_s, plan) in enumerate(self.plans)
+        ]
+        del plans[1 : 1 - _MAX_RECORDED_PLANS]
+        self._stored_plans = (*self._inherited, *plans)
 
     def _outline_plans(self) -> tuple[Plan, ...]:
         prefill_pod, decode_pod, transport, reason, number = self.outline

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.protocol.node import Node
@@ -14,3 +15,4 @@ class ReplyServices:
     id_signer: IdSigner
     records: Records
     kept: CompletedReplies
+    metrics: Metrics

@@ -1,4 +1,6 @@
-"""The stages of one reply on one connection. A client is told nothing that is not on record.
+"""The stages of one reply on one connection, and every move between them.
+
+A client is told nothing that is not on record, so each stage that writes follows one that saves.
 
 | On entering | The record gets | The client gets |
 |---|---|---|
@@ -11,14 +13,10 @@ A resume skips `SAVING_OPEN`, since its request is on record. Its tokens wait fo
 events does not wait there, since its `200` is part of its ending.
 """
 
-import asyncio
 import time
-from collections.abc import Callable
 from enum import IntEnum, auto
-from typing import NamedTuple
 
 from lanternfall.protocol.request import Request
-from lanternfall.records.writer import Wait
 
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
@@ -33,12 +31,24 @@ class Stage(IntEnum):
     ENDED = auto()
 
 
-_NEXT = {
-    Stage.WAITING: (Stage.SAVING_OPEN, Stage.OPEN, Stage.ENDED),
-    Stage.SAVING_OPEN: (Stage.OPEN, Stage.ENDED),
-    Stage.OPEN: (Stage.SAVING_END, Stage.ENDED),
-    Stage.SAVING_END: (Stage.ENDED,),
-    Stage.ENDED: (),
+class Cause(IntEnum):
+    GRANTED = auto()
+    RESUMED = auto()
+    SAVED = auto()  # The fact that the stage waited for.
+    FINISHED = auto()  # It has completed, or has failed in a way that a resume must find on record.
+    DROPPED = auto()  # Its client has gone, or is told of an error at once.
+
+
+TRANSITIONS = {
+    (Stage.WAITING, Cause.GRANTED): Stage.SAVING_OPEN,
+    (Stage.WAITING, Cause.RESUMED): Stage.OPEN,
+    (Stage.WAITING, Cause.DROPPED): Stage.ENDED,
+    (Stage.SAVING_OPEN, Cause.SAVED): Stage.OPEN,
+    (Stage.SAVING_OPEN, Cause.DROPPED): Stage.ENDED,
+    (Stage.OPEN, Cause.FINISHED): Stage.SAVING_END,
+    (Stage.OPEN, Cause.DROPPED): Stage.ENDED,
+    (Stage.SAVING_END, Cause.SAVED): Stage.ENDED,
+    (Stage.SAVING_END, Cause.DROPPED): Stage.ENDED,
 }
 
 
@@ -46,33 +56,3 @@ def last_moment_s(request: Request) -> float:
     """Returns when a wait for the record that begins now must end, for the client to hear by its deadline."""
     margin_s = min(max(request.deadline_s - request.give_up_s, TRAVEL_S), LATE_MARGIN_S)
     return request.deadline_s - min(margin_s, (request.deadline_s - time.monotonic()) * _LATE_TRAVEL_SHARE)
-
-
-class HeldEnding(NamedTuple):
-    write: Callable[[], None]
-    since_s: float
-    until_s: float
-
-
-class Staged:
-    """A stage may wait for one fact and have one timer. Neither outlasts it."""
-
-    def __init__(self) -> None:
-        self.stage = Stage.WAITING
-        self._wait: Wait | None = None
-        self._timer: asyncio.TimerHandle | None = None
-
-    def _enter(self, stage: Stage) -> None:
-        assert stage in _NEXT[self.stage], f"{stage.name} cannot follow {self.stage.name}"
-        self.stage = stage
-        self._stop_waiting()
-
-    def _stop_waiting(self) -> None:
-        if self._wait:
-            self._wait.cancel()
-        if self._timer:
-            self._timer.cancel()
-        self._wait = self._timer = None
-
-    def _wake_at(self, at_s: float, act: Callable[[], None]) -> None:
-        self._timer = asyncio.get_running_loop().call_later(max(at_s - time.monotonic(), 0.001), act)

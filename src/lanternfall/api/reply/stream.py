@@ -24,11 +24,11 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.source import source_for
-from lanternfall.api.reply.stages import TRAVEL_S, HeldEnding, Stage, Staged, last_moment_s
+from lanternfall.api.reply.stages import TRANSITIONS, TRAVEL_S, Cause, Stage, last_moment_s
 from lanternfall.api.reply.stall import MAX_QUIET_S, StallWatch
 from lanternfall.api.reply.transcript import Diverged
 from lanternfall.api.reply.writer import EventWriter
-from lanternfall.api.resume.ids import Outline
+from lanternfall.api.resume.ids import Dating, Outline
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.placement import Placement
@@ -44,6 +44,7 @@ _RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
 OPEN_WAIT_S = 5.0  # For the open to be saved. The request is then refused.
 _ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway.
 SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
+_TIMER_WITHIN_S = 1.0  # Nearly every wait for the record is over long before its limit, and needs no timer.
 _NO_TEXT = Text(array("I"), "")
 _WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
 
@@ -60,7 +61,7 @@ class StreamOwner(Protocol):
     def note_ended(self, stream: "ResponseStream") -> None: ...
 
 
-class ResponseStream(Staged):
+class ResponseStream:
     """Drives one reply through its stages.
 
     Most tokens never pass through here: while `sse_encoder.write` is set, `OutputProcessor.deliver` writes them
@@ -76,11 +77,15 @@ class ResponseStream(Staged):
         parsed: ParsedRequest,
         writer: EventWriter | None = None,
     ) -> None:
-        super().__init__()
+        self.stage = Stage.WAITING
+        self.accepted = False  # Whether it has ever been `OPEN`.
+        self.closed = False  # It has left the core and its tenant's limits. Its ending may still be held.
+        self.accepted_s = 0.0
         self.parsed = parsed
         self.connection = connection
+        self.cpu = parsed.account.quota.cpu
+        self.metrics = services.metrics.of_model[parsed.request.model]
         self.slot: int | None = None
-        self.accepted_s = 0.0  # When it became `OPEN`, if it ever did.
         self.is_hit_counted = parsed.resume_token is not None  # In the metrics of any scheduler.
         self.move_to = ""  # A hint that waits for its status line.
         self.source = source_for(parsed)
@@ -99,16 +104,12 @@ class ResponseStream(Staged):
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._early_failure: ApiError | None = None  # It came while the open was being saved.
         self._open_record: Wait | None = None  # Of a reply with no events.
-        self._held_ending: HeldEnding | None = None
-
-    @property
-    def accepted(self) -> bool:
-        return self.accepted_s > 0
-
-    @property
-    def closed(self) -> bool:
-        """Whether it has left the core and its tenant's limits. Its ending may still be held."""
-        return self.stage > Stage.OPEN
+        # A stage may wait for one fact, until some time. Neither outlasts the stage.
+        self._wait: Wait | None = None
+        self._wait_until_s = inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._send_ending: Callable[[], None] | None = None  # While that is held.
+        self._suggest_moving_s = inf
 
     @property
     def awaits_others(self) -> bool:
@@ -133,6 +134,23 @@ class ResponseStream(Staged):
         """Whether it wants no more tokens."""
         return bool(self.closed or self.source.end or self._early_failure)
 
+    def _move(self, cause: Cause) -> None:
+        """Makes every change of stage."""
+        stage = self.stage = TRANSITIONS[self.stage, cause]
+        if self._wait:
+            self._stop_waiting()
+        if stage > Stage.OPEN and not self.closed:
+            self.closed = True
+            self.sse_encoder.write = None
+            for task in self._tasks:
+                task.cancel()
+            self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
+            self.source.close()
+            self._owner.note_closed(self)
+        if stage is Stage.ENDED:
+            self._send_ending = None
+            self._owner.note_ended(self)
+
     # What the core and the resolver tell it.
 
     def grant(self, resumes: Resumes) -> None:
@@ -141,14 +159,14 @@ class ResponseStream(Staged):
 
     def accept_resume(self, resumes: Resumes, *, is_latest: bool) -> None:
         self.outcome.open(resumes, is_latest=is_latest)
-        self._open()
+        self._open(Cause.RESUMED)
 
     def _together(self, stage: Stage, enter: Callable[[], None]) -> None:
         """Enters that stage once every prompt of the call is ready to."""
         enter()
 
     def _save_open(self, resumes: Resumes) -> None:
-        self._enter(Stage.SAVING_OPEN)
+        self._move(Cause.GRANTED)
         self.move_to = ""
         self.outcome.open(resumes)
         if not self.parsed.has_events:  # Its `200` comes with the reply, and so waits for the completion.
@@ -156,16 +174,11 @@ class ResponseStream(Staged):
             self._together(Stage.OPEN, self._accept)
             return
         self._wait = self.outcome.save_open(partial(self._together, Stage.OPEN, self._accept))
-        self._wake_at(
-            min(time.monotonic() + OPEN_WAIT_S, last_moment_s(self._last_due)), self._refuse_unrecorded
-        )
-
-    def _refuse_unrecorded(self) -> None:
-        self.refuse(replace(UNRECORDED, move_to=ANY_OTHER))
+        self._limit_wait(OPEN_WAIT_S)
 
     def _accept(self) -> None:
         try:
-            self._open()
+            self._open(Cause.SAVED)
         except Exception:
             self.fail_for_a_bug()
         if self._early_failure and not self.closed:
@@ -173,19 +186,22 @@ class ResponseStream(Staged):
         elif self.move_to and not self.closed:
             self.suggest_moving(self.move_to)
 
-    def _open(self) -> None:
-        parsed = self.parsed
-        self._enter(Stage.OPEN)
-        self.accepted_s = time.monotonic()
+    def _open(self, cause: Cause) -> None:
+        parsed, sent = self.parsed, self.sse_encoder
+        self._move(cause)
+        self.accepted, self.accepted_s = True, time.monotonic()
         self.connection.owed_until_s = parsed.request.deadline_s
         self._owner.note_accepted(self)
         if parsed.has_events:
             is_first = not parsed.resume_token or parsed.resume_token.is_unopened
-            frame = self._encoder.opening(self.outcome.usage(self.sse_encoder.position), is_first=is_first)
+            frame = self._encoder.opening(self.outcome.usage(sent.position), is_first=is_first)
             opening = self._empty_event(frame) if frame or parsed.is_resumable else b""
             headers = self._reply_headers() + self._owner.health_headers
             self.writer.begin(headers, opening, self._encoder, is_first=is_first)
-        self.on_flow()
+        else:
+            sent.quiet_s, sent.check_s = inf, 0.0
+        if self.outcome.first_token_s or self.source.end:  # It came while the open was being saved.
+            self.on_flow()
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:
         self.outcome.place(placement, attempt_number)
@@ -206,20 +222,21 @@ class ResponseStream(Staged):
             self._save_move()
 
     def take(self, tokens: list[int], end: int) -> None:
-        source = self.source
-        if self.is_over:
+        source, now_s = self.source, time.monotonic()
+        if self.closed or source.end or self._early_failure:
             return
-        if end and time.monotonic() > self.parsed.request.deadline_s:
+        if end and now_s > self.parsed.request.deadline_s:
             # This process was frozen. Its client may have been told elsewhere that the request failed.
             self.fail(DEADLINE)
             return
         source.take(tokens, end)
-        self.stall_watch.note_token(time.monotonic())
+        self.stall_watch.token_s = now_s
         self.outcome.keeps_branch &= not tokens
-        if source.end and self.parsed.is_resumable:
-            self._reply = self._owner.reply_so_far(self)
-        if source.end and self.parsed.repeats_reply and (reply := self._owner.reply_so_far(self)):
-            source.recall(reply)
+        if source.end and (self.parsed.is_resumable or self.parsed.repeats_reply):
+            reply = self._owner.reply_so_far(self)
+            self._reply = reply if self.parsed.is_resumable else b""
+            if reply and self.parsed.repeats_reply:
+                source.recall(reply)
         if source.has_matched_stop:
             self._withdraw_for_good()
         self.on_flow()
@@ -244,7 +261,7 @@ class ResponseStream(Staged):
             self.source.start_afresh()
             self.source.recall(reply.tokens)
             self.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
-            self.outcome.note_completed_elsewhere()
+            self.outcome.dating = Dating.COMPLETED
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
 
     def hold(self) -> None:
@@ -368,25 +385,11 @@ class ResponseStream(Staged):
         elif self.outcome.ending == "completed":
             self.writer.forget_unwritten()
             self.outcome.withdraw(ending, reason)
-        self._close(Stage.ENDED)
+        self._move(Cause.DROPPED)
 
     def _withdraw_for_good(self) -> None:
         self.parsed.request.may_resume = False
         self._owner.withdraw(self)
-
-    def _close(self, stage: Stage) -> None:
-        was_closed = self.closed
-        self._enter(stage)
-        if not was_closed:
-            self.sse_encoder.write = None
-            for task in self._tasks:
-                task.cancel()
-            self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
-            self.source.close()
-            self._owner.note_closed(self)
-        if stage is Stage.ENDED:
-            self._held_ending = None
-            self._owner.note_ended(self)
 
     # Writing.
 
@@ -396,15 +399,11 @@ class ResponseStream(Staged):
             self.responder.on_flow()
         return has_changed
 
-    def record_progress(self) -> None:
-        if self.stage is Stage.OPEN and not self._holds:
-            self.outcome.record_progress()
-
     def on_flow(self) -> None:
         if self.stage is not Stage.OPEN or self._holds or (self._awaits_usage and self.source.end):
             return
         has_ended, connection = self.source.end, self.connection
-        if has_ended and self._may_have_lost_status_line():
+        if has_ended and self.parsed.may_be_hedged and self._may_have_lost_status_line():
             asyncio.get_running_loop().call_later(_ACKNOWLEDGED_POLL_S, self.on_flow)
             return
         try:
@@ -426,7 +425,7 @@ class ResponseStream(Staged):
 
     def _may_have_lost_status_line(self) -> bool:
         """A short reply would complete here and at its hedge. Later on, `check_path` shows such a loss."""
-        is_young = self.parsed.may_be_hedged and time.monotonic() < self.accepted_s + _RETRANSMITTED_BY_S
+        is_young = time.monotonic() < self.accepted_s + _RETRANSMITTED_BY_S
         return is_young and not self.connection.is_all_acknowledged
 
     def _write_events(self) -> None:
@@ -436,22 +435,20 @@ class ResponseStream(Staged):
             connection.send(self._event(event, GOES_ON))
         if self.closed:
             return
+        has_streamed = sent.position > self.outcome.leg.start_position
         if connection.congested:
             sent.write = None
             if not source.may_wait(connection.reserve_unread):
                 self.fail(UNREAD, "cancelled")
         elif source.end:
             self._finish_events()
-        elif source.may_be_bypassed and self._has_streamed:
+        elif has_streamed and source.may_be_bypassed:
             self._sign()
             self.writer.allow_native(self._encoder.text_pattern)
         else:
             sent.write = None
-        self.record_progress()
-
-    @property
-    def _has_streamed(self) -> bool:
-        return self.sse_encoder.position > self.outcome.leg.start_position
+        if has_streamed and not (self.outcome.has_recorded_tokens or self.closed or self._holds):
+            self.outcome.record_progress()
 
     def _finish_events(self) -> None:
         if not (ending := self.source.ending(self.sse_encoder.position)):
@@ -518,35 +515,50 @@ class ResponseStream(Staged):
         )
         return self._kept.keep(kept, self.parsed.request.give_up_s)
 
-    # While its ending waits for the record.
+    # While it waits for the record.
 
-    def _hold_ending(self, wait: Wait, write: Callable[[], None], longest_s: float) -> None:
+    def _limit_wait(self, longest_s: float) -> None:
         now_s = time.monotonic()
-        self._close(Stage.SAVING_END)
-        self._wait = wait
-        self._held_ending = held = HeldEnding(
-            write, now_s, min(now_s + longest_s, last_moment_s(self._last_due))
-        )
-        self._sleep_while_held(held, now_s)
+        self._wait_until_s = min(now_s + longest_s, last_moment_s(self._last_due))
+        self.time_wait(now_s)
 
-    def _sleep_while_held(self, held: HeldEnding, now_s: float) -> None:
-        interval_s = self.parsed.request.heartbeat_s / 2
-        written_s = self.sse_encoder.written_s if self.parsed.has_events else inf
-        beat_s = (now_s if self.connection.congested else written_s) + interval_s
-        self._wake_at(min(held.until_s, beat_s), partial(self._while_held, held))
+    def time_wait(self, now_s: float) -> None:
+        """Sets a timer once the wait's limit is near. Sweeps call this until then."""
+        if self._wait_until_s < now_s + _TIMER_WITHIN_S and self._wait and not self._timer:
+            left_s = max(self._wait_until_s - time.monotonic(), 0.001)
+            self._timer = asyncio.get_running_loop().call_later(left_s, self._on_wait_too_long)
 
-    def _while_held(self, held: HeldEnding) -> None:
-        """The sweep no longer sees this stream, and silence would send its client elsewhere."""
-        now_s = time.monotonic()
-        if now_s >= held.until_s:
+    def _on_wait_too_long(self) -> None:
+        if self.closed:
             self.stop_holding(DEADLINE)
+        else:
+            self.refuse(replace(UNRECORDED, move_to=ANY_OTHER))
+
+    def _stop_waiting(self) -> None:
+        if self._wait:
+            self._wait.cancel()
+        if self._timer:
+            self._timer.cancel()
+        self._wait = self._timer = None
+
+    def _hold_ending(self, wait: Wait, send_ending: Callable[[], None], longest_s: float) -> None:
+        self._move(Cause.FINISHED)
+        self._wait, self._send_ending = wait, send_ending
+        self._suggest_moving_s = time.monotonic() + SUGGEST_MOVING_S
+        self.sse_encoder.check_s = self.sse_encoder.written_s + self.parsed.request.heartbeat_s / 2
+        self._limit_wait(longest_s)
+
+    def check_held_ending(self, now_s: float) -> None:
+        """Silence would send its client elsewhere."""
+        if not self._wait:
             return
-        if now_s > held.since_s + SUGGEST_MOVING_S:
+        self.sse_encoder.check_s = now_s + self.parsed.request.heartbeat_s / 2
+        self.time_wait(now_s)
+        if now_s > self._suggest_moving_s:
+            self._suggest_moving_s = now_s + SUGGEST_MOVING_S
             self.suggest_moving(ANY_OTHER)
-            held = held._replace(since_s=now_s)
         if self.parsed.has_events and not self.connection.congested:
             self.writer.send_keep_alive(now_s)
-        self._sleep_while_held(held, now_s)
 
     def stop_holding(self, error: ApiError, ending: Ending = "failed") -> None:
         """Time is up. A saved completion does without its far copy, and an unsaved one becomes that error."""
@@ -567,17 +579,17 @@ class ResponseStream(Staged):
             self._together(Stage.ENDED, self._write_ending)
 
     def _write_ending(self) -> None:
-        held = self._held_ending
-        assert held
-        self._close(Stage.ENDED)
-        self.outcome.send_ending(held.write)
+        send_ending = self._send_ending
+        assert send_ending
+        self._move(Cause.SAVED)
+        self.outcome.send_ending(send_ending)
 
     # Its events.
 
     def _event(self, event: ReplyEvent, end: int) -> bytes:
         frame = self._encoder.event(event, self.outcome.usage(self.sse_encoder.position + len(event.tokens)))
-        if event.tokens:
-            self.outcome.note_token_sent()
+        if event.tokens and self.outcome.dating is Dating.WAITING:
+            self.outcome.dating = Dating.STREAMING
         self._sign()
         return self.writer.event(frame, event.tokens, end)
 
@@ -591,7 +603,7 @@ class ResponseStream(Staged):
     def _sign(self) -> bool:
         """Brings the next event's id up to date, and returns whether that changed it."""
         return self.parsed.is_resumable and self.writer.sign(
-            self.outcome.stem(self.parsed.request.identity), self.source.mark, self._encoder.mark
+            self.outcome.stem(), self.source.mark, self._encoder.mark
         )
 
     def _reply_headers(self) -> bytes:

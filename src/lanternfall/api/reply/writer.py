@@ -2,6 +2,7 @@
 
 import time
 from array import array
+from math import inf
 from typing import Protocol
 
 from lanternfall.api.dialects.base import Encoder, Frame
@@ -10,6 +11,7 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import IdSigner, Stem
 from lanternfall.native.events import HOLE, NUMBER, SseEncoder, digest_of
+from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
@@ -52,8 +54,9 @@ class EventWriter:
         self._quiet = -1, 0.0  # At which position, and since when.
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
-        self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
-        self.sse_encoder.key = b""
+        self.sse_encoder = sent = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
+        sent.key, sent.texts, sent.check_s = b"", parsed.model.escaped_texts, inf
+        sent.quiet_s = FAST_QUIET_S if parsed.request.heartbeat_s == FAST_HEARTBEAT_S else QUIET_S
 
     def sign(self, stem: Stem, source_mark: str, dialect_mark: str) -> bool:
         """Gives the following events ids with that stem and those marks, and returns whether any is new."""
@@ -82,10 +85,8 @@ class EventWriter:
         """Returns the event's bytes. From now on its tokens count as sent."""
         self.sse_encoder.write, self._has_ended = None, end != GOES_ON
         self.sse_encoder.pattern = self._id_line + frame.pattern
-        before = frame.before and self._numbered(frame.before)
-        return self._after_preamble(
-            before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
-        )
+        before, self._preamble = self._preamble + (frame.before and self._numbered(frame.before)), b""
+        return before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
 
     def hold_back(self) -> None:
         """What counts as sent from now on is written only with the ending."""
@@ -152,7 +153,7 @@ class EventWriter:
         return self.event(frame, array("I"), GOES_ON)
 
     def end(self, last_events: bytes) -> None:
-        self._response.end_events(self._after_preamble(self._numbered(last_events)))
+        self._response.end_events(self._preamble + self._numbered(last_events))
 
     def end_with_error(self, error: ApiError) -> None:
         parsed = self._parsed
@@ -170,7 +171,3 @@ class EventWriter:
         numbered = [b"%d%b" % each for each in enumerate(rest, self.sse_encoder.number)]
         self.sse_encoder.number += len(rest)
         return b"".join([first, *numbered])
-
-    def _after_preamble(self, event: bytes) -> bytes:
-        preamble, self._preamble = self._preamble, b""
-        return preamble + event

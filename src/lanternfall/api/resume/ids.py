@@ -20,6 +20,8 @@ from hmac import compare_digest
 from typing import NamedTuple
 from zlib import crc32
 
+from msgspec import Struct
+
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.native.events import unseal
 from lanternfall.records.facts import RESUMABLE_FOR_MS, RequestRef
@@ -71,7 +73,7 @@ class Dating(StrEnum):
     COMPLETED = "c"  # Its connection knew that the reply had completed, so it never counts as recent.
 
 
-class Stem(NamedTuple):
+class Stem(Struct, frozen=True, gc=False):
     """The part of an event id that stays the same from one event to the next."""
 
     rank: int
@@ -91,9 +93,10 @@ class Stem(NamedTuple):
     def around_marks(self, request_id: str) -> tuple[str, str]:
         """Spells what comes before its marks, and what comes after them."""
         cached = "" if self.cached_tokens is None else self.cached_tokens
-        attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
+        attempt = "{:x}-{:x}-{:x}".format(*self.attempt) if self.attempt else ""
+        prefill_pod, decode_pod, transport, reason, number = self.plan
         # Clients treat an id as one word.
-        plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
+        plan = f"{number:x}/{prefill_pod}/{decode_pod}/{transport}/{reason}".replace(" ", "_")
         if self.retired:
             plan += "~r" + "".join([f"{tag:04x}" for tag in self.retired])
         if self.window_tokens or self.call_seed:
@@ -102,7 +105,7 @@ class Stem(NamedTuple):
             plan += f"~{self.cut_to_tokens}"
         before = (
             f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}-{self.model_tag:x}"
-            f".{attempt}.{self.dating}{self.token_ms:x}."
+            f".{attempt}.{self.dating!s}{self.token_ms:x}."
         )
         return before, f".{plan}."
 

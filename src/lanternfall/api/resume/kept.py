@@ -21,8 +21,9 @@ import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
 from zlib import crc32
+
+from msgspec import Struct
 
 from lanternfall.api.peers import Questions
 from lanternfall.api.resume.ids import allowed_s
@@ -43,8 +44,7 @@ _HAND_OVER_S = 1.0
 _Key = tuple[str, int]  # A request and an attempt. On a real engine, two attempts may each complete a reply.
 
 
-@dataclass(slots=True)
-class _Kept:
+class _Kept(Struct, gc=False):
     reply: KeepReply
     until_s: float
     holder: str  # The other scheduler that has it, if any.

@@ -275,7 +275,7 @@ class Resolver:
             return
         stream.adopt(attach.attempt, attach.branch, attach.outline)
         if attach.completion:
-            stream.outcome.note_completed_elsewhere()
+            stream.outcome.dating = Dating.COMPLETED
         stream.outcome.keeps_branch = attach.is_sure
         self._on_stop = _OnStop.MAKE_AGAIN
         resume = replace(
@@ -400,7 +400,7 @@ class Resolver:
     def _narrow_margin(self) -> None:
         """Gives a reply that has completed more time, since no other scheduler could do better with it."""
         request = self._request
-        request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
+        request.give_up_s = max(request.give_up_s, request.deadline_s - LATE_MARGIN_S)
         self._allow(self._left_s)
 
     def _allow(self, seconds: float) -> None:

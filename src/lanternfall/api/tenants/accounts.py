@@ -51,6 +51,7 @@ class Account:
         self._port = port
         self._directory = directory
         self.name, self.cache_domain = tenant.id, _cache_domain(tenant)
+        self.has_token_limits = _has_token_limits(tenant)
         self.totals = TenantTotals()
         self.open_streams = 0  # Resumes that wait under `max_streams` are included.
         self._waiting_streams = 0
@@ -77,6 +78,7 @@ class Account:
         if tenant.max_requests_per_s != self.tenant.max_requests_per_s:
             self._paid_until_s = float("-inf")
         self.tenant, self.cache_domain = tenant, _cache_domain(tenant)
+        self.has_token_limits = _has_token_limits(tenant)
         self._publish()
 
     def count_streams(self, change: int, waiting: int) -> None:
@@ -125,7 +127,7 @@ class Account:
         return inf if limit is None else limit - self.streams_elsewhere
 
     def check_streams(self, more: int = 1) -> None:
-        if self.open_streams + more > self.stream_limit:
+        if self.tenant.max_streams is not None and self.open_streams + more > self.stream_limit:
             self.totals.rate_limited += 1
             problem = f"This key may have {self.tenant.max_streams} open requests here."
             raise ApiError(429, "rate_limit_exceeded", problem)
@@ -241,6 +243,10 @@ class Keyring:
             if (tenant := self._directory.in_force.get(name)) and (account := self._alive.get(tenant.id)):
                 account.set_tenant(tenant)
                 self._quotas.of(tenant)
+
+
+def _has_token_limits(tenant: Tenant) -> bool:
+    return bool(tenant.max_tokens_per_min or tenant.model_tokens_per_min)
 
 
 def _cache_domain(tenant: Tenant) -> str:

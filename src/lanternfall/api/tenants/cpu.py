@@ -60,7 +60,9 @@ class CpuBudget:
 
     def is_free(self, now_s: float) -> bool:
         """Whether new work may run at once."""
-        return not self.waiting and (self._min_credit_s > 0 or self._refill(now_s) > 0)
+        return not self.waiting and (
+            min(self._credit_s, self._delivery_credit_s) > 0 or self._refill(now_s) > 0
+        )
 
     def recent_use(self, now_s: float) -> float:
         """The share of a core that it has had in about the last second."""
@@ -98,13 +100,17 @@ class CpuBudget:
     def _spend(self, used_s: float, max_owed_s: float) -> None:
         self._credit_s = max(self._credit_s - used_s, min(-max_owed_s, self._credit_s))
 
-    def charge_delivery(self, started_s: float) -> None:
-        """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
+    def charge_delivery(self, started_s: float) -> float:
+        """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt.
+
+        Returns the time now.
+        """
         self._refill(started_s)
-        used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+        used_s = min((now_s := time.monotonic()) - started_s, _MAX_DELIVERY_CHARGE_S)
         self._recent_s += used_s
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= used_s
+        return now_s
 
     def wait(self, take_turn: Callable[[], None], *, goes_first: bool = False) -> None:
         """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
@@ -118,17 +124,15 @@ class CpuBudget:
             self._peers.join(self._weight)
             self._sleep()
 
-    @property
-    def _min_credit_s(self) -> float:
-        return min(self._credit_s, self._delivery_credit_s)
-
     def _refill(self, now_s: float) -> float:
+        """Returns the lesser of its two credits."""
         if (elapsed_s := now_s - self._updated_s) > 0:
-            self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
+            share = self.share if self._peers.waiting_weight else self._share
+            self._credit_s = min(self._credit_s + elapsed_s * share, _BURST_S)
             self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
             self._recent_s *= exp(-elapsed_s / _RECENT_S)
             self._updated_s = now_s
-        return self._min_credit_s
+        return min(self._credit_s, self._delivery_credit_s)
 
     def _sleep(self) -> None:
         # The share may grow meanwhile, so no sleep is long.
@@ -138,7 +142,7 @@ class CpuBudget:
     def _give_turns(self) -> None:
         self._refill(time.monotonic())
         try:
-            while self.waiting and self._min_credit_s > 0:
+            while self.waiting and min(self._credit_s, self._delivery_credit_s) > 0:
                 take_turn = self._urgent.popleft() if self._urgent else next(iter(self.waiting))
                 if take_turn in self.waiting:
                     del self.waiting[take_turn]

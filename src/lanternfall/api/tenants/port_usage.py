@@ -61,7 +61,8 @@ class PortUsage:
 
     def other_tables(self) -> list[int]:
         cells, now_s = self._cells, time.monotonic()
-        used = [n for n in range(_TABLES) if cells[n] and n != self._own]
+        if not (used := [n for n in range(_TABLES) if cells[n] and n != self._own]):
+            return used
         self._silent.update([n for n in used if abs(now_s - cells[n]) >= _MARK_LASTS_S])
         return [n for n in used if abs(now_s - cells[n]) < _MARK_LASTS_S]
 

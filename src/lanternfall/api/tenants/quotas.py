@@ -7,10 +7,14 @@ the request makes the scheduler hold or do is charged to that tenant's `Quota`.
 import asyncio
 from dataclasses import dataclass, field
 from math import inf
+from typing import TYPE_CHECKING
 from weakref import WeakValueDictionary
 
 from lanternfall.api.tenants.cpu import CpuBudget, CpuPeers
 from lanternfall.config.tenants import Tenant
+
+if TYPE_CHECKING:
+    from lanternfall.api.http.connection import HttpConnection
 
 MIB = 1024 * 1024
 # Each may hold 400 KiB. One tenant's part has room for 11,000 streams, and for all the work that can be deferred.
@@ -58,6 +62,8 @@ class Quota:
     unread_bytes: PoolUsage  # Answers that are complete, and wait for a slow reader.
     head_bytes: PoolUsage  # Of requests that are unfinished, or wait for their turn.
     renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)
+    # Its connections that have finished a response, oldest first. Any may be busy again.
+    served: dict["HttpConnection", None] = field(default_factory=dict, init=False)
 
 
 class Quotas:
