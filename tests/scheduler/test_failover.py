@@ -225,7 +225,8 @@ def test_a_stream_runs_on_if_the_margin_before_its_deadline_is_narrowed(deadline
     rig = Rig()
     client = rig.ask(100, 2000, ignore_eos=False, sim_output_tokens=2000, deadline_s=deadline_s)
     rig.run_for(1)
-    client.connection[1].margin_s = 0.3
+    request = client.connection[1]
+    request.give_up_s = request.deadline_s - 0.3
     rig.finish()
     assert client.deadline_s - client.ended_s == pytest.approx(0.3, abs=0.02)
 
