@@ -394,3 +394,11 @@ async def test_content_is_withheld_from_a_node_where_it_may_not_go():
     assert [message for _, message in near.heard] == [only_here, cache, last] * 2
     assert [message for _, message in far.heard] == [only_there, last] * 2
     assert ann.io.troubles["withheld_content"] == 6
+
+
+async def test_a_member_that_reports_through_another_counts_as_heard():
+    ann = await start(member("ann"), bob := member("bob"))
+    assert not ann.io.member_list.hears(bob, ann.io.now_s())
+    ann.heard_of_s = lambda _: ann.io.now_s()
+    assert ann.io.member_list.hears(bob, ann.io.now_s())
+    ann.io.close()

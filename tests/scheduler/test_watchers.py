@@ -54,6 +54,8 @@ def test_pods_report_to_one_scheduler_and_every_scheduler_knows_their_loads_and_
     rig.run_for(100)
     assert {(len(seen_by(node)), node.counters.suspicions) for node in rig.schedulers()} == {(6, 0)}
     assert rig.sent["Resync"] == 0
+    follower = scheduler(rig, 2)
+    assert follower.io.now_s() - follower.heard_of_s(follower.members["r0-pod-0"]) < 1.3
 
 
 @pytest.mark.parametrize("idle_s", [0, 10])

@@ -147,6 +147,10 @@ class Node:
         member = self.members.get(name)
         return member.incarnation if member else 0
 
+    def heard_of_s(self, member: Member) -> float:
+        """When a member that reports to this node through another last did so. It then counts as heard."""
+        return 0.0
+
     def older_member(self) -> str:
         """Names a member that ignores geographies, if there is one."""
         if (older := self._older)[0] is not (members := self.members):

@@ -80,6 +80,7 @@ class SocketIO:
         idle_limits: IdleLimits | None = None,
     ) -> None:
         self.me, self.store, self.rng = me, store, Random()
+        self._node = Node(self, config)  # Until `open`.
         self.scope = Scope(config.fleet, me)
         self.member_list = MemberList(
             me, known, self._heard_at_s, config.fleet.region_named, self.scope.watches
@@ -482,7 +483,8 @@ class SocketIO:
 
     def _heard_at_s(self, member: Member) -> float:
         channels = self._callers.get(member.name, ())
-        return max((channel.heard_at_s for channel in channels if channel.peer == member), default=0.0)
+        relayed_s = self._node.heard_of_s(member)
+        return max([relayed_s, *[channel.heard_at_s for channel in channels if channel.peer == member]])
 
     def _tell(self, callback: Callable[[Any], None], news: object) -> None:
         try:

@@ -25,7 +25,7 @@ from lanternfall.protocol.control import (
 )
 from lanternfall.protocol.interfaces import ApiServerInterface
 from lanternfall.protocol.links import LinkReport
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO
 from lanternfall.protocol.peers import AskUnfinished, TellUnfinished
 from lanternfall.protocol.reply import (
     ENGINE_DIED,
@@ -310,6 +310,11 @@ class Scheduler(Node):
         """The member list leaves out the pods of other cells."""
         pod = self.fleet_state.pods.get(name)
         return max(super().incarnation_of(name), pod.load.incarnation if pod else 0)
+
+    def heard_of_s(self, member: Member) -> float:
+        pod = self.fleet_state.pods.get(member.name)
+        is_relayed = pod and pod.excused_s > pod.asked_s and pod.load.incarnation == member.incarnation
+        return pod.heard_s if pod and is_relayed else 0.0
 
     def reply_so_far(self, request: Request) -> bytes:
         stream = self.sequencer.by_request.get(request)
