@@ -106,6 +106,11 @@ def test_only_a_large_fleet_settles_in_processes_of_their_own_which_come_back(st
         for child in children:
             child.kill()
         bill_one_more(2)
+        frozen = [child for host in hosts for child in host.children()]
+        for child in frozen:
+            child.suspend()
+        eventually(lambda: not any(child.is_running() for child in frozen))
+        bill_one_more(3)
         (orphan,) = hosts[0].children()
         hosts[0].kill()
         eventually(lambda: not orphan.is_running() or orphan.status() == psutil.STATUS_ZOMBIE)

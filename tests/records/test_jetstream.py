@@ -2,17 +2,27 @@
 
 import asyncio
 import gc
+import json
 import os
 import subprocess
 import sysconfig
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from nats.aio.subscription import Subscription
 
 from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.records import jetstream
 from lanternfall.records.following import LogFollower
-from lanternfall.records.jetstream import MIN_LIVE_BYTES, StoreLog, UsageTable, stream_configs, stream_name
+from lanternfall.records.jetstream import (
+    MIN_LIVE_BYTES,
+    StoreLog,
+    UsageTable,
+    WritePace,
+    stream_configs,
+    stream_name,
+)
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind
 from lanternfall.records.reading import PageCache
 from lanternfall.runtime.store import (
@@ -55,6 +65,44 @@ async def test_a_store_has_an_id_before_it_has_any_other_stream(connection):
     await connection.ask(f"$JS.API.STREAM.DELETE.{FOUNDING_TABLE}", b"")
     await Table(connection, "first").create()
     assert len(await ask_store_id(connection)) == 32
+
+
+async def test_writes_go_in_bursts_that_keep_to_their_pace(monkeypatch):
+    clock_s, sent_s, pace = [0.0], [], WritePace(1000)
+
+    async def rest(wait_s):
+        clock_s[0] += wait_s
+
+    monkeypatch.setattr(jetstream, "time", SimpleNamespace(monotonic=lambda: clock_s[0]))
+    monkeypatch.setattr(jetstream, "rest", rest)
+    for size_bytes in 30, 30, 30, 30, 500, 30:
+        await pace.await_turn(size_bytes)
+        sent_s.append(clock_s[0])
+    assert sent_s == pytest.approx([0, 0, 0, 0.09, 0.12, 0.62])
+
+
+@pytest.mark.parametrize(
+    ("leaders", "silent", "moves"),
+    [
+        ("abcd", "", {}),
+        ("aaba", "", {1: "c", 3: "d"}),
+        ("aaba", "cd", {1: "e"}),
+        (["a", "a", None, "b"], "", {}),
+    ],
+)
+async def test_a_node_that_leads_several_partitions_keeps_only_the_first(leaders, silent, moves):
+    asked = {}
+
+    async def ask(subject, body):
+        leader = leaders[partition := int(subject[-1])]
+        if "STEPDOWN" in subject:
+            asked[partition] = json.loads(body)["placement"]["preferred"]
+        others = [{"name": name, "active": 10**10 * (name in silent)} for name in "edcba" if name != leader]
+        return {"cluster": {"leader": leader, "replicas": others}}
+
+    for partition in range(PARTITIONS):
+        await StoreLog(SimpleNamespace(ask=ask)).spread_leader(partition)
+    assert asked == moves
 
 
 async def test_a_partition_and_its_pages_are_read_in_order(connection):

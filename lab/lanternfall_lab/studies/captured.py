@@ -97,7 +97,8 @@ def _on_other_pods(story: Story, rng: Random) -> Story:
         pods = {"prefill_pod": names[plan.prefill_pod], "decode_pod": names[plan.decode_pod]}
         return replace(plan, alternatives=losers, **pods)
 
-    return [replace(fact, plans=tuple(map(moved, fact.plans))) for fact in story]
+    shared = {fact.plans: tuple(map(moved, fact.plans)) for fact in story}
+    return [replace(fact, plans=shared[fact.plans]) for fact in story]
 
 
 class Traffic:
@@ -149,22 +150,28 @@ class Traffic:
         model = f"model-{int(_MODELS * rng.random() ** 3)}"
         if not rng.randrange(_HANG_UPS):
             story = [*story[:-2], replace(story[-1], ending="cancelled", reason="client_disconnected")]
-        return [
-            replace(
-                fact,
-                request=request,
-                tenant=tenant,
-                model=model,
-                resumes=self._resumes,
-                call=call,
-                scheduler=scheduler,
-                opened_ms=fact.opened_ms + later_ms,
-                at_ms=fact.at_ms + later_ms,
-                first_token_ms=fact.first_token_ms and fact.first_token_ms + later_ms,
-                plans=tuple([replace(plan, at_ms=plan.at_ms + later_ms) for plan in fact.plans]),
+        facts: Story = []
+        captured: tuple[Plan, ...] | None = None
+        for fact in story:
+            if fact.plans is not captured:
+                captured = fact.plans
+                plans = tuple([replace(plan, at_ms=plan.at_ms + later_ms) for plan in captured])
+            facts.append(
+                replace(
+                    fact,
+                    request=request,
+                    tenant=tenant,
+                    model=model,
+                    resumes=self._resumes,
+                    call=call,
+                    scheduler=scheduler,
+                    opened_ms=fact.opened_ms + later_ms,
+                    at_ms=fact.at_ms + later_ms,
+                    first_token_ms=fact.first_token_ms and fact.first_token_ms + later_ms,
+                    plans=plans,
+                )
             )
-            for fact in story
-        ]
+        return facts
 
 
 def write(writer: Writer, facts: Iterable[Fact], on_ending: Callable[[], None]) -> None:

@@ -19,7 +19,7 @@ import signal
 import socket
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack, suppress
 from multiprocessing.queues import Queue
 from pathlib import Path
@@ -40,7 +40,7 @@ from lanternfall.records.jetstream import UsageTable, stream_name
 from lanternfall.records.live import live_records
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.service import Records
-from lanternfall.records.trios import Trio, planned_trios
+from lanternfall.records.trios import planned_trios
 from lanternfall.records.usage import Query, export_usage
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
@@ -60,6 +60,7 @@ _SHARES = (0.25, 0.2, 0.2, 0.15, 0.1, 0.1)  # Of the requests, by region.
 _PLAYED = "played-"  # Before a region's name, so that no node of the cluster has a played node's name.
 _REPORT_S, _FAULT_AT_S, _CATCH_UP_S, _MAX_LAG_S = 15.0, 60.0, 300.0, 60.0
 _START_S = 120.0
+_PROGRAMS = {"nats-server": "NATS", "pacer.py": "pacers", "records.apart": "settlers"}
 _NO_STORE: Any = None  # Played nodes have no leases or membership.
 
 
@@ -83,10 +84,11 @@ def played_fleet(schedulers: int) -> Fleet:
     return replace(FULL_SIZE, regions=regions, links=links, controllers=0, store_regions=())
 
 
-def _groups_of(trio: Trio) -> list[list[str]]:
-    """Returns the nodes of three processes: a recorder each, and a third of the schedulers."""
-    others = [name for name in trio.schedulers if name not in trio.recorders]
-    return [[name, *others[n::3]] for n, name in enumerate(reversed(trio.recorders))]
+def _groups_in(fleet: Fleet) -> tuple[list[list[str]], list[list[str]]]:
+    """Returns the nodes of each process: a recorder, or those of a trio's schedulers that have none."""
+    trios = planned_trios(fleet)
+    writers = [[name for name in trio.schedulers if name not in trio.recorders] for trio in trios]
+    return [[name] for trio in trios for name in trio.recorders], list(filter(None, writers))
 
 
 class Players:
@@ -96,7 +98,8 @@ class Players:
         self._options, self._disks = options, disks
         self._stores, self._secret = read_manifest(cluster.path).stores, read_secret(cluster.state / "secret")
         self._fleet = played_fleet(options.schedulers)
-        self._groups = [group for trio in planned_trios(self._fleet) for group in _groups_of(trio)]
+        recorders, writers = _groups_in(self._fleet)
+        self._groups, self.first_writer = recorders + writers, len(recorders)
         names = {name for group in self._groups for name in group}
         with ExitStack() as stack:
             self._members = [
@@ -147,7 +150,7 @@ class Players:
                 )
             )
             while True:
-                self.unshipped_bytes[number] = max(each.unshipped_bytes for each in recorders)
+                self.unshipped_bytes[number] = sum(each.unshipped_bytes for each in recorders)
                 await asyncio.sleep(1)
 
     async def _write(self, number: int, schedulers: dict[str, Records], region: str) -> None:
@@ -181,23 +184,37 @@ def _families(cluster: Cluster, *roles: str) -> list[psutil.Process]:
     return found
 
 
+def _stages(cluster: Cluster, players: Players) -> dict[str, list[psutil.Process]]:
+    """Returns every process of the study, by the stage of the records that it stands for."""
+    stage_of = {each.pid: "archivers" for each in _families(cluster, "store")}
+    stage_of |= {each.pid: "recorders" for each in players.processes}
+    stage_of |= {each.pid: "writers" for each in players.processes[players.first_writer :]}
+    for emulator in (psutil.Process(each.pid) for each in cluster.nodes() if each.is_link_emulator):
+        stage_of |= {each.pid: "links" for each in (emulator, *emulator.children(recursive=True))}
+    stages = defaultdict[str, list[psutil.Process]](list)
+    for process in psutil.Process().children(recursive=True):
+        with suppress(psutil.Error):
+            command = " ".join(process.cmdline())
+            named = (stage for word, stage in _PROGRAMS.items() if word in command)
+            stages[next(named, stage_of.get(process.pid, "other"))].append(process)
+    return stages
+
+
 class Meter:
-    """Tells what a kind of process has used since it was last asked."""
+    """Tells what a stage's processes have used since it was last asked."""
 
     def __init__(self) -> None:
-        self._cpu_s: dict[int, float] = {}
+        self._read_at: dict[int, tuple[float, float]] = {}  # By process: its CPU time, and the time.
 
     def read(self, processes: list[psutil.Process]) -> str:
         cores, sizes = [0.0], [0]
         for process in processes:
             with suppress(psutil.Error):
-                before_s, self._cpu_s[process.pid] = (
-                    self._cpu_s.get(process.pid),
-                    sum(process.cpu_times()[:2]),
-                )
-                cores.append(0 if before_s is None else (self._cpu_s[process.pid] - before_s) / _REPORT_S)
+                before = self._read_at.get(process.pid)
+                cpu_s, now_s = self._read_at[process.pid] = sum(process.cpu_times()[:2]), time.monotonic()
+                cores.append((cpu_s - before[0]) / (now_s - before[1]) if before else 0)
                 sizes.append(process.memory_info().rss)
-        return f"{sum(cores):.1f} cores (at most {max(cores):.2f} and {max(sizes) / 1e6:,.0f} MB)"
+        return f"{sum(cores):.2f} ({max(cores):.2f}, {max(sizes) / 1e6:.0f} MB)"
 
 
 async def _make_fault(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -227,7 +244,6 @@ async def watch(
     players.began_s.value = began_s = time.monotonic()
     fault = asyncio.create_task(_make_fault(cluster, options))
     excused_until_s = _FAULT_AT_S + options.outage + _CATCH_UP_S if options.outage or options.kill else 0
-    own = [psutil.Process(each.pid) for each in players.processes]
     billed, worst_s, is_exact = 0, 0.0, False
     while not is_exact and (at_s := time.monotonic() - began_s) < options.seconds + options.patience:
         await asyncio.sleep(_REPORT_S - at_s % _REPORT_S)
@@ -236,16 +252,17 @@ async def watch(
             played.append(players.tokens.get())
         with suppress(StoreAway):
             billed = await _billed(table)
-            is_exact = len(played) == len(own) and await exported_tokens(table) == sum(played, Counter[str]())
+            is_exact = len(played) == len(players.processes) and await exported_tokens(table) == sum(
+                played, Counter[str]()
+            )
         machine = psutil.cpu_times_percent()
         lag_s = max(completed - billed, 0) / options.rate
         if not _FAULT_AT_S < at_s < excused_until_s:
             worst_s = max(worst_s, lag_s)
         print(
             f"{at_s:.0f} s: {billed:,} billed of {completed:,}, {lag_s:.0f} s behind.",
-            f"A recorder holds {max(players.unshipped_bytes) / 1e6:.0f} MB. Players: {meter.read(own)}.",
-            f"Store: {meter.read(_families(cluster, 'store'))}.",
-            f"Settlers and their nodes: {meter.read(_families(cluster, 'link', 'controller'))}.",
+            f"A recorder holds {max(players.unshipped_bytes) / 1e6:.0f} MB.",
+            *(f"{name} {meter.read(each)}" for name, each in sorted(_stages(cluster, players).items())),
             f"Idle: {machine.idle:.0f}%, stolen: {getattr(machine, 'steal', 0):.0f}%.",
             flush=True,
         )

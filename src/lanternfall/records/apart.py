@@ -27,7 +27,7 @@ from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.settling import Pace, Progress, Report, keep_settling
 from lanternfall.runtime.process import rest, tune_garbage_collector
 from lanternfall.runtime.relays import Relays
-from lanternfall.runtime.store import RelayedConnection, StoreConnection
+from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection
 from lanternfall.runtime.store_connection import PROBE_S
 from lanternfall.runtime.tls import Tls
 
@@ -35,6 +35,8 @@ log = logging.getLogger(__name__)
 
 _LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundredths of a core.
 _EVERY_S = 1.0
+_FROZEN_S = 20  # A child that has reported nothing for so long, while its node ran, is replaced.
+_SPREAD_EVERY_S = 15.0
 _LENGTH_BYTES = 4
 # On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
 LARGE_PACE = Pace(usage_s=2.0, max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
@@ -77,6 +79,7 @@ class SettlersApart:
     def __init__(self, route: StoreRoute, access: LogAccess) -> None:
         self._orders = route, access
         self._report, self._reported_s = Report(), 0.0
+        self._silent_s = 0.0  # Counted in the node's own turns, so a pause of both does not count.
 
     def report(self) -> Report:
         """A child that is stuck reports nothing, and its checkpoints go on growing older."""
@@ -105,7 +108,11 @@ class SettlersApart:
         try:
             child.stdin.write(pickle.dumps(self._orders))
             told: set[int] = set()
+            self._silent_s = 0.0
             while not hearing.done() and (wanted := share()):
+                if self._silent_s > _FROZEN_S:
+                    raise TimeoutError("it has stopped reporting")
+                self._silent_s += _EVERY_S
                 if wanted != told:
                     child.stdin.write(pickle.dumps(told := wanted))
                 await asyncio.wait([hearing], timeout=_EVERY_S)
@@ -124,6 +131,7 @@ class SettlersApart:
             said = pickle.loads(await output.readexactly(size_bytes))
             if isinstance(said, Report):
                 self._report, self._reported_s = said, monotonic()
+                self._silent_s = 0.0
             else:
                 logging.getLogger(said.name).handle(said)
 
@@ -151,8 +159,18 @@ async def _settle(route: StoreRoute, access: LogAccess) -> None:
     threading.Thread(target=follow_node, daemon=True).start()
     tune_garbage_collector()
     (main, connection), progress = route.connections(), Progress()
+    records, table = access.open(connection)
+
+    async def keep_leaders_apart() -> None:
+        while True:
+            await rest(_SPREAD_EVERY_S)
+            for partition in shares[0]:
+                with suppress(StoreAway):
+                    await records.spread_leader(partition)
+
     async with main.kept(), connection.kept(), asyncio.TaskGroup() as group:
-        group.create_task(keep_settling(*access.open(connection), lambda: shares[0], progress, LARGE_PACE))
+        group.create_task(keep_settling(records, table, lambda: shares[0], progress, LARGE_PACE))
+        group.create_task(keep_leaders_apart())
         while True:
             _tell_node(progress.report())
             await rest(_EVERY_S)

@@ -10,7 +10,7 @@ import logging
 import math
 import time
 from contextlib import suppress
-from typing import Any, cast
+from typing import Any
 
 import msgspec
 from isal import isal_zlib
@@ -18,7 +18,7 @@ from isal import isal_zlib
 from lanternfall.config.fleet import Fleet
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
 from lanternfall.runtime import archive
-from lanternfall.runtime.archive import BATCH_BYTES, NO_LIMIT, Batch, LiveLog, LogReader, Message
+from lanternfall.runtime.archive import BATCH_BYTES, GARBLED, NO_LIMIT, Batch, LiveLog, LogReader, Message
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import (
     DISK_SIZES,
@@ -42,7 +42,8 @@ _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 _NO_STREAM = 10059
-_GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
+_HEARD_NS = 2 * 10**9  # A follower that runs answers its leader every second.
+BURST_S = 0.1  # Writes may run ahead of their pace by this much.
 
 
 def live_bytes(fleet: Fleet) -> int:
@@ -81,7 +82,7 @@ def _usage_config() -> dict[str, Any]:
 
 
 class WritePace:
-    """Spaces out writes to the store, since they may cross a link."""
+    """Spaces out writes to the store, which may cross a link. It lets them go in bursts, which share a sync."""
 
     def __init__(self, bytes_per_s: float = math.inf) -> None:
         self._bytes_per_s = bytes_per_s
@@ -91,9 +92,10 @@ class WritePace:
     async def await_turn(self, size_bytes: int) -> None:
         """A caller that is cancelled while it waits uses up no time."""
         async with self._turn:
-            if (wait_s := self._free_at_s - time.monotonic()) > 0:
-                await rest(wait_s)
-            self._free_at_s = time.monotonic() + size_bytes / self._bytes_per_s
+            owed_s, cost_s = self._free_at_s - time.monotonic(), size_bytes / self._bytes_per_s
+            if owed_s > max(BURST_S - cost_s, 0):
+                await rest(owed_s)
+            self._free_at_s = max(self._free_at_s, time.monotonic()) + cost_s
 
 
 class StoreLog:
@@ -166,6 +168,28 @@ class StoreLog:
 
     async def wanted_through(self, partition: int) -> int:
         return await archive.release_wanted_through(self._connection, stream_name(partition))
+
+    async def spread_leader(self, partition: int) -> None:
+        """Moves its leader to a node that leads none, if that node leads an earlier partition too.
+
+        A leader sends each entry to every peer, and a link's quota is for two busy partitions at most.
+        """
+        calls = (
+            self._connection.ask(f"$JS.API.STREAM.INFO.{stream_name(n)}", b"") for n in range(PARTITIONS)
+        )
+        groups = [info.get("cluster", {}) for info in await asyncio.gather(*calls)]
+        leaders = [group.get("leader") for group in groups]
+        crowded = [n for n, leader in enumerate(leaders) if leader in leaders[:n]]
+        replicas = groups[partition].get("replicas", ())
+        free = [
+            each["name"] for each in replicas if each["name"] not in leaders and each["active"] < _HEARD_NS
+        ]
+        if all(leaders) and (name := dict(zip(crowded, sorted(free), strict=False)).get(partition)):
+            log.info(
+                "asking for another leader of the record log", extra={"partition": partition, "to": name}
+            )
+            wish = msgspec.json.encode({"placement": {"preferred": name}})
+            await self._connection.ask(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream_name(partition)}", wish)
 
     async def _prepare_once(self, partition: int) -> None:
         """A store of one node founds no streams, and a recorder reads the log before it writes to it."""
@@ -241,6 +265,6 @@ def _entry_of(message: Message) -> Entry:
     _, kind, page = message.subject.split(".")
     try:
         return Entry(message.seq, Kind(kind), int(page, 16), isal_zlib.decompress(message.body))
-    except _GARBLED:
+    except GARBLED:
         log.error("a copy of an entry of the record log is garbled", extra={"seq": message.seq})
         raise StoreAway from None

@@ -16,7 +16,7 @@ from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
 from lanternfall.records.apart import LogAccess, SettlersApart, StoreRoute, is_large
 from lanternfall.records.disk import FolderDisk
-from lanternfall.records.jetstream import StoreLog, UsageTable, live_bytes
+from lanternfall.records.jetstream import BURST_S, StoreLog, UsageTable, live_bytes
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.service import Records
@@ -38,9 +38,8 @@ from lanternfall.runtime.store import RelayedConnection, StoreConnection
 
 FOLDER = "recorder"
 _DRAIN_S = 2.0
-# The parts of a region's link quota for records. The rest is for the entry by which a pacer may overshoot.
+# The parts of a region's link quota for records. The rest is for the burst by which a pace may overshoot.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
-_ENTRY_S = 0.1  # No entry takes longer than this to send, even if it does not compress.
 # Any replica may answer a settler's read, however far, so reads are large. But Raft's messages queue behind them.
 _READ_S, _MAX_READ_BYTES = 0.15, 4 * 2**20
 
@@ -69,7 +68,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: 
         UsageTable(connection),
         lambda trio: FolderDisk(folder / trio),
         _trios_in(folder),
-        entry_bytes=min(ENTRY_BYTES, bytes_per_s * _ENTRY_S),
+        entry_bytes=min(ENTRY_BYTES, bytes_per_s * BURST_S),  # Even one that does not compress fits.
         slots=SharedSlots(node.config.secret + bytes(lasting_disk.resolve())),
     )
     if relieves:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.facts import body_of
-from lanternfall.records.log import PARTITIONS, Kind, Log
+from lanternfall.records.log import PARTITIONS, Kind, Log, partition_of
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.tasks import map_concurrently
 
@@ -32,10 +32,11 @@ class Shipper:
         await map_concurrently(lambda page: self._log.append(Kind.MARKS, page, body), range(PARTITIONS))
 
     def _entries(self, facts: Iterable[PackedFact]) -> Iterator[tuple[int, bytes]]:
+        """A partition's entries come together, so that the store syncs them together."""
         pages: defaultdict[int, list[bytes]] = defaultdict(list)
         for fact in facts:
             pages[fact.page].append(fact.packed)
-        for page, packed in pages.items():
+        for page, packed in sorted(pages.items(), key=lambda each: partition_of(each[0])):
             first = size_bytes = 0
             for count, each in enumerate(packed, 1):
                 size_bytes += len(each)

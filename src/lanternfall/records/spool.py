@@ -17,9 +17,9 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
-from zlib import crc32
 
 import msgspec
+from isal.isal_zlib import crc32
 
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.interfaces import Disk
@@ -166,7 +166,9 @@ class Spool:
         self.stranded = dict.fromkeys(self.backlog)  # The files that may have ends which no other region has.
         self.batches: dict[int, Batch] = {}  # Those in memory, oldest first.
         self.is_disk_failing = False
+        # Most batches are shipped before anyone asks for a fact, so they are filed by request only then.
         self._by_request: dict[str, list[PackedFact]] = {}
+        self._unfiled: dict[int, Batch] = {}
         self._receipts: set[int] = set()  # Of batches that may be in the backlog.
         self._memory_bytes = 0
         self._number = int(inherited[-1][0].removesuffix(_SUFFIX)) if inherited else 0
@@ -188,9 +190,7 @@ class Spool:
         framed = self._to_write[batch.id] = frame(batch.facts)
         batch.size_bytes = len(framed)
         self._memory_bytes += len(framed)
-        self.batches[batch.id] = batch
-        for fact in batch.facts:
-            self._by_request.setdefault(fact.request_id, []).append(fact)
+        self.batches[batch.id] = self._unfiled[batch.id] = batch
         self._has_work.set()
         if is_urgent:
             self._is_urgent.set()
@@ -203,6 +203,9 @@ class Spool:
 
     def facts_of(self, request_ids: Iterable[str]) -> list[PackedFact]:
         """Returns their facts that are in memory."""
+        for fact in (fact for batch in self._unfiled.values() for fact in batch.facts):
+            self._by_request.setdefault(fact.request_id, []).append(fact)
+        self._unfiled.clear()
         return [fact for request_id in request_ids for fact in self._by_request.get(request_id, ())]
 
     def drop(self, batch: Batch) -> None:
@@ -369,7 +372,7 @@ class Spool:
         del self.batches[batch.id]
         self._to_write.pop(batch.id, None)
         self._memory_bytes -= batch.size_bytes
-        for fact in batch.facts:
+        for fact in () if self._unfiled.pop(batch.id, None) else batch.facts:
             kept = self._by_request[fact.request_id]
             kept.remove(fact)
             if not kept:

@@ -12,10 +12,11 @@ import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import datetime
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
+from isal import isal_zlib
 from msgspec import Struct
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
@@ -33,6 +34,7 @@ ORIGIN = "origin"  # In a restored stream's metadata: the number that the log be
 BATCH_BYTES = 2**20
 NO_LIMIT = 2**63 - 1
 LEAP = 2**32  # A restore skips so many numbers or more: more than a store can have taken since its last copy.
+GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
 _BATCH_MESSAGES = 1024
 _ARCHIVER_S = 5.0
 _BEHIND_S = 0.02

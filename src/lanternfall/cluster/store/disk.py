@@ -415,6 +415,13 @@ def blocks_in(folder: Path) -> list[Path]:
     return []
 
 
+def first_seq_in(block: Path) -> int:
+    """An empty file is the newest, and may yet begin with any number."""
+    with block.open("rb") as file:
+        head = file.read(_RECORD.size)
+    return _RECORD.unpack(head)[1] & ~_NOT_A_MESSAGE if len(head) == _RECORD.size else 2**64
+
+
 def _varints(content: bytes) -> Iterator[int]:
     for digits in re.findall(rb"[\x80-\xff]*[\x00-\x7f]", content):
         yield sum((digit & 0x7F) << 7 * place for place, digit in enumerate(digits))

@@ -9,7 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from lanternfall.cluster.store.archive import parquet
+from lanternfall.cluster.store.archive.local import read_own_replica
 from lanternfall.cluster.store.archive.shelf import Kind
+from lanternfall.cluster.store.disk import blocks_in, streams_in
 from lanternfall.runtime.archive import Batch, LiveLog, LogReader, Message, release, release_wanted_through
 from lanternfall.runtime.store import StoreAway, Table, table_config
 
@@ -35,6 +37,17 @@ async def test_the_archive_and_the_live_log_read_as_one(rig):
         assert await rig.read(pattern) == {n: each for n, each in rig.written.items() if each[0] in matches}
     some = await LogReader(rig.connection, "log").read_all(after=1004, through=1009)
     assert [each.seq for each in some.messages] == [1005, 1006, 1007, 1008, 1009]
+
+
+async def test_a_replicas_files_read_as_its_server_answers_up_to_any_damage(rig):
+    await rig.overflow()
+    first = (await rig.live.state()).first
+    served, own = (await LogReader(rig.connection, "log").read_all(after=first - 1)).messages, []
+    while more := read_own_replica(rig.disk, "log", first - 1 + len(own)):
+        own += more
+    assert own == served and read_own_replica(rig.disk, "other", 0) == []
+    flip_a_bit(block := blocks_in(streams_in(rig.disk)[-1])[-1], at=block.stat().st_size - 100)
+    assert read_own_replica(rig.disk, "log", served[-3].seq) == [served[-2]]
 
 
 @pytest.mark.parametrize(("confirms_end", "commits"), [(True, 1), (False, 0)])

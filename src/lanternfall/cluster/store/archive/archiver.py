@@ -15,7 +15,6 @@ import math
 import os
 import shutil
 import time
-import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -23,9 +22,11 @@ from itertools import takewhile
 from typing import TypeVar
 
 import msgspec
+from isal import isal_zlib
 
 from lanternfall.cluster.store.archive.holdings import MANIFEST, Expected, Manifest, is_of_this_history, pack
 from lanternfall.cluster.store.archive.index import Archive
+from lanternfall.cluster.store.archive.local import read_own_replica
 from lanternfall.cluster.store.archive.mirror import Mirror
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
 from lanternfall.cluster.store.archive.ranges import merged, missing_from, reach
@@ -35,6 +36,7 @@ from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.cluster.store.archive.tables import read_keys
 from lanternfall.cluster.store.monitor import UPLOADED_MARK, WHOLE_MARK
 from lanternfall.runtime.archive import (
+    GARBLED,
     ArchiveAnswer,
     ArchiveQuery,
     LiveLog,
@@ -73,8 +75,8 @@ class Timings:
 def is_intact(message: Message) -> bool:
     """Checks a compressed body against its own checksum. Other bodies have only NATS's."""
     try:
-        return not message.body.startswith(_ZLIB_STARTS) or zlib.decompress(message.body) is not None
-    except zlib.error:
+        return not message.body.startswith(_ZLIB_STARTS) or isal_zlib.decompress(message.body) is not None
+    except GARBLED:
         return False
 
 
@@ -325,7 +327,8 @@ class Archiver:
 
     async def _copy_live(self, name: str, first: int, last: int, state: LiveState) -> None:
         async def read(after: int) -> list[Message]:
-            messages = consecutive((await self._live(name).read(after))[0], after)
+            own = await asyncio.to_thread(read_own_replica, self._disk, name, after)
+            messages = own or consecutive((await self._live(name).read(after))[0], after)
             intact = await asyncio.to_thread(lambda: consecutive(list(filter(is_intact, messages)), after))
             if not intact and (found := await self._live(name).from_leader(after + 1)) and is_intact(found):
                 return [found]
