@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
+from lanternfall.protocol.records import FactsSaved, SaveFacts
 from lanternfall.records import writer
 from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.memory import MemoryStore
@@ -71,6 +72,48 @@ def test_ends_that_may_linger_share_batches_and_still_wait_for_another_region(ri
     assert len(held_s) == 100 and len(released_s) <= 12
     assert NEAREST_RTT_S < min(held_s) < max(held_s) < NEAREST_RTT_S + 0.15
     assert len(rig.stored()) == 101
+
+
+def stream_for(rig, seconds, each_s=0.005):
+    """Opens and ends requests as a busy scheduler does. Returns the batches that it sent, and how long ends waited."""
+    host, own, batches, held_s = rig.hosts[FIRST], rig.records[FIRST].writer, {}, []
+    broadcast = host.broadcast
+
+    def note(to, message):
+        if isinstance(message, SaveFacts):
+            batches[message.batch] = message
+        broadcast(to, message)
+
+    def release(end, began_s):
+        held_s.append(rig.clock.now_s - began_s)
+        own.record(replace(end, step=2))
+
+    host.broadcast = note
+    for _ in range(int(seconds / each_s)):
+        host.enter(own.open, rig.fact(rig.request()), lambda: None)
+        host.enter(partial(own.end, may_linger=True), end := an_end(rig), partial(release, end, rig.clock.now_s))
+        rig.wait(each_s)
+    rig.wait(3.0)
+    assert len(held_s) == int(seconds / each_s)
+    return list(batches.values()), held_s
+
+
+def test_a_busy_scheduler_sends_one_batch_in_each_slot_with_the_receipts(rig):
+    batches, held_s = stream_for(rig, 5.0)
+    assert len(batches) <= 1.1 * 5.0 / writer.SLOT_S and max(held_s) < NEAREST_RTT_S + 0.125
+
+
+def test_recorders_that_fall_behind_but_keep_answering_get_no_more_work_for_it(rig):
+    carry, began_s = rig._carry, rig.clock.now_s
+
+    def carry_ever_later(sender, to, message):
+        delay_s = min((rig.clock.now_s - began_s) / 4, 0.8) if isinstance(message, FactsSaved) else 0
+        rig.clock.call_at(rig.clock.now_s + delay_s, carry, sender, to, message)
+
+    for host in rig.hosts.values():
+        host._carry = carry_ever_later
+    batches, held_s = stream_for(rig, 6.0)
+    assert max(held_s) > 0.8 and sum(len(each.holders) for each in batches) < 4.5 * len(batches)
 
 
 def test_an_end_outlives_its_whole_region(rig):

@@ -10,7 +10,7 @@ import sys
 from base64 import urlsafe_b64encode
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from functools import cache
+from functools import cache, partial
 from heapq import heappop, heappush
 from itertools import accumulate
 from pathlib import Path
@@ -175,13 +175,18 @@ class Traffic:
 
 
 def write(writer: Writer, facts: Iterable[Fact], on_ending: Callable[[], None]) -> None:
-    """Gives each fact to the writer as a scheduler would."""
+    """Gives each fact to the writer as a scheduler would, and so a receipt as its completion is released."""
+
+    def end(completion: Fact) -> None:
+        on_ending()
+        writer.record(replace(completion, step=completion.step + 1, is_unsent=False))
+
     for fact in facts:
         if not fact.step:
             writer.open(fact, lambda: None)
         elif fact.is_unsent:
-            writer.end(fact, on_ending, may_linger=True)
-        else:
+            writer.end(fact, partial(end, fact), may_linger=True)
+        elif not is_receipt(fact):
             writer.record(fact)
 
 

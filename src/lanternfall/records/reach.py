@@ -87,6 +87,11 @@ class Reach:
         untried = (trio for trio in self._trios if not all(name in tried for name in trio.recorders))
         return next((trio.recorders for trio in untried if self._answers(trio)), ())
 
+    def are_enough(self, names: set[str]) -> bool:
+        """Whether a batch would be saved, and have its far copy, if those took it."""
+        has_copy = not self._needs_copy or not names.isdisjoint(self._far_rtt_s)
+        return has_copy and any(len(names.intersection(trio.recorders)) >= trio.quorum for trio in self._trios)
+
     def note_answer(self, name: str, is_overloaded: bool) -> bool:
         """Returns whether that recorder is in another region."""
         if name in self._silent or is_overloaded != (name in self._overloaded):

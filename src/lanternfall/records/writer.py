@@ -47,9 +47,12 @@ log = logging.getLogger(__name__)
 HOLD_S = 0.25  # How long a batch's first holders have to answer, before all regions and the store are tried.
 CUT_OFF_AFTER_S = 0.5  # How long those then have.
 MAX_UNSAVED_FACTS = 100_000
-_GATHER_S = (
-    0.025  # The least time between two batches of opens and ends, so that a busy scheduler pays for few.
-)
+# A batch costs five processes a message each way, whatever its size. So opens and ends go once in each slot of the
+# fleet's time. Busy schedulers then send together, and a recorder takes their batches with one sync.
+SLOT_S = 0.05
+_BUSY_FACTS = 6  # After a smaller batch, a slot is half as long.
+_EARLY_S = 0.002  # A batch that is sent this long before a slot counts as that slot's.
+_PATIENCE_S = 1.5  # For holders that are late, but keep answering earlier batches.
 _GATHER_STAMPED_S = 0.002
 _LINGER_S = 0.1  # How long a fact that no token waits for may wait for company.
 _SECOND_TRIO_AFTER_S = 0.05
@@ -79,6 +82,7 @@ class Wait:
     then: Callable[[], None] | None
     far_copy: PackedFact | None = None  # What another region must have.
     is_saved: bool = False
+    may_linger: bool = False
 
     def cancel(self) -> None:
         """Nothing will be called. The fact is saved all the same."""
@@ -88,6 +92,7 @@ class Wait:
 @dataclass(eq=False, slots=True)
 class _Sent:
     message: SaveFacts
+    sent_s: float
     waits: list[Wait] = field(default_factory=list)
     saves: list[_Save] = field(default_factory=list)
     takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
@@ -128,7 +133,9 @@ class Writer:
         self._facts_bytes = 0
         self._waits: list[Wait] = []
         self._send_at_s = inf
-        self._sent_at_s = self._saved_at_s = -inf
+        self._next_slot_s = self._saved_at_s = -inf  # The first is when the next batch may go.
+        self._lingering: list[Wait] = []  # They are safe, and go with the next batch, which takes their receipts.
+        self._answers: dict[str, tuple[float, float]] = {}  # Each recorder's last: its time, and its batch's.
         self._saves: list[_Save] = []
         self._sent: dict[int, _Sent] = {}
         self._overdue: deque[_Sent] = deque()
@@ -151,7 +158,7 @@ class Writer:
         """Saves a fact that nothing waits for: a position, a receipt, a hang-up, or an error that cannot wait."""
         now_s = self._io.now_s()
         if fact.ending == "cancelled":
-            self._add(packed_fact(fact), self._sent_at_s + _GATHER_S)
+            self._add(packed_fact(fact), self._next_slot_s)
         else:  # Any other end leaves with what its client is told, so that a crash can hardly come between the two.
             self._add(packed_fact(fact), now_s if fact.ending else now_s + _LINGER_S)
 
@@ -159,7 +166,7 @@ class Writer:
         """Calls `then` once a first leg's open is saved, and in the store too if it would be on only one disk."""
         packed = packed_fact(fact)
         self._waits.append(wait := Wait(then, packed if self._reach.has_lone_recorder else None))
-        self._add(packed, self._sent_at_s + _GATHER_S)
+        self._add(packed, self._next_slot_s)
         return wait
 
     def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> Wait:
@@ -167,8 +174,8 @@ class Writer:
 
         An end may linger if its client has every token already. A batch costs four recorders a sync each.
         """
-        self._waits.append(wait := Wait(then, packed := packed_fact(fact)))
-        self._add(packed, self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S))
+        self._waits.append(wait := Wait(then, packed := packed_fact(fact), may_linger=may_linger))
+        self._add(packed, self._next_slot_s + (_LINGER_S - SLOT_S / 2 if may_linger else 0))
         return wait
 
     def withdraw(self, withdrawal: PackedFact, then: Callable[[], None]) -> None:
@@ -192,7 +199,7 @@ class Writer:
         until_s = self._io.now_s() + within_s
         self._send_gathered()
         while self.unsaved_facts and self._io.now_s() < until_s:
-            await asyncio.sleep(_GATHER_S)
+            await asyncio.sleep(SLOT_S / 2)
 
     def new_far_copies(self, max_facts: int | None = None) -> FarCopies | None:
         """Returns a sender that hears the recorders' answers to this node. A fleet of one region needs none."""
@@ -227,6 +234,9 @@ class Writer:
             self._io.call_at(max(at_s, self._io.now_s()), self._send_if_due, at_s)
 
     def _send_if_due(self, at_s: float) -> None:
+        lingering, self._lingering = self._lingering, []
+        for wait in lingering:
+            _tell(wait)
         if at_s == self._send_at_s:
             self._send_gathered()
 
@@ -236,7 +246,8 @@ class Writer:
         self._facts_bytes = 0
         self._send_at_s = inf
         if facts:
-            self._sent_at_s = self._io.now_s()
+            slot_s = SLOT_S if len(facts) >= _BUSY_FACTS else SLOT_S / 2
+            self._next_slot_s = self._io.now_s() + slot_s + _EARLY_S - (self._clock.now_s() + _EARLY_S) % slot_s
             self._send_unstamped(facts, waits)
 
     def _send_unstamped(self, facts: list[PackedFact], waits: list[Wait]) -> _Sent:
@@ -244,12 +255,12 @@ class Writer:
         sent.waits = waits
         if any(wait.far_copy for wait in waits) and self._reach.needs_store_for_far_copy():
             self._append_to_log(sent)
-        self._io.call_at(self._io.now_s() + self._reach.hold_s(HOLD_S), self._on_late, sent)
+        self._look_again(sent, self._reach.hold_s(HOLD_S))
         return sent
 
     def _send(self, facts: list[PackedFact], stamp_ms: int, holders: tuple[str, ...]) -> _Sent:
         message = SaveFacts(self._io.rng.getrandbits(63), stamp_ms, holders, facts)
-        sent = self._sent[message.batch] = _Sent(message)
+        sent = self._sent[message.batch] = _Sent(message, self._io.now_s())
         self._io.broadcast(holders, message)
         if not self._reach.has_trio:
             self._append_to_log(sent)
@@ -262,8 +273,31 @@ class Writer:
             sent.message = SaveFacts(old.batch, old.stamp_ms, old.holders + added, old.facts)
             self._io.broadcast(old.holders[:1] + added, sent.message)
 
-    def _on_late(self, sent: _Sent) -> None:
+    def _look_again(self, sent: _Sent, after_s: float) -> None:
+        self._io.call_at(due_s := self._io.now_s() + after_s, self._on_late, sent, due_s)
+
+    def _is_only_slow(self, sent: _Sent, due_s: float) -> bool:
+        """Whether enough holders are working their way to the batch, or this node has yet to read their answers.
+
+        To try everyone makes five times the work. Where work is what makes batches late, they would all stay late.
+        """
+        now_s = self._io.now_s()
+        if self._is_safe(sent) or now_s > sent.sent_s + _PATIENCE_S:
+            return False
+        coming = set(sent.takers)
+        for name in sent.message.holders:
+            heard_s, its_sent_s = self._answers.get(name, (-inf, 0))
+            if heard_s > now_s - HOLD_S / 2 and its_sent_s <= sent.sent_s:
+                coming.add(name)
+        return now_s > due_s + SLOT_S or self._reach.are_enough(coming)
+
+    def _on_late(self, sent: _Sent, due_s: float) -> None:
         """Tries a trio of every region, and the store."""
+        if self._is_only_slow(sent, due_s):
+            if sent.is_saved:  # Later batches try another far recorder.
+                self._reach.note_silent(set(self._reach.far_recorders).intersection(sent.message.holders))
+            self._look_again(sent, SLOT_S)
+            return
         self._note_silent(sent)
         has_copy_on_way = self._reach.far_recorders or sent.went_to_log
         if self._is_safe(sent) or (sent.is_saved and not has_copy_on_way):
@@ -362,7 +396,7 @@ class Writer:
         is_far = self._reach.note_answer(sender, saved.is_overloaded)
         for batch in saved.batches:
             if sent := self._sent.get(batch):
-                sent.takers[sender] = saved
+                sent.takers[sender], self._answers[sender] = saved, (self._io.now_s(), sent.sent_s)
                 sent.has_left_region |= is_far
                 if sent.is_saved or sent.has_quorum(saved.trio):
                     self._note_saved(sent)
@@ -410,14 +444,24 @@ class Writer:
         is_safe = self._is_safe(sent)
         if is_safe and not sent.has_left_region:
             self._owe_far_copies(sent)
-        for wait in sent.waits:
+        waits, sent.waits = sent.waits, []
+        for wait in waits:
             wait.is_saved = True
-            if (then := wait.then) and (is_safe or not wait.far_copy):
-                wait.then = None
-                try:
-                    then()
-                except Exception:  # The batch's other clients must still be told.
-                    log.exception("a client could not be told what is on record")
+            if wait.far_copy and not is_safe:
+                sent.waits.append(wait)
+            elif wait.may_linger and self._send_at_s <= self._next_slot_s:
+                self._lingering.append(wait)
+            else:
+                _tell(wait)
+
+
+def _tell(wait: Wait) -> None:
+    if then := wait.then:
+        wait.then = None
+        try:
+            then()
+        except Exception:  # The batch's other clients must still be told.
+            log.exception("a client could not be told what is on record")
 
 
 def packed_fact(fact: Fact) -> PackedFact:

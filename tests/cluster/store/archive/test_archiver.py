@@ -46,7 +46,7 @@ async def test_a_replicas_files_read_as_its_server_answers_up_to_any_damage(rig)
     while more := read_own_replica(rig.disk, "log", first - 1 + len(own)):
         own += more
     assert own == served and read_own_replica(rig.disk, "other", 0) == []
-    flip_a_bit(block := blocks_in(streams_in(rig.disk)[-1])[-1], at=block.stat().st_size - 100)
+    flip_a_bit(block := blocks_in(streams_in(rig.disk)[-1])[-1], at=block.read_bytes().index(served[-1].body))
     assert read_own_replica(rig.disk, "log", served[-3].seq) == [served[-2]]
 
 
