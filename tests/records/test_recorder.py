@@ -91,7 +91,9 @@ def stream_for(rig, seconds, each_s=0.005):
     host.broadcast = note
     for _ in range(int(seconds / each_s)):
         host.enter(own.open, rig.fact(rig.request()), lambda: None)
-        host.enter(partial(own.end, may_linger=True), end := an_end(rig), partial(release, end, rig.clock.now_s))
+        host.enter(
+            partial(own.end, may_linger=True), end := an_end(rig), partial(release, end, rig.clock.now_s)
+        )
         rig.wait(each_s)
     rig.wait(3.0)
     assert len(held_s) == int(seconds / each_s)

@@ -57,6 +57,13 @@ def captured_stories() -> list[Story]:
     return [_on_other_pods(story, rng) for story in stories]
 
 
+@cache
+def _packed_plans() -> dict[int, tuple[bytes, list[int]]]:
+    """By the identity of a story's plans: their bytes, and their times. To pack them anew took half of a player."""
+    plans = (fact.plans for story in captured_stories() for fact in story)
+    return {id(each): (pack(each), [plan.at_ms for plan in each]) for each in plans}
+
+
 def _capture() -> list[Story]:
     async def read(cluster: Cluster) -> set[Fact]:
         access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)
@@ -102,7 +109,7 @@ def _on_other_pods(story: Story, rng: Random) -> Story:
 
 
 class Traffic:
-    """Requests of some schedulers, from tenants that are as uneven as the target's."""
+    """Requests of some schedulers, from tenants that are as uneven as the target's. Plans come packed."""
 
     def __init__(
         self, resumes: Resumes, schedulers: Sequence[str], seed: int = 1, partition: int | None = None
@@ -110,6 +117,7 @@ class Traffic:
         self.tokens = Counter[str]()  # By tenant, of the requests that have begun.
         self.completed = 0  # Of those whose receipts have come due.
         self._stories = captured_stories()
+        self._packed_plans = _packed_plans()
         self._resumes = resumes
         self._call_prefix = b"" if partition is None else bytes([partition])
         self._rng = Random(seed)
@@ -154,8 +162,10 @@ class Traffic:
         captured: tuple[Plan, ...] | None = None
         for fact in story:
             if fact.plans is not captured:
-                captured = fact.plans
-                plans = tuple([replace(plan, at_ms=plan.at_ms + later_ms) for plan in captured])
+                packed, times_ms = self._packed_plans[id(captured := fact.plans)]
+                for each_ms in times_ms:
+                    packed = packed.replace(pack(each_ms), pack(each_ms + later_ms))
+                plans = msgspec.Raw(packed)
             facts.append(
                 replace(
                     fact,

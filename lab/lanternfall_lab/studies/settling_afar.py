@@ -14,6 +14,7 @@ minutes after it, and is exact in the end. Each of the five store nodes takes ab
 
 import argparse
 import asyncio
+import gc
 import multiprocessing
 import signal
 import socket
@@ -50,7 +51,6 @@ from lanternfall_lab.studies.captured import (
     ALLOWED_MS,
     TICK_MS,
     Traffic,
-    captured_stories,
     exported_tokens,
     write,
 )
@@ -299,7 +299,8 @@ def main() -> None:
     )
     options = parser.parse_args()
     allow_many_files()
-    captured_stories()
+    Traffic(Resumes.NEVER, [])  # The players share what this loads.
+    gc.freeze()
 
     async def run(cluster: Cluster, players: Players) -> bool:
         access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)

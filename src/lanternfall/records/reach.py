@@ -90,7 +90,9 @@ class Reach:
     def are_enough(self, names: set[str]) -> bool:
         """Whether a batch would be saved, and have its far copy, if those took it."""
         has_copy = not self._needs_copy or not names.isdisjoint(self._far_rtt_s)
-        return has_copy and any(len(names.intersection(trio.recorders)) >= trio.quorum for trio in self._trios)
+        return has_copy and any(
+            len(names.intersection(trio.recorders)) >= trio.quorum for trio in self._trios
+        )
 
     def note_answer(self, name: str, is_overloaded: bool) -> bool:
         """Returns whether that recorder is in another region."""

@@ -134,7 +134,10 @@ class Writer:
         self._waits: list[Wait] = []
         self._send_at_s = inf
         self._next_slot_s = self._saved_at_s = -inf  # The first is when the next batch may go.
-        self._lingering: list[Wait] = []  # They are safe, and go with the next batch, which takes their receipts.
+        self._slot_s = 0.0
+        self._lingering: list[
+            Wait
+        ] = []  # They are safe, and go with the next batch, which takes their receipts.
         self._answers: dict[str, tuple[float, float]] = {}  # Each recorder's last: its time, and its batch's.
         self._saves: list[_Save] = []
         self._sent: dict[int, _Sent] = {}
@@ -175,7 +178,7 @@ class Writer:
         An end may linger if its client has every token already. A batch costs four recorders a sync each.
         """
         self._waits.append(wait := Wait(then, packed := packed_fact(fact), may_linger=may_linger))
-        self._add(packed, self._next_slot_s + (_LINGER_S - SLOT_S / 2 if may_linger else 0))
+        self._add(packed, self._next_slot_s + (_LINGER_S - self._slot_s if may_linger else 0))
         return wait
 
     def withdraw(self, withdrawal: PackedFact, then: Callable[[], None]) -> None:
@@ -246,8 +249,10 @@ class Writer:
         self._facts_bytes = 0
         self._send_at_s = inf
         if facts:
-            slot_s = SLOT_S if len(facts) >= _BUSY_FACTS else SLOT_S / 2
-            self._next_slot_s = self._io.now_s() + slot_s + _EARLY_S - (self._clock.now_s() + _EARLY_S) % slot_s
+            slot_s = self._slot_s = SLOT_S if len(facts) >= _BUSY_FACTS else SLOT_S / 2
+            self._next_slot_s = (
+                self._io.now_s() + slot_s + _EARLY_S - (self._clock.now_s() + _EARLY_S) % slot_s
+            )
             self._send_unstamped(facts, waits)
 
     def _send_unstamped(self, facts: list[PackedFact], waits: list[Wait]) -> _Sent:
@@ -449,8 +454,9 @@ class Writer:
             wait.is_saved = True
             if wait.far_copy and not is_safe:
                 sent.waits.append(wait)
-            elif wait.may_linger and self._send_at_s <= self._next_slot_s:
+            elif wait.may_linger and self._slot_s == SLOT_S:
                 self._lingering.append(wait)
+                self._send_at(self._next_slot_s)
             else:
                 _tell(wait)
 
