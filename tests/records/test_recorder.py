@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.node import starting_nodes
 from lanternfall.protocol.records import FactsSaved, SaveFacts
 from lanternfall.records import writer
 from lanternfall.records.marking import MARK_FILE
@@ -75,7 +77,7 @@ def test_ends_that_may_linger_share_batches_and_still_wait_for_another_region(ri
 
 
 def stream_for(rig, seconds, each_s=0.005):
-    """Opens and ends requests as a busy scheduler does. Returns the batches that it sent, and how long ends waited."""
+    """Opens and ends requests as a busy scheduler does. Returns its batches, and how long ends waited."""
     host, own, batches, held_s = rig.hosts[FIRST], rig.records[FIRST].writer, {}, []
     broadcast = host.broadcast
 
@@ -115,7 +117,36 @@ def test_recorders_that_fall_behind_but_keep_answering_get_no_more_work_for_it(r
     for host in rig.hosts.values():
         host._carry = carry_ever_later
     batches, held_s = stream_for(rig, 6.0)
-    assert max(held_s) > 0.8 and sum(len(each.holders) for each in batches) < 4.5 * len(batches)
+    assert sum(len(each.holders) for each in batches) < 4.5 * len(batches) and max(held_s) > 0.8
+
+
+def test_links_that_stay_jammed_get_a_bounded_number_of_copies():
+    regions = tuple(replace(each, schedulers=1, gates=14) for each in LAPTOP.regions)
+    with running(replace(LAPTOP, regions=regions)) as rig:
+
+        def carry_slowly(sender, to, message):
+            delay_s = 0 if to.startswith(sender.me.region) else 1.0
+            rig.clock.call_at(rig.clock.now_s + delay_s, rig._carry, sender, to, message)
+
+        for host in rig.hosts.values():
+            host._carry = carry_slowly
+        batches, _ = stream_for(rig, 20.0, each_s=0.01)
+        assert sum(not name.startswith(HOME) for each in batches for name in each.holders) < 3.5 * len(
+            batches
+        )
+        assert len({fact.request.id for fact in rig.stored()}) == 4000
+
+
+def test_a_large_fleet_records_only_in_gates_that_do_nothing_else():
+    for fleet in load_fleet("servers"), load_fleet("servers-tiered", 0.3):
+        trios, names = (
+            planned_trios(fleet),
+            {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"},
+        )
+        assert sorted(name for trio in trios for name in trio.schedulers) == sorted(names)
+        assert max(len(trio.schedulers) for trio in trios) <= 12
+        assert min(int(name.partition("-gate-")[2]) for trio in trios for name in trio.recorders) == 2
+    assert {each.gates for each in load_fleet("servers", 0.02).regions} == {2}
 
 
 def test_an_end_outlives_its_whole_region(rig):

@@ -67,7 +67,13 @@ _NO_STORE: Any = None  # Played nodes have no leases or membership.
 def hosting_fleet() -> Fleet:
     regions = tuple(
         replace(
-            each, schedulers=1, prefill_pods=0, decode_pods=1, min_decode_pods=1, max_pods=each.quota_pods
+            each,
+            schedulers=1,
+            gates=2,
+            prefill_pods=0,
+            decode_pods=1,
+            min_decode_pods=1,
+            max_pods=each.quota_pods,
         )
         for each in FULL_SIZE.regions
     )

@@ -34,6 +34,8 @@ from lanternfall.config.tenants import Tenant
 ANY_GEO = "global"  # As a request's `inference_geo`, it narrows nothing.
 BYTES_PER_S_PER_GBPS = 125_000_000
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
+SCHEDULERS_PER_TRIO = 12  # Of recorders.
+_LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundredths of a core.
 MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
 
 
@@ -43,7 +45,9 @@ class Region(Struct, frozen=True, kw_only=True):
     prefill_pods: Size
     decode_pods: Size
     schedulers: Size = 2
-    gates: PositiveSize = 2  # One owns the region's outbound links; the rest stand by.
+    gates: PositiveSize = (
+        2  # One owns the region's outbound links, and one stands by. Each further three record.
+    )
     # How many nodes may be started by hand here. Each needs a quota lease on the region's links.
     # Gain: nodes can be added without putting a link over its share; not measured. Why off: an unused lease is
     # share that nobody else may use. Turn on: before starting a node that this file does not name.
@@ -324,6 +328,10 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
 
     def rtt_s(self, one: str, other: str) -> float:
         return self.delay_s(one, other) + self.delay_s(other, one)
+
+    @property
+    def is_large(self) -> bool:
+        return sum(region.planned_pods for region in self.regions) >= _LARGE_FLEET_PODS
 
     def scaled(self, factor: float) -> "Fleet":
         """More or fewer pods and schedulers, on the same links."""

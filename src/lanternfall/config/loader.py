@@ -6,6 +6,7 @@ that run the `lanternfall` fleet's GPUs in another way. A variant is derived aft
 same GPUs and links at every scale.
 """
 
+import math
 import os
 import time
 from collections import Counter
@@ -20,7 +21,14 @@ from lanternfall.config.catalog import regions_profiles
 from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
-from lanternfall.config.fleet import ANY_GEO, BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
+from lanternfall.config.fleet import (
+    ANY_GEO,
+    BYTES_PER_S_PER_GBPS,
+    DEFAULT_PROFILE,
+    SCHEDULERS_PER_TRIO,
+    STORE_COUNTS,
+    Fleet,
+)
 from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.config.quotas import LinkQuotas
@@ -326,12 +334,19 @@ DERIVED: dict[str, Callable[[Fleet], Fleet]] = {
 
 
 def derived_fleet(name: str, base: Fleet, scale: float) -> Fleet:
-    """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region."""
+    """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region.
+
+    A large fleet gets gates that only record, so that no recorder shares a process with requests.
+    """
     derive = DERIVED[name]
     fleet, exact = derive(base.scaled(scale)), derive(base).scaled(scale)
     floor = _MIN_SERVERS if fleet.default_profile.engine == "server" else 0
     regions = tuple(
-        replace(region, min_decode_pods=min(max(other.min_decode_pods, floor), region.decode_pods))
+        replace(
+            region,
+            min_decode_pods=min(max(other.min_decode_pods, floor), region.decode_pods),
+            gates=region.gates + 3 * math.ceil(region.schedulers / SCHEDULERS_PER_TRIO) * fleet.is_large,
+        )
         for region, other in zip(fleet.regions, exact.regions, strict=True)
     )
     return replace(fleet, name=name, regions=regions)

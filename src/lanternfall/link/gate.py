@@ -28,7 +28,7 @@ from lanternfall.protocol.links import (
     ProbeAck,
     SendCredit,
 )
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, recording_gates
 
 _USE_MEMORY_S = 1.0
 
@@ -193,8 +193,9 @@ class Gate(Node):
         }
 
     def start(self) -> None:
-        self.lease.start()
-        self.every(_TICK_S, self._tick)
+        if self.io.me.name not in recording_gates(self.config.fleet, self.io.me.region):
+            self.lease.start()
+            self.every(_TICK_S, self._tick)
 
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)

@@ -179,6 +179,12 @@ def scheduler_names(fleet: Fleet, region: str) -> list[str]:
     return [f"{region}-scheduler-{n}" for n in range(fleet.region_named[region].schedulers)]
 
 
+def recording_gates(fleet: Fleet, region: str) -> list[str]:
+    """Returns the gates that only record: each whole three after a region's first two."""
+    gates = fleet.region_named[region].gates if len(fleet.regions) > 1 else 0
+    return [f"{region}-gate-{2 + n}" for n in range((gates - 2) // 3 * 3)]
+
+
 def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
     """The name, role and region of each core that a fleet starts with."""
     nodes: list[tuple[str, Role, str]] = []

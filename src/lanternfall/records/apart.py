@@ -21,7 +21,6 @@ from time import monotonic
 
 import uvloop
 
-from lanternfall.config.fleet import Fleet
 from lanternfall.records.jetstream import StoreLog, UsageTable
 from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.settling import Pace, Progress, Report, keep_settling
@@ -33,17 +32,12 @@ from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
 
-_LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundredths of a core.
 _EVERY_S = 1.0
 _FROZEN_S = 20  # A child that has reported nothing for so long, while its node ran, is replaced.
 _SPREAD_EVERY_S = 15.0
 _LENGTH_BYTES = 4
 # On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
 LARGE_PACE = Pace(usage_s=2.0, max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
-
-
-def is_large(fleet: Fleet) -> bool:
-    return sum(region.planned_pods for region in fleet.regions) >= _LARGE_FLEET_PODS
 
 
 @dataclass(frozen=True)

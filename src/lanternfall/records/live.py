@@ -14,7 +14,7 @@ from prometheus_client.registry import Collector
 
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
-from lanternfall.records.apart import LogAccess, SettlersApart, StoreRoute, is_large
+from lanternfall.records.apart import LogAccess, SettlersApart, StoreRoute
 from lanternfall.records.disk import FolderDisk
 from lanternfall.records.jetstream import BURST_S, StoreLog, UsageTable, live_bytes
 from lanternfall.records.log import PARTITIONS
@@ -117,7 +117,7 @@ def _settling(
     fleet, quota_bytes_per_s = node.config.fleet, _quota_bytes_per_s(node)
     read_bytes = int(min(max(_READ_S * quota_bytes_per_s, BATCH_BYTES), _MAX_READ_BYTES))
     access = LogAccess(live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes)
-    if is_large(fleet):
+    if fleet.is_large:
         tls_directory = site.tls.directory if site.tls else None
         route = StoreRoute(site.stores, node.config.secret, fleet.stores, tls_directory, site.relays)
         apart = SettlersApart(route, access)

@@ -3,11 +3,13 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
+from lanternfall.config.fleet import SCHEDULERS_PER_TRIO
 from lanternfall.protocol.node import Node
-from lanternfall.records.trios import SCHEDULERS_PER_TRIO, Trio, nearest_first
+from lanternfall.records.trios import Trio, nearest_first
 
 _SCHEDULERS_PER_RECORDER = SCHEDULERS_PER_TRIO // 3
 _PROBE_EVERY_S = 1.0
+_PROBED_AT_ONCE = 16
 _SLACK_S = 0.1  # For gathering and syncing, on top of a round trip.
 
 
@@ -32,6 +34,8 @@ class Reach:
         self.has_lone_recorder = not far_trios and any(trio.quorum == 1 for trio in trios)
         # Whether an end needs a copy beyond its trio. A lone recorder has one disk, so the store takes that copy.
         self._needs_copy = bool(far_trios) or self.has_lone_recorder
+        self.has_one_trio = len(trios) <= 1
+        self._last_far: tuple[str, ...] = ()  # The one of another region that answered last.
         self._silent: set[str] = set()
         self._overloaded: set[str] = set()
         self.is_store_silent = False
@@ -79,8 +83,15 @@ class Reach:
         holders = self._with_far_copy if with_far_copy else self._holders
         if self._silent and self._io.now_s() >= self._probed_at_s + _PROBE_EVERY_S:
             self._probed_at_s = self._io.now_s()
-            return tuple(dict.fromkeys([*holders, *sorted(self._silent)]))
+            probed = sorted(self._silent)
+            if len(probed) > _PROBED_AT_ONCE:
+                probed = self._io.rng.sample(probed, _PROBED_AT_ONCE)
+            return tuple(dict.fromkeys([*holders, *probed]))
         return holders
+
+    def best_known(self, *, with_trio: bool) -> tuple[str, ...]:
+        """Returns whom to send a late batch to, going by what other batches have found."""
+        return (*(self._holders if with_trio else ()), *self._last_far)
 
     def another_trio(self, tried: Collection[str]) -> tuple[str, ...]:
         """Returns the recorders of the nearest trio that answers and has not been tried, if there is one."""
@@ -100,7 +111,9 @@ class Reach:
             self._silent.discard(name)
             (self._overloaded.add if is_overloaded else self._overloaded.discard)(name)
             self._choose()
-        return name in self._far_rtt_s
+        if is_far := name in self._far_rtt_s:
+            self._last_far = (name,)
+        return is_far
 
     def note_silent(self, names: Iterable[str]) -> None:
         if added := set(names) - self._silent:

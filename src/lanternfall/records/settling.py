@@ -19,7 +19,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.node import Member, Node, store_regions
+from lanternfall.protocol.node import Member, Node, recording_gates, store_regions
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
@@ -187,18 +187,23 @@ async def follow_own_share(
     node: Node, table: Table, settle: Callable[[Callable[[], set[int]]], Awaitable[None]], pace: Pace
 ) -> None:
     """Runs `settle`, and gives it a function that returns the partitions which are now this node's."""
-    beside_store = set(store_regions(node.config.fleet))
+    fleet = node.config.fleet
+    beside_store = set(store_regions(fleet))
+    only_recording = {name for region in fleet.region_named for name in recording_gates(fleet, region)}
     adopted: set[int] = set()
 
+    def able() -> list[Member]:
+        return [each for each in node.members.values() if each.name not in only_recording]
+
     def share() -> set[int]:
-        return partitions_of(node.io.me.name, node.members.values(), beside_store)
+        return partitions_of(node.io.me.name, able(), beside_store)
 
     async def stand_by(partition: int) -> None:
         """A node that cannot reach the store stays in the member lists of the peers that still hear it."""
         revision, unchanged_s = -1, 0.0
         while True:
             await rest(pace.idle_s / 2)
-            lines = lines_of_settlers(node.members.values(), beside_store)
+            lines = lines_of_settlers(able(), beside_store)
             stand_ins = lines[partition][1:] if lines else []
             if node.io.me.name not in stand_ins:
                 unchanged_s = 0.0

@@ -5,11 +5,16 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import POD_ROLES, Member, Role, starting_nodes
+from lanternfall.config.fleet import SCHEDULERS_PER_TRIO, Fleet
+from lanternfall.protocol.node import (
+    POD_ROLES,
+    Member,
+    Role,
+    recording_gates,
+    scheduler_names,
+    starting_nodes,
+)
 from lanternfall.records.marks import quorum_of, trio_name
-
-SCHEDULERS_PER_TRIO = 12
 
 
 @dataclass(frozen=True)
@@ -28,13 +33,13 @@ class Trio:
 
 
 def planned_trios(fleet: Fleet) -> list[Trio]:
-    """Returns a trio for each dozen schedulers of a region: two of them, and a node that carries no requests."""
+    """Returns a region's recording gates in threes. Without any, each dozen schedulers get a trio of their own."""
     nodes = starting_nodes(fleet)
     # A controller may stop any pod, so pods are hosts only in a fleet that has none, or as a last resort.
     lasting = [node for node in nodes if node[1] not in POD_ROLES or not fleet.controllers]
     trios = []
     for region in fleet.regions:
-        own = _trios_of(region.name, lasting)
+        own = _trios_of_gates(fleet, region.name) or _trios_of(region.name, lasting)
         if not own and len(fleet.regions) > 1:  # With no trio, it could not serve while it is cut off.
             own = _trios_of(region.name, nodes)
         trios += own
@@ -50,7 +55,17 @@ def may_have_hosted(fleet: Fleet, member: Member) -> bool:
     )
 
 
+def _trios_of_gates(fleet: Fleet, region: str) -> list[Trio]:
+    gates, schedulers = recording_gates(fleet, region), scheduler_names(fleet, region)
+    each = -(-3 * len(schedulers) // len(gates)) if gates else 0
+    return [
+        Trio(region, tuple(gates[3 * n : 3 * n + 3]), tuple(schedulers[each * n : each * (n + 1)]))
+        for n in range(len(gates) // 3)
+    ]
+
+
 def _trios_of(region: str, nodes: list[tuple[str, Role, str]]) -> list[Trio]:
+    """Each is two of its schedulers, and a node that carries no requests."""
     here = [(name, role) for name, role, place in nodes if place == region]
     schedulers = [name for name, role in here if role == "scheduler"]
     idle = (name for name, role in here if role in ("link", "controller"))

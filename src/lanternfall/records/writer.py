@@ -9,8 +9,8 @@ or to the store if the fleet has a lone recorder. None is ever dropped: a schedu
 many are unsaved.
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
-have missed a batch. Endings then stop waiting for the far copy. Those copies are made up for once another
-region answers (see `relay`).
+have missed that batch, or those just before it. Endings then stop waiting for the far copy. Those copies are made
+up for once another region answers (see `relay`).
 """
 
 import asyncio
@@ -46,6 +46,8 @@ log = logging.getLogger(__name__)
 
 HOLD_S = 0.25  # How long a batch's first holders have to answer, before all regions and the store are tried.
 CUT_OFF_AFTER_S = 0.5  # How long those then have.
+# So many late batches may try everyone, which covers a sudden failure. Then one may do so every two seconds.
+_SEARCHES, _SEARCHES_PER_S = 32, 0.5
 MAX_UNSAVED_FACTS = 100_000
 # A batch costs five processes a message each way, whatever its size. So opens and ends go once in each slot of the
 # fleet's time. Busy schedulers then send together, and a recorder takes their batches with one sync.
@@ -135,6 +137,7 @@ class Writer:
         self._send_at_s = inf
         self._next_slot_s = self._saved_at_s = -inf  # The first is when the next batch may go.
         self._slot_s = 0.0
+        self._searches_spent_until_s = -inf
         self._lingering: list[
             Wait
         ] = []  # They are safe, and go with the next batch, which takes their receipts.
@@ -237,11 +240,14 @@ class Writer:
             self._io.call_at(max(at_s, self._io.now_s()), self._send_if_due, at_s)
 
     def _send_if_due(self, at_s: float) -> None:
+        if at_s == self._send_at_s:
+            self._tell_lingering()
+            self._send_gathered()
+
+    def _tell_lingering(self) -> None:
         lingering, self._lingering = self._lingering, []
         for wait in lingering:
             _tell(wait)
-        if at_s == self._send_at_s:
-            self._send_gathered()
 
     def _send_gathered(self) -> None:
         facts, waits = self._facts, self._waits
@@ -308,9 +314,21 @@ class Writer:
         if self._is_safe(sent) or (sent.is_saved and not has_copy_on_way):
             self._finish(sent)
             return
-        self._widen(sent, self._reach.trio_of_each_region())
-        self._append_to_log(sent)
+        if self._may_search():
+            self._widen(sent, self._reach.trio_of_each_region())
+            self._append_to_log(sent)
+        else:
+            self._widen(sent, self._reach.best_known(with_trio=not sent.is_saved))
         self._io.call_at(self._io.now_s() + self._reach.hold_s(CUT_OFF_AFTER_S), self._on_all_tried, sent)
+
+    def _may_search(self) -> bool:
+        """Without this bound, jammed links got 45 KB for each request, and stayed jammed."""
+        now_s = self._io.now_s()
+        until_s = max(self._searches_spent_until_s, now_s) + 1 / _SEARCHES_PER_S
+        if until_s > now_s + _SEARCHES / _SEARCHES_PER_S:
+            return self._reach.has_one_trio  # It has only the store to try.
+        self._searches_spent_until_s = until_s
+        return True
 
     def _on_all_tried(self, sent: _Sent) -> None:
         self._note_silent(sent)
@@ -364,8 +382,9 @@ class Writer:
     def _try_elsewhere(self, sent: _Sent) -> None:
         if sent.is_saved:
             return
-        self._widen(sent, self._reach.another_trio(sent.message.holders))
-        self._append_to_log(sent)
+        self._widen(sent, other := self._reach.another_trio(sent.message.holders))
+        if not other or self._may_search():
+            self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _RESTAMP_AFTER_S, self._restamp, sent)
 
     def _restamp(self, sent: _Sent) -> None:
@@ -455,8 +474,9 @@ class Writer:
             if wait.far_copy and not is_safe:
                 sent.waits.append(wait)
             elif wait.may_linger and self._slot_s == SLOT_S:
+                if not self._lingering:
+                    self._io.call_at(max(self._next_slot_s, self._io.now_s()), self._tell_lingering)
                 self._lingering.append(wait)
-                self._send_at(self._next_slot_s)
             else:
                 _tell(wait)
 

@@ -19,7 +19,7 @@ from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.members import AskAddress
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role, recording_gates
 from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, rest_in_step, write_atomically
@@ -223,6 +223,8 @@ class NodeRuntime:
     def _is_failure_detector(self) -> bool:
         """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""
         fleet = self.config.fleet
+        if self.site.name in recording_gates(fleet, self.site.region):
+            return False
         has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
         return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
 
