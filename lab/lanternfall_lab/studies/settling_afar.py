@@ -15,6 +15,7 @@ minutes after it, and is exact in the end. Each of the five store nodes takes ab
 import argparse
 import asyncio
 import gc
+import math
 import multiprocessing
 import signal
 import socket
@@ -33,7 +34,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import read_secret
 from lanternfall.cluster.manifest import StoreAccess, read_manifest
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import SCHEDULERS_PER_TRIO, Fleet
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_nodes, store_regions
 from lanternfall.records.facts import Resumes
@@ -81,8 +82,10 @@ def hosting_fleet() -> Fleet:
 
 
 def played_fleet(schedulers: int) -> Fleet:
+    gates = 2 + 3 * math.ceil(schedulers / SCHEDULERS_PER_TRIO)
     regions = tuple(
-        replace(each, name=_PLAYED + each.name, schedulers=schedulers) for each in FULL_SIZE.regions
+        replace(each, name=_PLAYED + each.name, schedulers=schedulers, gates=gates)
+        for each in FULL_SIZE.regions
     )
     links = tuple(
         replace(each, source=_PLAYED + each.source, target=_PLAYED + each.target) for each in FULL_SIZE.links
@@ -192,7 +195,7 @@ def _families(cluster: Cluster, *roles: str) -> list[psutil.Process]:
 
 def _stages(cluster: Cluster, players: Players) -> dict[str, list[psutil.Process]]:
     """Returns every process of the study, by the stage of the records that it stands for."""
-    stage_of = {each.pid: "archivers" for each in _families(cluster, "store")}
+    stage_of: dict[int | None, str] = {each.pid: "archivers" for each in _families(cluster, "store")}
     stage_of |= {each.pid: "recorders" for each in players.processes}
     stage_of |= {each.pid: "writers" for each in players.processes[players.first_writer :]}
     for emulator in (psutil.Process(each.pid) for each in cluster.nodes() if each.is_link_emulator):

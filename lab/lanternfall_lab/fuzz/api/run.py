@@ -59,6 +59,7 @@ SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
 SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
 # Their recorders' memory holds only a few batches, so outages leave files. Every fourth fleet has a lone recorder.
 SEEDS_OF_BACKLOGS = range(280_000_000, 281_000_000)
+SEEDS_OF_RECORDING_GATES = range(290_000_000, 291_000_000)  # Most regions have gates that only record.
 _SMALL_SPOOL = SpoolLimits(segment_bytes=2000, memory_bytes=12_000)
 _HOLES_SHOW_WITHIN_S = 70
 _CALLERS = 3
@@ -216,6 +217,11 @@ def run_api_seed(seed: int) -> SeedReport:
     if seed in SEEDS_OF_BACKLOGS and seed % 4 == 0:
         region = replace(fleet.regions[0], schedulers=1)
         fleet = replace(fleet, regions=(region,), links=(), controllers=1)
+    if seed in SEEDS_OF_RECORDING_GATES:
+        while len(fleet.regions) < 2:
+            fleet = draw(rng)
+        regions = tuple(replace(each, gates=rng.choice((2, 5, 5, 8))) for each in fleet.regions)
+        fleet = replace(fleet, regions=regions)
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
