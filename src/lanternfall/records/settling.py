@@ -192,8 +192,9 @@ async def follow_own_share(
     only_recording = {name for region in fleet.region_named for name in recording_gates(fleet, region)}
     adopted: set[int] = set()
 
-    def able() -> list[Member]:
-        return [each for each in node.members.values() if each.name not in only_recording]
+    def able() -> Collection[Member]:
+        members = node.members.values()
+        return [each for each in members if each.name not in only_recording] if only_recording else members
 
     def share() -> set[int]:
         return partitions_of(node.io.me.name, able(), beside_store)

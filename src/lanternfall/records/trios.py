@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from itertools import islice
+from math import ceil
 
 from msgspec.structs import replace
 
@@ -57,7 +58,7 @@ def may_have_hosted(fleet: Fleet, member: Member) -> bool:
 
 def _trios_of_gates(fleet: Fleet, region: str) -> list[Trio]:
     gates, schedulers = recording_gates(fleet, region), scheduler_names(fleet, region)
-    each = -(-3 * len(schedulers) // len(gates)) if gates else 0
+    each = max(ceil(3 * len(schedulers) / max(len(gates), 1)), SCHEDULERS_PER_TRIO)
     return [
         Trio(region, tuple(gates[3 * n : 3 * n + 3]), tuple(schedulers[each * n : each * (n + 1)]))
         for n in range(len(gates) // 3)

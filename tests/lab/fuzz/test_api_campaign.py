@@ -30,6 +30,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_ODD_ENGINES,
     SEEDS_OF_OVERLOAD,
     SEEDS_OF_PLUGINS,
+    SEEDS_OF_RECORDING_GATES,
     SEEDS_OF_SHELVES,
     run_api_seed,
 )
@@ -55,6 +56,10 @@ def test_records_stay_true_in_regions_of_several_cells(seed):
 
 def test_every_promise_is_kept_with_backlogs_on_disk_and_a_lone_recorder():
     assert [breach for seed in SEEDS_OF_BACKLOGS[:3] for breach in run_api_seed(seed).breaches] == []
+
+
+def test_gates_that_only_record_keep_every_promise():
+    assert [breach for seed in SEEDS_OF_RECORDING_GATES[:2] for breach in run_api_seed(seed).breaches] == []
 
 
 def test_every_promise_is_kept_when_schedulers_are_flooded_too():
