@@ -72,13 +72,13 @@ def test_a_model_leaves_the_regions_that_it_may_not_run_in():
     assert serving(rig)["small"] > 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Models with bound requests do not take turns")
-def test_more_bound_models_than_pods_inside_take_turns():
-    rig, had_pods = six_servers([1] * 4, 0.2, seconds=60), set()
+@pytest.mark.parametrize("models", [4, 6, 8])
+def test_more_bound_models_than_pods_inside_take_turns(models):
+    rig, had_pods = six_servers([1] * models, 0.2, seconds=60), set()
     region = rig.fleet.regions[1].name
     for model in rig.mix:
         bind(rig, model, (region,), 1 / STEP_S)
     for _ in range(60):
         rig.run(15)
-        had_pods |= {model for model in rig.mix if region in homes(rig, model)}
+        had_pods |= {p.model for p in rig.pods.values() if p.io.me.region == region and p.draining_s is None}
     assert had_pods == rig.mix.keys()

@@ -13,13 +13,14 @@ from dataclasses import replace
 import numpy as np
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.controller.bounds import Bound
 from lanternfall.controller.forecast import Vector
 from lanternfall.controller.inventory import Group, Inventory, Rented
 from lanternfall.controller.moves import share_out
 from lanternfall.controller.policy import BoundWork
 from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.controller.telemetry import Telemetry
-from lanternfall.controller.turns import Candidates, left_out, pooled, unpooled
+from lanternfall.controller.turns import Candidates, Claims, left_out, pooled, unpooled, with_room_inside
 from lanternfall.protocol.sizing import PodRole
 
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
@@ -91,27 +92,27 @@ class Dealer:
             pod_capacity=(1 + followers) * telemetry.popularity.pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
             lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
-            bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions),
+            bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions, movable),
             barred=barred if barred.any() else None,
         )
         self._wanted = self._later  # Before any model is left out.
+        self._rows = np.flatnonzero(fewest > 0)  # Of the candidates.
         self._candidates = self._candidates_for_turns(fleet, now_s)
         self._later, self._left_out = self._without_those_that_wait(0)
-        self._may_be_resumed[self._left_out] = 0
+        self._may_be_resumed[self._later.fewest < self._wanted.fewest] = 0
 
     def _candidates_for_turns(self, fleet: Fleet, now_s: float) -> Candidates:
-        table, rows = self._wanted, np.flatnonzero(self._wanted.fewest > 0)
+        table, rows = self._wanted, self._rows
         names = [self._models[row] for row in rows]
         forecasts = [self._telemetry.popularity.of(name) for name in names]
         running = self._telemetry.running_requests(now_s)
         has_pod, is_loading = table.movable[rows].sum(axis=1) > 0, table.fixed[rows].sum(axis=1) > 0
         draining = {pod.standing.model for pod in self._inventory.unsettled.values() if pod.standing}
-        bound = {self._models[each.row] for each in table.bounds}
         # A stream that has been accepted cannot wait for a turn.
         is_stranded = (
             np.array([running[name] > 0 and name not in draining for name in names], bool) & ~has_pod
         )
-        owed = [max(fleet.model_named[name].min_pods, name in bound) for name in names]
+        owed = [fleet.model_named[name].min_pods for name in names]
         has_just_waited = np.array([now_s - each.waiting_s < _TURN_S for each in forecasts], bool)
         return Candidates(
             demand_pods=table.demand_pods[rows].sum(axis=1) / table.pod_capacity.mean(),
@@ -123,18 +124,42 @@ class Dealer:
             is_its_turn=is_loading | (has_pod & has_just_waited),
         )
 
+    def _bounds_in_turn(self, added_pods: int) -> list[Bound]:
+        """Returns the bound work that is to have pods for now."""
+        table = self._wanted
+        bounds, forecast = table.bounds, self._telemetry.popularity.of
+        has_pod = np.array([each.served_s > 0 for each in bounds], bool)
+        is_loading = np.array([table.fixed[each.row] @ each.inside > 0 for each in bounds], bool)
+        claimants = Claims(
+            has_pod=has_pod,
+            offered_per_s=np.array([b.share * forecast(self._models[b.row]).usual_per_s for b in bounds]),
+            running_requests=np.zeros(len(bounds)),
+            waited_s=np.array([each.waited_s for each in bounds]),
+            is_its_turn=is_loading | np.array([0 < each.served_s < _TURN_S for each in bounds], bool),
+        )
+        return with_room_inside(bounds, claimants, (table.movable + table.fixed).sum(axis=0) + added_pods)
+
     def _without_those_that_wait(self, added_pods: int) -> tuple[Table, list[int]]:
         """Returns the table without the demand of the models that must wait for their turns, and their rows."""
         table, stays = self._wanted, np.ones(len(self._models))
-        pods = (table.movable + table.fixed).sum() + added_pods
-        rows = np.flatnonzero(table.fewest > 0)[left_out(self._candidates, pods, table.lanes)].tolist()
+        held = (table.movable + table.fixed).sum(axis=1)
+        bounds = self._bounds_in_turn(added_pods)
+        must_have = np.maximum(self._candidates.must_have, np.isin(self._rows, [b.row for b in bounds]))
+        candidates = replace(self._candidates, must_have=must_have)
+        rows = self._rows[left_out(candidates, held.sum() + added_pods, table.lanes)].tolist()
         stays[rows] = 0
+        # One that waits for a turn inside may lose its only pod for a while, or two such could never trade places.
+        waiting = {each.row for each in table.bounds} - {each.row for each in bounds}
+        yields = np.isin(self._rows, list(waiting)) & (must_have == 0) & (held[self._rows] == 1)
+        fewest = table.fewest * stays
+        fewest[self._rows[yields]] *= _PERHAPS_WANTED
         without = replace(
             table,
             demand_pods=table.demand_pods * stays[:, None],
             rise_pods=table.rise_pods * stays,
-            fewest=table.fewest * stays,
+            fewest=fewest,
             may_grow=table.may_grow * stays[:, None],
+            bounds=bounds,
         )
         return without, rows
 
@@ -184,7 +209,7 @@ class Dealer:
 
     def bound_work(self) -> tuple[BoundWork, ...]:
         """Returns what all models need between them, in each set of regions that some request is bound to."""
-        demand, bounds, works = self._later.demand_pods.sum(axis=1), self._later.bounds, []
+        demand, bounds, works = self._wanted.demand_pods.sum(axis=1), self._wanted.bounds, []
         for inside in dict.fromkeys([tuple(bound.inside.tolist()) for bound in bounds]):
             within = sorted(
                 [each for each in bounds if (each.inside <= inside).all()], key=lambda each: each.share

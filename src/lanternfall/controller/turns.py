@@ -3,12 +3,15 @@
 A model needs a whole pod however little it is asked for, and with hundreds of models those pods would displace most
 of the traffic. So rare models share the pods that the others can spare, and take turns on them. Changing a pod's
 model takes minutes, so the busier of them stay, and the turns go round the pods that are used least.
+Models whose requests are bound to a geography take turns on its pods by the same rule.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from lanternfall.controller.bounds import Bound
 from lanternfall.controller.forecast import Mask, Vector
 
 _RARE_SHARE = 0.08  # Rare models have no more than this of the demand between them.
@@ -22,16 +25,22 @@ _AWAY_S = 300.0  # How long a model that gives up its pod is expected to be with
 
 
 @dataclass(frozen=True)
-class Candidates:
-    """The models that want a pod. Each array has one entry for each."""
+class Claims:
+    """The claims of models to a pod. Each array has one entry for each."""
 
-    demand_pods: Vector
-    must_have: Vector  # The pods that it is owed whatever its demand, or 0.
     has_pod: Mask
     offered_per_s: Vector
     running_requests: Vector
     waited_s: Vector  # By all of its requests together, since it last had a pod.
     is_its_turn: Mask  # While its pod loads, and until those that waited have been placed.
+
+
+@dataclass(frozen=True)
+class Candidates(Claims):
+    """The models that want a pod anywhere."""
+
+    demand_pods: Vector
+    must_have: Vector  # The pods that it is owed whatever its demand, or 0.
 
 
 def left_out(models: Candidates, pods: float, lanes: int) -> list[int]:
@@ -52,6 +61,21 @@ def left_out(models: Candidates, pods: float, lanes: int) -> list[int]:
     return ranked[max(int(spare), int(least), 0) :][::-1]
 
 
+def with_room_inside(bounds: Sequence[Bound], claimants: Claims, pods: Vector) -> list[Bound]:
+    """Returns the bounds with the strongest claims, so that none has more models inside than there are `pods`."""
+    places = {tuple(each.inside.tolist()): each.inside for each in bounds}
+    guests: dict[tuple[float, ...], set[int]] = {place: set() for place in places}
+    kept = []
+    for index in np.argsort(-_claims_s(claimants), kind="stable").tolist():
+        bound = bounds[index]
+        around = [place for place, inside in places.items() if (bound.inside <= inside).all()]
+        if all(len(guests[place] | {bound.row}) <= max(float(pods @ places[place]), 1) for place in around):
+            kept.append(bound)
+            for place in around:
+                guests[place].add(bound.row)
+    return kept
+
+
 def pooled(movable: Vector, rows: list[int]) -> Vector:
     """Gives the first of those rows all of their pods, since nobody would open a pool for the sake of one."""
     together = movable.copy()
@@ -68,7 +92,7 @@ def unpooled(dealt: Vector, movable: Vector, rows: list[int]) -> Vector:
     return apart
 
 
-def _claims_s(models: Candidates) -> Vector:
+def _claims_s(models: Claims) -> Vector:
     """A model takes another's pod once its requests have waited for as long as the other's then would.
 
     Waiting only adds up, so even the rarest gets its turn. One that is twice as busy need not wait at all.
