@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
+from lanternfall.config.fleet import Fleet
 from lanternfall_lab.workloads.scenario import Arrival, Setting, Shard
 from lanternfall_lab.workloads.shapes import Floats
 
@@ -14,6 +16,7 @@ TENANTS = [f"tenant-{rank}" for rank in range(10_000)]
 MODELS = 12
 
 _TOP_TENANTS = 100
+_LEAST_SHARE = 1e-6  # For a model with no traffic, since a fleet file allows no 0.
 _SURGE_SHARES = 0.02, 0.2  # Before it, and at its height.
 _SURGE_STEP_S = 120.0  # It takes this long to climb, stays as long, and takes as long to fade.
 _SECONDS_BETWEEN_BURSTS = 900.0  # For each of the other models.
@@ -74,6 +77,18 @@ class ModelShares:
         shares: Floats = weights / weights.sum() * (1 - surging_share)
         shares[self.surging] = surging_share
         return shares
+
+    def by_name(self, names: list[str], at_s: float) -> dict[str, float]:
+        """The dozen are dealt over the fleet's models in turn."""
+        dozen = self.at(at_s)
+        return {name: float(dozen[number :: len(names)].sum()) for number, name in enumerate(names)}
+
+
+def with_declared_shares(setting: Setting) -> Fleet:
+    """The fleet of an operator who knows each model's traffic at the start, but not what is to come."""
+    shares = ModelShares(setting).by_name(list(setting.fleet.model_named), 0.0)
+    models = [replace(model, share=max(shares[model.name], _LEAST_SHARE)) for model in setting.fleet.models]
+    return replace(setting.fleet, models=tuple(models))
 
 
 def with_senders(arrivals: Iterable[Arrival], setting: Setting, shard: Shard) -> Iterator[Arrival]:

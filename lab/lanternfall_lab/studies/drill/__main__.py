@@ -17,13 +17,14 @@ from lanternfall.cluster.local.layout import read_secret
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import with_models, with_shed
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
-from lanternfall_lab.options import Options, phases_of, prepare
+from lanternfall_lab.options import Options, phases_of, prepare, setting_of
 from lanternfall_lab.studies.drill.burn import burn
 from lanternfall_lab.studies.drill.effects import PROVABLE
 from lanternfall_lab.studies.drill.logs import pack_logs
 from lanternfall_lab.studies.drill.meeting import Greeting, Meeting, Unfit, meet
 from lanternfall_lab.studies.drill.run import Drill, Stopwatch
 from lanternfall_lab.studies.node_census import fleet_of
+from lanternfall_lab.workloads.senders import with_declared_shares
 
 _UNFIT_STATUS = 3
 _NAMED_MACHINES = 5
@@ -91,6 +92,8 @@ def main(
         models=models,
         phases=tuple(map(_read_phase, phases)),
     )
+    if workload == "target":  # Otherwise its first minute would restart a tenth of the pods.
+        fleet = with_declared_shares(setting_of(options, fleet))
     load_s, scenario = phases_of(options)[-1].until_s, prepare(options, fleet)
     for event in scenario.events:
         if not isinstance(event, PROVABLE) or event.at_s >= load_s:

@@ -115,7 +115,7 @@ def fluid_trial(variant: str, options: Options) -> Trial:
         rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting)
     model = FluidFleet(fleet, rates, _controller(variant, options, 0.0), options.seed, serving_of(fleet))
     if len(fleet.model_named) > 1:
-        model.shares = partial(_shares_by_name, ModelShares(setting), list(fleet.model_named))
+        model.shares = partial(ModelShares(setting).by_name, list(fleet.model_named))
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
@@ -136,11 +136,6 @@ def fluid_trial(variant: str, options: Options) -> Trial:
     held = share >= HELD_OVERALL and min(worst, worst_model) >= HELD_IN_EACH_PART
     usd = sum(model.cloud.bill_usd().values()) - usd_before
     return Trial(variant, options, True, held, share, worst, usd, good, samples)
-
-
-def _shares_by_name(shares: ModelShares, names: list[str], at_s: float) -> dict[str, float]:
-    dozen = shares.at(at_s)
-    return {name: float(dozen[number :: len(names)].sum()) for number, name in enumerate(names)}
 
 
 def _rented(fleet: Fleet, cloud: Cloud) -> list[int]:
