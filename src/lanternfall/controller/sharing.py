@@ -36,7 +36,7 @@ class Weights:
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
     )
-    sure_rise: float = 0.35  # The part of a projected rise that comes while a pod changes model.
+    sure_rise: float = 0.9  # The part of a projected rise that even a full fleet provides for.
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.12  # The extra work of the last request, if a region forwards all of its own.
     travel: float = 6.0  # Times a round trip's square, which is about the share that it makes late.
@@ -91,7 +91,7 @@ class Objective:
         lanes = demand * table.lanes
         variance = lanes + (weights.lumpiness * lanes).clip(_LEAST_VARIANCE, 1)
         swing = np.hypot(weights.swing * np.sqrt(variance) / table.lanes, weights.drift * demand)
-        # A rise may stop at any moment, so it is mostly provided for out of what no model needs now.
+        # Pods that are on their way count as capacity, so a rise must cover them and its own late detection.
         spare = capacity - demand.sum() - _MIN_HEADROOM * swing.sum()
         rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), weights.sure_rise, 1)
         headroom = (capacity - rise.sum() - demand.sum()) / swing.sum()
@@ -173,7 +173,7 @@ class Objective:
     def _shortage_inside(self, model: int, pods: Vector) -> Vector:
         """The same for its bound work. A first pod inside comes second only to a model's first pod anywhere."""
         cost = np.zeros(len(pods))
-        for _, inside, share in [bound for bound in self.table.bounds if bound.row == model]:
+        for inside, share in [(each.inside, each.share) for each in self.table.bounds if each.row == model]:
             swing = self._swing[model] * math.sqrt(share) + 1e-9
             lacking = share * self._needed[model] - self._capacity(pods) @ inside
             cost += self._miss_weights[model] * swing * np.logaddexp(0, lacking / swing)

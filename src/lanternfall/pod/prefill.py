@@ -22,6 +22,7 @@ _WARM_BATCH_S = 0.3
 _OVERTAKING_MARGIN_S = 0.1
 _WORK_WEIGHT = 5.0  # Shortest first gives the least mean wait, and a finite weight starves nobody.
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
+_HEAD_START_S = 0.15  # Three decode steps.
 _MAX_SQUEEZE = 1.15
 _STREAMS_TURN_S, _LOOK_AGAIN_S, _MOMENT_S = 0.12, 0.025, 0.001
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
@@ -165,19 +166,22 @@ class PrefillScheduler(LaneBudget):
         shares = self._short_ones_first(usual_s)
         work_s, passed_s = sum(shares.values()), 0.0
         max_s = min([usual_s * _OVERRUN, *map(self._safe_work_s, shares)])
+        # Work that could wait for the next batch leaves those in this one a head start on their later tokens.
+        ample_s = min(map(self._safe_work_s, shares), default=math.inf) - _HEAD_START_S
         for task in self.queue.tasks:
             if task in shares:
                 continue
             slack_s = self._safe_work_s(task)
+            can_wait = slack_s > work_s + task.work_s + _HEAD_START_S
             if not task.ready:  # It must have time for an iteration of its own after this one.
                 passed_s += task.work_s
                 max_s = min(max_s, max(slack_s - fixed_s - passed_s, _MIN_BATCH_S))
-            elif work_s + task.work_s <= max_s:
+            elif work_s + task.work_s <= min(max_s, ample_s if can_wait else max_s):
                 shares[task] = task.work_s
                 work_s += task.work_s
-                max_s = min(max_s, slack_s)
+                max_s, ample_s = min(max_s, slack_s), min(ample_s, slack_s - _HEAD_START_S)
             else:
-                left_s = min(max_s, usual_s) - work_s
+                left_s = min(max_s, usual_s, ample_s) - work_s
                 if not shares or left_s > fixed_s / 2:
                     shares[task] = left_s
                 break
