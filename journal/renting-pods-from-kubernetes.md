@@ -45,3 +45,20 @@ Each took the allowance of one of the fleet's own nodes, so a few of them could 
 - **Leased seats, set aside in the fleet file.** Chosen. A guest loses its links some 12 s into an outage of the store; the fleet's own nodes need no lease and do not.
 
 Only `laptop` and the example have guests, since an empty seat is share that nobody else may use.
+
+## A region of 1,440 pods
+
+Each round listed every pod, which took 0.82 to 0.99 s of CPU and 15.8 MB. `tests/kubernetes/test_large_region.py` prints the figures below, on a real API server. They are of one run on busy cores.
+
+| Change | Result |
+|---|---|
+| List once and then watch, keeping only the fields that we read | A quiet round takes 18 ms, and at most 24 of seven. The rest is reading the book and comparing it with the pods |
+| Make 200 pods a round, 20 at a time | 1,440 pods in 4.3 s, where 20 a round took 72 rounds |
+| Compress a book that would not fit | 258 kB packs to 11 kB. A smaller book stays plain, so the last release can still read it |
+
+**We did not split the book,** as had been suggested. One compare-and-set of one object is the whole fence, and several objects would need a protocol of their own.
+
+**A watch may lag, where a list could not.** A new leader could read in the book that a pod was made, miss it in its own copy, and end a healthy pod as preempted. So a round lists whenever
+the book names a made pod that the watch has never shown. It also lists while the watch is down, which covers a Role that lacks the right to watch.
+
+Seeing a Node's taint and deleting its eight pods took 0.6 s, to which the wait for the next round adds up to 1 s.

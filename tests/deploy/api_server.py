@@ -5,6 +5,8 @@ periods, quota, the manifests' own Role, and strict schema checks.
 """
 
 import asyncio
+import copy
+import json
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from itertools import count
@@ -15,7 +17,7 @@ import kmock
 import kubernetes_validate
 from aiohttp import web
 
-from lanternfall.providers.kubernetes import Place
+from lanternfall.providers.kubernetes_api import Place
 from tests.deploy.manifests import OLDEST_KUBERNETES, manifest
 
 PODS, TEMPLATES = (kmock.resource("", "v1", kind) for kind in ("pods", "podtemplates"))
@@ -29,6 +31,7 @@ _VERBS = {
     "delete": "delete",
 }
 _versions = count(1)
+SERVERS: dict[str, "ApiServer"] = {}  # By URL.
 
 
 @attrs.define(kw_only=True)
@@ -42,6 +45,11 @@ class ApiServer(kmock.KubernetesEmulator):
     nodes: dict[str, dict] = attrs.Factory(dict)
     node_lists: int = 0
     hides_nodes: bool = False
+    pod_lists: int = 0
+    watch_lags: bool = False
+    shown: dict[str, dict[str, dict]] = attrs.Factory(
+        dict
+    )  # The pods at each version that can be watched from.
 
     def pods(self) -> dict[str, dict]:
         return {key[2]: pod.raw for key, pod in self.objects.items() if key[0] == PODS and not pod.deleted}
@@ -78,8 +86,11 @@ class ApiServer(kmock.KubernetesEmulator):
         key = request.resource, request.namespace, request.name
         match verb, kind:
             case "list", "pods":
-                label = request.params["labelSelector"]
-                return _list([p for p in self.pods().values() if label in p["metadata"]["labels"]])
+                self.pod_lists += 1
+                version = self._show(request)
+                return _list(list(self.shown[version].values()), version)
+            case "watch", "pods":
+                return await self._changes(request)
             case "list", "nodes":
                 self.node_lists += 1
                 return _failure(403, "forbidden") if self.hides_nodes else _list(list(self.nodes.values()))
@@ -100,6 +111,30 @@ class ApiServer(kmock.KubernetesEmulator):
             request.data["metadata"]["resourceVersion"] = str(next(_versions))
         return await super()._handle(request)
 
+    def _show(self, request: kmock.Request) -> str:
+        label, version = request.params["labelSelector"], str(next(_versions))
+        self.shown[version] = {
+            name: copy.deepcopy(pod)
+            for name, pod in self.pods().items()
+            if label in pod["metadata"]["labels"]
+        }
+        return version
+
+    async def _changes(self, request: kmock.Request) -> web.Response:
+        """A watch that ends after a moment, upon which its client asks again."""
+        await asyncio.sleep(0.02)
+        if (before := self.shown.get(request.params["resourceVersion"])) is None:
+            return _failure(410, "too old resource version")
+        now = before if self.watch_lags else self.shown[version := self._show(request)]
+        events = [("MODIFIED", pod) for name, pod in now.items() if pod != before.get(name)]
+        events += [("DELETED", pod) for name, pod in before.items() if name not in now]
+        stamped = [
+            (kind, pod | {"metadata": pod["metadata"] | {"resourceVersion": version}}) for kind, pod in events
+        ]
+        return web.Response(
+            text="".join(json.dumps({"type": kind, "object": pod}) + "\n" for kind, pod in stamped)
+        )
+
     def _may(self, verb: str, kind: str, name: str | None) -> bool:
         rules = manifest(self.region, "Role", "controller")["rules"]
         rules = [*rules, *manifest(self.region, "ClusterRole", "lanternfall-nodes")["rules"]]
@@ -109,8 +144,8 @@ class ApiServer(kmock.KubernetesEmulator):
         )
 
 
-def _list(items: list[dict]) -> web.Response:
-    return web.json_response({"metadata": {"resourceVersion": str(next(_versions))}, "items": items})
+def _list(items: list[dict], version: str = "1") -> web.Response:
+    return web.json_response({"metadata": {"resourceVersion": version}, "items": items})
 
 
 def _failure(status: int, message: str) -> web.Response:
@@ -123,5 +158,6 @@ async def api_server(region: str, folder: Path) -> AsyncIterator[tuple[ApiServer
         server.objects[TEMPLATES, NAMESPACE, "pod"] = manifest(region, "PodTemplate", "pod")
         server.objects[TEMPLATES, NAMESPACE, "pod"].patch(metadata={"uid": "the-template"})
         (token := folder / f"{region}.token").write_text(f"{region}\n")
-        yield server, Place(str(server.url).rstrip("/"), NAMESPACE, str(token), spot_nodes={"market": "spot"})
+        SERVERS[url := str(server.url).rstrip("/")] = server
+        yield server, Place(url, NAMESPACE, str(token), spot_nodes={"market": "spot"})
         assert not server.forbidden

@@ -4,7 +4,7 @@ import pytest
 from lanternfall.cluster.store.placement import placement_warning
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import starting_nodes, store_regions
-from lanternfall.providers.kubernetes import read_places
+from lanternfall.providers.kubernetes_api import read_places
 from tests.deploy.manifests import DEPLOY, NEWEST_KUBERNETES, OLDEST_KUBERNETES, REGIONS, manifest, rendered
 
 

@@ -4,9 +4,10 @@ import json
 import os
 import secrets
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import trustme
@@ -20,6 +21,7 @@ class ControlPlane:
     programs: Path
     folder: Path
     server: str
+    restart_server: Callable[[], None] | None = None
 
     def run(self, program: str, *arguments: str, stdin: object = None) -> subprocess.CompletedProcess:
         env = {"KUBECONFIG": str(self.folder / "kubeconfig"), "HOME": str(self.folder), "PATH": os.defpath}
@@ -56,7 +58,7 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
     etcd, peers = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
     with ExitStack() as stack:
 
-        def start(program: str, **flags: object) -> None:
+        def start(program: str, stack: ExitStack = stack, **flags: object) -> None:
             options = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
             stack.enter_context(running([str(programs / program), *options], folder / f"{program}.log", {}))
 
@@ -69,8 +71,11 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
             initial_advertise_peer_urls=peers,
             initial_cluster=f"default={peers}",
         )
-        start(
+        server = stack.enter_context(ExitStack())
+        start_server = partial(
+            start,
             "kube-apiserver",
+            server,
             etcd_servers=etcd,
             bind_address="127.0.0.1",
             advertise_address="127.0.0.1",
@@ -85,7 +90,14 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
             service_account_issuer=plane.server,
             service_cluster_ip_range="10.96.0.0/16",
         )
-        eventually(lambda: plane.run("kubectl", "get", "--raw=/readyz").returncode == 0, 120)
+
+        def restart_server() -> None:
+            server.close()
+            start_server()
+            eventually(lambda: plane.run("kubectl", "get", "--raw=/readyz").returncode == 0, 120)
+
+        plane.restart_server = restart_server
+        restart_server()
         common = {"kubeconfig": folder / "kubeconfig", "secure_port": 0, "leader_elect": "false"}
         start("kube-controller-manager", **common, root_ca_file=ca, controllers="*,-nodelifecycle")
         start("kube-scheduler", **common)

@@ -10,8 +10,9 @@ import pytest
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.sizing import LaunchOrder
-from lanternfall.providers import kubernetes
-from lanternfall.providers.kubernetes import Api, Place, RegionPool
+from lanternfall.providers import kubernetes_api
+from lanternfall.providers.kubernetes import RegionPool
+from lanternfall.providers.kubernetes_api import Api, Place
 from tests.deploy.manifests import DEPLOY
 from tests.kubernetes.control_plane import control_plane
 from tests.kubernetes.rig import NAMESPACE, PROGRAMS, until
@@ -49,7 +50,7 @@ async def charted_pool(folder, pods):
 async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the_budget(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(kubernetes, "_WATCH_S", 0.5)  # So that the taint comes by a renewed watch.
+    monkeypatch.setattr(kubernetes_api, "_WATCH_S", 0.5)  # So that the taint comes by a renewed watch.
     orders = [LaunchOrder(f"main-pod-{number}", "main", "decode", True, "chat") for number in range(16)]
     names = [order.name for order in orders]
     async with charted_pool(tmp_path, 32) as (plane, pool):
@@ -70,8 +71,10 @@ async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the
         assert plane.get("pdb", "pod")["spec"]["minAvailable"] == 15
 
         plane.kubectl("taint", "node", "going", "karpenter.sh/disrupted:NoSchedule")
+        tainted_s = time.monotonic()
         await until(lambda: pool.reclaimed_nodes.objects, 30)
         await pool.round(1, (), ())
+        print(f"Seeing the taint and deleting the pods took {time.monotonic() - tainted_s:.2f} s.")
         noticed = {each.order.name for each in pool.instances if each.state == "noticed"}
         listed = [pod["metadata"] for pod in plane.get("pods")["items"]]
         deleted = {each["name"] for each in listed if "deletionTimestamp" in each}

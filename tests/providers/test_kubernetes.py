@@ -4,15 +4,16 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import kmock
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.protocol.sizing import LaunchOrder, Listing
-from lanternfall.providers import kubernetes
+from lanternfall.providers import kubernetes, kubernetes_api
 from lanternfall.providers.kubernetes import AWAIT_FENCE_S, KubernetesProvider
 from tests.api.rig import eventually
 from tests.cluster.live import small_fleet
-from tests.deploy.api_server import NAMESPACE, TEMPLATES, api_server
+from tests.deploy.api_server import NAMESPACE, SERVERS, TEMPLATES, api_server
 
 FLEET = small_fleet(2)  # Each region's quota is two pods.
 
@@ -39,9 +40,17 @@ class Leader:
     async def settle(self, *launches: LaunchOrder, end: str | None = None) -> Listing:
         """Gives the orders once, and then as many rounds as it takes for all that follows from them."""
         for first in (True, False, False, False):
+            await eventually(self.has_caught_up)
             self.ask(*launches, end=end) if first else self.ask()
             await eventually(lambda: not self.provider._rounds)
         return self.listing
+
+    def has_caught_up(self) -> bool:
+        return all(
+            pool.pods.objects == {name: kubernetes_api.outline_of(pod) for name, pod in server.pods().items()}
+            for pool in self.provider._pools.values()
+            if pool.pods.is_watching and not (server := SERVERS[pool._place.server]).watch_lags
+        )
 
     async def wait_a_while(self) -> None:
         await self.settle()
@@ -61,7 +70,7 @@ async def relisted(server) -> None:
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr(kubernetes, "_RELIST_S", 0.05)
+    monkeypatch.setattr(kubernetes_api, "_RELIST_S", 0.05)
     async with (
         api_server("us-east", tmp_path) as (east, here),
         api_server("eu-west", tmp_path) as (west, there),
@@ -90,6 +99,47 @@ async def test_an_order_becomes_one_pod_in_its_region_and_its_name_is_never_used
     rig.east.remove("us-east-pod-0")
     assert (await leader.settle(order(0))).endings == {"us-east-pod-0": "ended"}
     assert not rig.east.pods()
+
+
+async def test_quiet_rounds_list_nothing_until_the_watch_is_too_old_or_the_server_restarts(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0), order(1))
+    lists = rig.east.pod_lists
+    rig.east.set_ready("us-east-pod-0")
+    await leader.settle()
+    assert (rig.east.pod_lists, leader.states["us-east-pod-0"]) == (lists, "running")
+    rig.east.shown.clear()
+    rig.east.set_ready("us-east-pod-1")
+    await leader.settle()
+    assert rig.east.pod_lists > lists and leader.states["us-east-pod-1"] == "running"
+    rig.east.down = True
+    assert not (await leader.settle()).endings
+    rig.east.remove("us-east-pod-0")
+    rig.east.down = False
+    assert (await leader.settle()).endings == {"us-east-pod-0": "preempted"}
+
+
+async def test_a_pod_that_only_another_leader_has_seen_is_not_taken_for_lost(rig):
+    lagging = await rig.lead(1)
+    await eventually(lambda: lagging.provider._pools["us-east"].pods.is_watching)
+    rig.east.watch_lags = True
+    other = Leader({n: p._place for n, p in lagging.provider._pools.items()}, 2)
+    other.provider._pools["us-east"].pods.keep_following = lambda: None  # So it lists in every round.
+    await other.settle()
+    await other.settle(order(0))
+    lagging.term = 3
+    assert not (await lagging.settle()).endings
+    assert lagging.states == {"us-east-pod-0": "booting"}
+
+
+async def test_a_book_too_large_for_a_config_map_is_compressed_and_plain_again_once_it_fits(rig, monkeypatch):
+    monkeypatch.setattr(kubernetes, "_MAX_PLAIN_BYTES", 150)
+    await (await rig.lead(1)).settle(order(0), order(1))
+    book = rig.east.objects[kmock.resource("", "v1", "configmaps"), NAMESPACE, "pod-book"]
+    assert not book["data"]["book"]
+    monkeypatch.setattr(kubernetes, "_MAX_PLAIN_BYTES", 10_000)
+    assert len((await rig.lead(2)).states) == 2
+    assert "us-east-pod-1" in book["data"]["book"] and not book["binaryData"]["packed"]
 
 
 async def test_an_eviction_is_a_notice_and_then_a_preemption(rig):
@@ -317,8 +367,18 @@ async def test_a_long_listing_has_its_time_for_each_page(monkeypatch):
             await asyncio.sleep(0.01)
             yield number
 
-    loop, skipped_s, api = asyncio.get_running_loop(), [], kubernetes.Api(kubernetes.Place())
-    monkeypatch.setattr(kubernetes, "_CALL_S", 500)
-    api._client = SimpleNamespace(list=slowly)
+    loop, skipped_s, api = asyncio.get_running_loop(), [], kubernetes_api.Api(kubernetes_api.Place())
+    monkeypatch.setattr(kubernetes_api, "_CALL_S", 500)
+
+    class Listing:
+        resourceVersion = "7"
+
+        def __init__(self, *arguments, **options):
+            self.items = slowly(*arguments, **options)
+
+        def __aiter__(self):
+            return self.items
+
+    api._client = SimpleNamespace(list=Listing)
     monkeypatch.setattr(loop, "time", lambda: time.monotonic() + sum(skipped_s))
-    assert await api.find("pods", {}) == [0, 1, 2]
+    assert await api.snapshot("pods", {}) == ([0, 1, 2], "7")

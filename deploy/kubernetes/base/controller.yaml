@@ -53,7 +53,7 @@ kind: Role
 metadata:
   name: controller
 rules:
-  - { apiGroups: [""], resources: [pods], verbs: [list, create, delete] }
+  - { apiGroups: [""], resources: [pods], verbs: [list, watch, create, delete] }
   - { apiGroups: [""], resources: [podtemplates], verbs: [get] }
   - { apiGroups: [""], resources: [configmaps], resourceNames: [pod-book], verbs: [get, patch] }
   - { apiGroups: [""], resources: [configmaps], verbs: [create] }

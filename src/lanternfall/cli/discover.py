@@ -37,7 +37,7 @@ def discover(
     from lanternfall.cluster.discovery import Launcher, Selection, follow
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.config.engines import check_settings
-    from lanternfall.providers.kubernetes import Api, ApiFailure, read_places
+    from lanternfall.providers.kubernetes_api import Api, ApiFailure, read_places
     from lanternfall.runtime.process import log_to
 
     if not re.match(r"https?://\{host\}", engine):

@@ -297,7 +297,8 @@ def node(
         raise InputError("--replace is for a scheduler, and needs the --http-port of the one that runs")
     provider: Callable[[Controller], Provider] = EmulatedProvider
     if kubernetes:
-        from lanternfall.providers.kubernetes import KubernetesProvider, price_feeds, read_places
+        from lanternfall.providers.kubernetes import KubernetesProvider, price_feeds
+        from lanternfall.providers.kubernetes_api import read_places
 
         places = read_places(kubernetes)
         feeds = price_feeds(places, kubernetes.absolute().parent)

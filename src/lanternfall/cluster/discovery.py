@@ -23,7 +23,15 @@ from lanternfall.config.engines import rank_in, with_setting
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.metrics import STATS_METRICS
-from lanternfall.providers.kubernetes import Api, ApiFailure, Object, is_ready, is_terminating
+from lanternfall.providers.kubernetes_api import (
+    Api,
+    ApiFailure,
+    Mirror,
+    Object,
+    is_ready,
+    is_terminating,
+    outline_of,
+)
 
 log = logging.getLogger(__name__)
 
@@ -39,17 +47,15 @@ class Engine(NamedTuple):
     host: str
 
 
-class Selection(NamedTuple):
+class Selection:
     """The pods of one namespace that have some labels."""
 
-    api: Api
-    labels: dict[str, str]
+    def __init__(self, api: Api, labels: dict[str, str]) -> None:
+        self._mirror = Mirror(api, "pods", labels, outline_of)
 
     async def pods(self) -> list[Object]:
         """Leaves out those that are ending, have ended or have no address yet."""
-        running = [
-            p for p in await self.api.find("pods", self.labels) if p["status"].get("phase") == "Running"
-        ]
+        running = [p for p in (await self._mirror.read()).values() if p["status"].get("phase") == "Running"]
         return [pod for pod in running if pod["status"].get("podIP") and not is_terminating(pod)]
 
 

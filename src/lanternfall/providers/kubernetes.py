@@ -6,89 +6,45 @@ the leader's term, written by compare-and-set, and a reconcile loop makes the re
 
 import asyncio
 import logging
-import os
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping
-from contextlib import asynccontextmanager, suppress
+import zlib
+from base64 import b64decode, b64encode
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from functools import partial
 from hashlib import blake2s
 from pathlib import Path
-from typing import Any
+from typing import TypeVar
 
-import httpx2
 import msgspec
-from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
-from lightkube.config.models import Cluster, User
-from lightkube.generic_resource import create_global_resource, create_namespaced_resource
 from lightkube.operators import exists
-from lightkube.types import PatchType
 from msgspec import Struct, field
 
-from lanternfall.config.cost_model import Positive
 from lanternfall.config.errors import InputError
-from lanternfall.config.fields import Size
-from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.provider import list_prices
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing
+from lanternfall.providers.kubernetes_api import (
+    KARPENTER_TAINT,
+    Api,
+    ApiFailure,
+    Mirror,
+    Object,
+    Place,
+    conditions_of,
+    is_ready,
+    is_terminating,
+    outline_of,
+)
 from lanternfall.providers.prices import PriceFeed
-from lanternfall.providers.shell import Command
 
 log = logging.getLogger(__name__)
 
-Object = dict[str, Any]
+T = TypeVar("T")
 
-_ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
-_CALL_S = 5.0
-_PAGE_SIZE = 250
-_WATCH_S = 30.0  # A watch is renewed this often, since a dead connection looks like a quiet one.
-_RELIST_S = 1.0
-_KINDS: dict[str, Any] = {
-    f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
-    for group, kind in (
-        ("", "ConfigMap"),
-        ("", "Pod"),
-        ("", "PodTemplate"),
-        ("policy", "PodDisruptionBudget"),
-    )
-} | {"nodes": create_global_resource("", "v1", "Node", "nodes")}
-
-_KARPENTER_TAINT, _KARPENTER_MARKET = "karpenter.sh/disrupted", "karpenter.sh/capacity-type"
-_NOTICE_TAINTS = (
-    _KARPENTER_TAINT,
-    "aws-node-termination-handler/spot-itn",
-    "cloud.google.com/impending-node-termination",
-)
+_KARPENTER_MARKET = "karpenter.sh/capacity-type"
 _TAINT_LAG_S = 2.0  # What we allow from the cloud's notice to its taint.
-
-
 AWAIT_FENCE_S = 15.0
-
-
-class Place(Struct, frozen=True, forbid_unknown_fields=True):
-    """Where one region's pods are rented. By default, the Kubernetes cluster that this process runs in."""
-
-    server: str = "https://kubernetes.default.svc"
-    namespace: str = "lanternfall"
-    token_file: str = f"{_ACCOUNT}/token"
-    ca_file: str = f"{_ACCOUNT}/ca.crt"
-    spot_nodes: dict[str, str] = field(default_factory=dict)  # Node selectors.
-    on_demand_nodes: dict[str, str] = field(default_factory=dict)
-    templates: dict[str, str] = field(default_factory=dict)  # Each model's PodTemplate, if that is not `pod`.
-    # Gain: the disruption budget `pod` follows the region's size. Why off: it needs the right to patch that
-    # budget. Turn on: wherever the Role allows it, as the chart's does. See journal/a-helm-chart.md.
-    max_unavailable: Size | None = None
-    notice_taints: tuple[str, ...] = _NOTICE_TAINTS  # Of a Node that is going. With none, Nodes are not read.
-    price_command: Command | None = None
-    price_every_s: Positive = 60.0
-
-    def template_of(self, model: str) -> str:
-        return self.templates.get(model, "pod")
-
-
-def read_places(path: Path) -> dict[str, Place]:
-    return read_settings_file(path, dict[str, Place], f"--kubernetes {path}")
 
 
 def price_feeds(places: dict[str, Place], directory: Path) -> dict[str, PriceFeed]:
@@ -106,148 +62,12 @@ def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:
         )
 
 
-class ApiFailure(Exception):
-    def __init__(self, status: int, message: str) -> None:
-        """With status 0 no answer came, so the call may or may not have acted."""
-        super().__init__(f"{status or 'no answer'}: {message}")
-        self.status, self.message = status, message
-
-
-class Api:
-    """The calls that we make of a Kubernetes API server.
-
-    Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack.
-    """
-
-    def __init__(self, place: Place) -> None:
-        self._place = place
-        self._client: AsyncClient | None = None
-
-    async def get(self, kind: str, name: str) -> Object:
-        async with self._calling() as client:
-            found: Object = await client.get(_KINDS[kind], name)
-            return found
-
-    async def find(self, kind: str, labels: dict[str, Any]) -> list[Object]:
-        """With no `resourceVersion`, the answer reflects every write that finished before the call."""
-        return (await self._list(kind, labels))[0]
-
-    async def snapshot(self, kind: str, labels: dict[str, Any]) -> tuple[list[Object], str]:
-        """As `find`, with the version from which to watch."""
-        found, listing = await self._list(kind, labels)
-        return found, listing.resourceVersion
-
-    async def _list(self, kind: str, labels: dict[str, Any]) -> tuple[list[Object], Any]:
-        found: list[Object] = []
-        async with self._calling() as client:
-            listing = client.list(_KINDS[kind], labels=labels, chunk_size=_PAGE_SIZE)
-        items = aiter(listing)
-        while True:
-            async with self._calling():  # Each page has a call's time.
-                if (each := await anext(items, None)) is None:
-                    return found, listing
-            found.append(each)
-
-    async def watch(
-        self, kind: str, labels: dict[str, Any], version: str, take: Callable[[str, Object], None]
-    ) -> None:
-        """Gives each change after that version, until it fails. 410 means that the version is too old."""
-        while True:
-            async with self._calling(is_watch=True) as client:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_WATCH_S):
-                        async for event, each in client.watch(
-                            _KINDS[kind], labels=labels, resource_version=version
-                        ):
-                            version = each["metadata"]["resourceVersion"]
-                            take(event, each)
-
-    async def create(self, kind: str, body: Object) -> None:
-        async with self._calling() as client:
-            await client.create(_KINDS[kind](**body))
-
-    async def patch(self, kind: str, name: str, body: Object) -> None:
-        """Fails with 409 if `body` names a `resourceVersion` that is not the latest."""
-        async with self._calling() as client:
-            await client.patch(_KINDS[kind], name, body, patch_type=PatchType.MERGE)
-
-    async def delete(self, kind: str, name: str) -> None:
-        async with self._calling() as client:
-            await client.delete(_KINDS[kind], name)
-
-    async def aclose(self) -> None:
-        if self._client:
-            await self._client.close()
-
-    @asynccontextmanager
-    async def _calling(self, *, is_watch: bool = False) -> AsyncIterator[AsyncClient]:
-        """The client is made on first use, so that one region's missing file fails only that region's calls."""
-        try:
-            self._client = self._client or self._connect()
-            async with asyncio.timeout(None if is_watch else _CALL_S):
-                yield self._client
-        except ApiError as error:
-            raise ApiFailure(error.status.code or 0, error.status.message or "") from None
-        except httpx2.HTTPStatusError as error:
-            raise ApiFailure(error.response.status_code, error.response.reason_phrase) from None
-        except (httpx2.HTTPError, ConfigError, OSError, ValueError) as error:
-            raise ApiFailure(0, repr(error)) from None
-
-    def _connect(self) -> AsyncClient:
-        place = self._place
-        ca_file = os.path.abspath(place.ca_file) if place.server.startswith("https:") else None
-        cluster, user = Cluster(place.server, certificate_auth=ca_file), User(token_file=place.token_file)
-        config = KubeConfig.from_one(cluster=cluster, user=user, namespace=place.namespace)
-        logging.getLogger("httpx2").setLevel(logging.WARNING)  # Or it would log every call.
-        return AsyncClient(config, trust_env=False)
-
-
-class Mirror:
-    """A copy of one kind of object. It lists them once and then watches, and lists again after a failure."""
-
-    def __init__(
-        self, api: Api, kind: str, labels: dict[str, Any], is_wanted: Callable[[Object], bool]
-    ) -> None:
-        self.objects: dict[
-            str, Object
-        ] = {}  # By name. Empty while it fails, so that nothing acts on old news.
-        self.failure: ApiFailure | None = None
-        self._api, self._kind, self._labels, self._is_wanted = api, kind, labels, is_wanted
-        self._following: asyncio.Task[None] | None = None
-
-    def keep_following(self) -> None:
-        if not self._following or self._following.done():
-            self._following = asyncio.create_task(self._follow())
-
-    def close(self) -> None:
-        if self._following:
-            self._following.cancel()
-
-    async def _follow(self) -> None:
-        while True:
-            try:
-                found, version = await self._api.snapshot(self._kind, self._labels)
-                self.objects = {each["metadata"]["name"]: each for each in found if self._is_wanted(each)}
-                self.failure = None
-                await self._api.watch(self._kind, self._labels, version, self._take)
-            except ApiFailure as failure:
-                if failure.status != 410:
-                    self.objects, self.failure = {}, failure
-            await asyncio.sleep(_RELIST_S)
-
-    def _take(self, event: str, changed: Object) -> None:
-        if event != "DELETED" and self._is_wanted(changed):
-            self.objects[changed["metadata"]["name"]] = changed
-        else:
-            self.objects.pop(changed["metadata"]["name"], None)
-
-
-def _is_reclaimed(taints: Collection[str], node: Object) -> bool:
+def _if_reclaimed(taints: Collection[str], node: Object) -> Object | None:
     """Karpenter has one taint for every disruption. Off spot that is its own choice, which a budget may delay."""
     keys = {taint["key"] for taint in node.get("spec", {}).get("taints", ())}
     if node["metadata"].get("labels", {}).get(_KARPENTER_MARKET, "spot") != "spot":
-        keys.discard(_KARPENTER_TAINT)
-    return not keys.isdisjoint(taints)
+        keys.discard(KARPENTER_TAINT)
+    return None if keys.isdisjoint(taints) else node
 
 
 _KEPT_ENDINGS = 200
@@ -299,7 +119,7 @@ class DesiredPods(Struct):
             boots = 0.0 if rental.booted else waited_s.get(name, 0.0) / max(boot_s, _MIN_BOOT_S)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
-            elif boots > _SCHEDULE_BOOTS and _conditions(pods[name]).get("PodScheduled") == "False":
+            elif boots > _SCHEDULE_BOOTS and conditions_of(pods[name]).get("PodScheduled") == "False":
                 self.end(name, "stock-out" if rental.order.spot else "boot-failure")
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
@@ -329,19 +149,6 @@ class DesiredPods(Struct):
         return [instance(rental) for rental in self.rentals.values()]
 
 
-def is_terminating(pod: Object | None) -> bool:
-    """It has been deleted or evicted, and is in its grace period."""
-    return pod is not None and "deletionTimestamp" in pod["metadata"]
-
-
-def is_ready(pod: Object) -> bool:
-    return _conditions(pod).get("Ready") == "True"
-
-
-def _conditions(pod: Object) -> dict[str, str]:
-    return {each["type"]: each["status"] for each in pod.get("status", {}).get("conditions", ())}
-
-
 def _digest(template: Object) -> str:
     return blake2s(msgspec.json.encode(template["template"], order="sorted"), digest_size=8).hexdigest()
 
@@ -349,14 +156,23 @@ def _digest(template: Object) -> str:
 CONFIG_MAP, BUDGET = "pod-book", "pod"
 TEMPLATE_LABEL = "lanternfall/template-digest"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
-_MAX_CALLS = 20  # In one round, so that a large order does not hold up the listing.
+_MAX_CALLS = 200  # In one round, so that a large order does not hold up the listing.
+_CALLS_AT_ONCE = 20
+_MAX_PLAIN_BYTES = 1_000_000  # A ConfigMap holds 1 MiB, which is about 5,800 pods until they are compressed.
+
+
+async def _call_each(call: Callable[[T], Awaitable[None]], arguments: list[T]) -> None:
+    for first in range(0, min(len(arguments), _MAX_CALLS), _CALLS_AT_ONCE):
+        calls = map(call, arguments[first : first + _CALLS_AT_ONCE])
+        for error in filter(None, await asyncio.gather(*calls, return_exceptions=True)):
+            raise error
 
 
 class RegionPool:
     """Makes one region's pods match its desired state.
 
-    A round lists the pods, *then* reads the desired state, writes it if anything changed, and only then makes and
-    deletes pods. That order is what makes a deposed leader's unfinished round harmless:
+    A round takes the pods from its watch, *then* reads the desired state, writes it if anything changed, and
+    only then makes and deletes pods. That order is what makes a deposed leader's unfinished round harmless:
 
     - A pod is made only once it is in the desired state. So one that was listed, and is not in the desired state
       that was read afterwards, has been ended, and deleting it is right whoever leads by then.
@@ -378,7 +194,9 @@ class RegionPool:
         self.endings: dict[str, Ending] = {}
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
         self._now_s = now_s
-        self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_is_reclaimed, place.notice_taints))
+        self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_reclaimed, place.notice_taints))
+        self.pods = Mirror(api, "pods", {RENTED_LABEL: exists()}, outline_of)
+        self._watched: set[str] = set()  # The pods that the watch had shown by the last round.
         self.reclaimed_at_s: dict[str, float] = {}  # By pod: when its machine will be gone.
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._gone_by_s: dict[str, float] = {}  # And every grace period.
@@ -436,17 +254,19 @@ class RegionPool:
         self.instances = desired.instances(pods, reclaimed)
         if leading:
             going = [name for name in pods if name in reclaimed or name not in desired.rentals]
-            await self._delete([name for name in going if not is_terminating(pods[name])])
+            await _call_each(self._delete, [name for name in going if not is_terminating(pods[name])])
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
             await self._update_budget(is_settled)
 
     def close(self) -> None:
         self.reclaimed_nodes.close()
+        self.pods.close()
 
     async def _pods(self) -> dict[str, Object]:
         """Leaves out those whose grace period is over. On a dead machine, one stays listed until its Node goes."""
-        listed = {p["metadata"]["name"]: p for p in await self._api.find("pods", {RENTED_LABEL: exists()})}
-        now_s = self._now_s()
+        # Another leader may have seen a pod that our watch has yet to, and it must not be taken for lost.
+        listed = await self.pods.read(expected=set(self._made) - self._watched)
+        self._watched, now_s = set(self.pods.objects), self._now_s()
         self._gone_by_s = {
             name: self._gone_by_s.get(name, now_s + pod["metadata"]["deletionGracePeriodSeconds"])
             for name, pod in listed.items()
@@ -501,43 +321,50 @@ class RegionPool:
             if failure.status != 404:
                 raise
             return DesiredPods(), None
-        desired = msgspec.json.decode(stored["data"]["book"], type=DesiredPods)
-        return desired, stored["metadata"]["resourceVersion"]
+        packed = stored.get("binaryData", {}).get("packed")
+        book = zlib.decompress(b64decode(packed)) if packed else stored["data"]["book"]
+        return msgspec.json.decode(book, type=DesiredPods), stored["metadata"]["resourceVersion"]
 
     async def _write(self, desired: bytes, version: str | None) -> None:
-        content = {"apiVersion": "v1", "kind": "ConfigMap", "data": {"book": desired.decode()}}
+        is_plain = len(desired) <= _MAX_PLAIN_BYTES
+        content: Object = {
+            "apiVersion": "v1",
+            "kind": "ConfigMap",
+            "data": {"book": desired.decode() if is_plain else ""},
+            "binaryData": {"packed": "" if is_plain else b64encode(zlib.compress(desired)).decode()},
+        }
         if version is None:
             await self._api.create("configmaps", content | {"metadata": {"name": CONFIG_MAP}})
         else:
-            await self._api.patch(
-                "configmaps", CONFIG_MAP, content | {"metadata": {"resourceVersion": version}}
-            )
+            content["metadata"] = {"resourceVersion": version}
+            await self._api.patch("configmaps", CONFIG_MAP, content)
 
-    async def _delete(self, names: list[str]) -> None:
-        for name in names[:_MAX_CALLS]:
-            try:
-                await self._api.delete("pods", name)
-            except ApiFailure as failure:
-                if failure.status != 404:
-                    raise
+    async def _delete(self, name: str) -> None:
+        try:
+            await self._api.delete("pods", name)
+        except ApiFailure as failure:
+            if failure.status != 404:
+                raise
 
     async def _make(self, orders: list[LaunchOrder]) -> None:
         templates = await self._templates(orders[:_MAX_CALLS])
         has_budget = templates and self._place.max_unavailable is not None
         budget = await self._api.get("poddisruptionbudgets", BUDGET) if has_budget else None
-        for order in orders[:_MAX_CALLS]:
-            if not (template := templates.get(order.model)):
-                log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
-                self._refused[order.name] = "boot-failure"
-                continue
-            try:
-                await self._api.create("pods", self._pod_for(order, template, budget or template))
-            except ApiFailure as failure:
-                if failure.status in (400, 403, 422):
-                    log.warning("Kubernetes refused a pod: %s", failure, extra={"pod": order.name})
-                    self._refused[order.name] = "quota" if "quota" in failure.message else "boot-failure"
-                elif failure.status != 409:  # An earlier round made it.
-                    raise
+        await _call_each(lambda order: self._make_one(order, templates.get(order.model), budget), orders)
+
+    async def _make_one(self, order: LaunchOrder, template: Object | None, budget: Object | None) -> None:
+        if not template:
+            log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
+            self._refused[order.name] = "boot-failure"
+            return
+        try:
+            await self._api.create("pods", self._pod_for(order, template, budget or template))
+        except ApiFailure as failure:
+            if failure.status in (400, 403, 422):
+                log.warning("Kubernetes refused a pod: %s", failure, extra={"pod": order.name})
+                self._refused[order.name] = "quota" if "quota" in failure.message else "boot-failure"
+            elif failure.status != 409:  # An earlier round made it.
+                raise
 
     def _pod_for(self, order: LaunchOrder, template: Object, parent: Object) -> Object:
         metadata, spec = template["template"].get("metadata", {}), template["template"]["spec"]
@@ -628,8 +455,8 @@ class KubernetesProvider:
             self._failing.discard(region)
             if term == self._term:
                 self._fenced.add(region)
-        # A `KeyError` or a `ValueError` means that the ConfigMap was edited by hand.
-        except (ApiFailure, KeyError, ValueError) as error:
+        # Any error but the first means that the ConfigMap was edited by hand.
+        except (ApiFailure, KeyError, ValueError, zlib.error) as error:
             if region not in self._failing:
                 log.warning("cannot manage pods: %r", error, extra={"region": region})
             self._failing.add(region)

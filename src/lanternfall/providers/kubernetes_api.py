@@ -1,0 +1,238 @@
+"""Reads and changes the objects of a Kubernetes API server."""
+
+import asyncio
+import logging
+import os
+from collections.abc import AsyncIterator, Callable, Set
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import httpx2
+from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
+from lightkube.config.models import Cluster, User
+from lightkube.generic_resource import create_global_resource, create_namespaced_resource
+from lightkube.types import PatchType
+from msgspec import Struct, field
+
+from lanternfall.config.cost_model import Positive
+from lanternfall.config.fields import Size
+from lanternfall.config.files import read_settings_file
+from lanternfall.providers.shell import Command
+
+Object = dict[str, Any]
+
+_ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
+_CALL_S = 5.0
+_PAGE_SIZE = 250
+_WATCH_S = 30.0  # A watch is renewed this often, since a dead connection looks like a quiet one.
+_RELIST_S = 1.0
+_KINDS: dict[str, Any] = {
+    f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
+    for group, kind in (
+        ("", "ConfigMap"),
+        ("", "Pod"),
+        ("", "PodTemplate"),
+        ("policy", "PodDisruptionBudget"),
+    )
+} | {"nodes": create_global_resource("", "v1", "Node", "nodes")}
+
+KARPENTER_TAINT = "karpenter.sh/disrupted"
+_NOTICE_TAINTS = (
+    KARPENTER_TAINT,
+    "aws-node-termination-handler/spot-itn",
+    "cloud.google.com/impending-node-termination",
+)
+_POD_FIELDS = {
+    "metadata": ("name", "uid", "labels", "deletionTimestamp", "deletionGracePeriodSeconds"),
+    "spec": ("nodeName",),
+    "status": ("phase", "conditions", "podIP"),
+}
+
+
+class Place(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where one region's pods are rented. By default, the Kubernetes cluster that this process runs in."""
+
+    server: str = "https://kubernetes.default.svc"
+    namespace: str = "lanternfall"
+    token_file: str = f"{_ACCOUNT}/token"
+    ca_file: str = f"{_ACCOUNT}/ca.crt"
+    spot_nodes: dict[str, str] = field(default_factory=dict)  # Node selectors.
+    on_demand_nodes: dict[str, str] = field(default_factory=dict)
+    templates: dict[str, str] = field(default_factory=dict)  # Each model's PodTemplate, if that is not `pod`.
+    # Gain: the disruption budget `pod` follows the region's size. Why off: it needs the right to patch that
+    # budget. Turn on: wherever the Role allows it, as the chart's does. See journal/a-helm-chart.md.
+    max_unavailable: Size | None = None
+    notice_taints: tuple[str, ...] = _NOTICE_TAINTS  # Of a Node that is going. With none, Nodes are not read.
+    price_command: Command | None = None
+    price_every_s: Positive = 60.0
+
+    def template_of(self, model: str) -> str:
+        return self.templates.get(model, "pod")
+
+
+def read_places(path: Path) -> dict[str, Place]:
+    return read_settings_file(path, dict[str, Place], f"--kubernetes {path}")
+
+
+class ApiFailure(Exception):
+    def __init__(self, status: int, message: str) -> None:
+        """With status 0 no answer came, so the call may or may not have acted."""
+        super().__init__(f"{status or 'no answer'}: {message}")
+        self.status, self.message = status, message
+
+
+class Api:
+    """The calls that we make of a Kubernetes API server.
+
+    Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack.
+    """
+
+    def __init__(self, place: Place) -> None:
+        self._place = place
+        self._client: AsyncClient | None = None
+
+    async def get(self, kind: str, name: str) -> Object:
+        async with self._calling() as client:
+            found: Object = await client.get(_KINDS[kind], name)
+            return found
+
+    async def snapshot(self, kind: str, labels: dict[str, Any]) -> tuple[list[Object], str]:
+        """Returns a list that reflects every write that finished before the call, and the version to watch from."""
+        found: list[Object] = []
+        async with self._calling() as client:
+            listing = client.list(_KINDS[kind], labels=labels, chunk_size=_PAGE_SIZE)
+        items = aiter(listing)
+        while True:
+            async with self._calling():  # Each page has a call's time.
+                if (each := await anext(items, None)) is None:
+                    return found, listing.resourceVersion
+            found.append(each)
+
+    async def watch(
+        self, kind: str, labels: dict[str, Any], version: str, take: Callable[[str, Object], None]
+    ) -> None:
+        """Gives each change after that version, until it fails. 410 means that the version is too old."""
+        while True:
+            async with self._calling(is_watch=True) as client:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_WATCH_S):
+                        async for event, each in client.watch(
+                            _KINDS[kind], labels=labels, resource_version=version
+                        ):
+                            version = each["metadata"]["resourceVersion"]
+                            take(event, each)
+
+    async def create(self, kind: str, body: Object) -> None:
+        async with self._calling() as client:
+            await client.create(_KINDS[kind](**body))
+
+    async def patch(self, kind: str, name: str, body: Object) -> None:
+        """Fails with 409 if `body` names a `resourceVersion` that is not the latest."""
+        async with self._calling() as client:
+            await client.patch(_KINDS[kind], name, body, patch_type=PatchType.MERGE)
+
+    async def delete(self, kind: str, name: str) -> None:
+        async with self._calling() as client:
+            await client.delete(_KINDS[kind], name)
+
+    async def aclose(self) -> None:
+        if self._client:
+            await self._client.close()
+
+    @asynccontextmanager
+    async def _calling(self, *, is_watch: bool = False) -> AsyncIterator[AsyncClient]:
+        """The client is made on first use, so that one region's missing file fails only that region's calls."""
+        try:
+            self._client = self._client or self._connect()
+            async with asyncio.timeout(None if is_watch else _CALL_S):
+                yield self._client
+        except ApiError as error:
+            raise ApiFailure(error.status.code or 0, error.status.message or "") from None
+        except httpx2.HTTPStatusError as error:
+            raise ApiFailure(error.response.status_code, error.response.reason_phrase) from None
+        except (httpx2.HTTPError, ConfigError, OSError, ValueError) as error:
+            raise ApiFailure(0, repr(error)) from None
+
+    def _connect(self) -> AsyncClient:
+        place = self._place
+        ca_file = os.path.abspath(place.ca_file) if place.server.startswith("https:") else None
+        cluster, user = Cluster(place.server, certificate_auth=ca_file), User(token_file=place.token_file)
+        config = KubeConfig.from_one(cluster=cluster, user=user, namespace=place.namespace)
+        logging.getLogger("httpx2").setLevel(logging.WARNING)  # Or it would log every call.
+        return AsyncClient(config, trust_env=False)
+
+
+class Mirror:
+    """A copy of one kind of object. It lists them once and then watches, and lists again after a failure.
+
+    `keep` returns the part of an object that is worth its memory, or None.
+    """
+
+    def __init__(
+        self, api: Api, kind: str, labels: dict[str, Any], keep: Callable[[Object], Object | None]
+    ) -> None:
+        # By name. Empty while it fails, so that nothing acts on old news.
+        self.objects: dict[str, Object] = {}
+        self.failure: ApiFailure | None = None
+        self.is_watching = False
+        self._api, self._kind, self._labels, self._keep = api, kind, labels, keep
+        self._following: asyncio.Task[None] | None = None
+
+    def keep_following(self) -> None:
+        if not self._following or self._following.done():
+            self._following = asyncio.create_task(self._follow())
+
+    async def read(self, expected: Set[str] = frozenset()) -> dict[str, Object]:
+        """A watch may lag. So this asks the server if an expected name is missing, as it does with no watch."""
+        self.keep_following()
+        if self.is_watching and expected <= self.objects.keys():
+            return dict(self.objects)
+        return self._kept((await self._api.snapshot(self._kind, self._labels))[0])
+
+    def close(self) -> None:
+        if self._following:
+            self._following.cancel()
+
+    async def _follow(self) -> None:
+        while True:
+            try:
+                found, version = await self._api.snapshot(self._kind, self._labels)
+                self.objects, self.failure, self.is_watching = self._kept(found), None, True
+                await self._api.watch(self._kind, self._labels, version, self._take)
+            except ApiFailure as failure:
+                if failure.status != 410:
+                    self.objects, self.failure = {}, failure
+            finally:
+                self.is_watching = False
+            await asyncio.sleep(_RELIST_S)
+
+    def _kept(self, found: list[Object]) -> dict[str, Object]:
+        return {each["metadata"]["name"]: kept for each in found if (kept := self._keep(each))}
+
+    def _take(self, event: str, changed: Object) -> None:
+        if event != "DELETED" and (kept := self._keep(changed)):
+            self.objects[changed["metadata"]["name"]] = kept
+        else:
+            self.objects.pop(changed["metadata"]["name"], None)
+
+
+def outline_of(pod: Object) -> Object:
+    """Returns the fields that we read, which are a tenth of a pod."""
+    return {
+        part: {key: pod[part][key] for key in keys if key in pod.get(part, ())}
+        for part, keys in _POD_FIELDS.items()
+    }
+
+
+def is_terminating(pod: Object | None) -> bool:
+    """It has been deleted or evicted, and is in its grace period."""
+    return pod is not None and "deletionTimestamp" in pod["metadata"]
+
+
+def is_ready(pod: Object) -> bool:
+    return conditions_of(pod).get("Ready") == "True"
+
+
+def conditions_of(pod: Object) -> dict[str, str]:
+    return {each["type"]: each["status"] for each in pod.get("status", {}).get("conditions", ())}
