@@ -7,10 +7,13 @@ engine that loads it checks that. Its checksum is for the pod that receives it, 
 """
 
 import os
+import struct
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +23,7 @@ from numpy.typing import NDArray
 from lanternfall_vllm.shelf.orders import Order
 
 _STAMP_BYTES, _TOKEN_BYTES = 16, 4
-_UNCHECKED_BYTES = 8  # The size and the checksum.
+_TWO_NUMBERS = struct.Struct("<II")
 
 Pages = NDArray[np.uint8]  # A row for each block.
 
@@ -55,27 +58,28 @@ class BlockRun:
 
     def append(self, layer: int, pages: Pages) -> None:
         """Never makes the file, so nothing is left behind once its pod has given it up."""
-        records = np.empty(len(pages), self._layout.record)
-        records["size_bytes"], records["block"], records["layer"] = records.itemsize, self._blocks, layer
-        records["stamp"], records["page"] = self._stamps, pages
-        rows = records.view(np.uint8).reshape(len(pages), -1)
-        records["checksum"] = [zlib.crc32(row[_UNCHECKED_BYTES:].data) for row in rows]
+        parts: list[bytes | memoryview] = []
+        for block, stamp, page in zip(self._blocks, self._stamps, pages, strict=True):
+            label = _TWO_NUMBERS.pack(block, layer) + stamp.tobytes()
+            checksum = zlib.crc32(page.data, zlib.crc32(label))
+            parts += [_TWO_NUMBERS.pack(self._layout.record.itemsize, checksum) + label, page.data]
         with open(os.open(self._path, os.O_WRONLY | os.O_APPEND), "wb") as file:
-            file.write(rows.data)
+            file.writelines(parts)
 
-    def read(self, layer: int) -> Pages:
-        """Raises `ValueError` unless each block is there once, with the right stamp."""
+    def read(self, layer: int) -> Iterator[tuple[slice, Pages]]:
+        """Yields runs of pages where they lie, each with its place among the blocks.
+
+        Raises `ValueError` first, unless each block is there once, with the right stamp.
+        """
         records, blocks, layers = self._mapped
-        found = np.flatnonzero(
-            (layers == layer) & (blocks >= self._blocks.start) & (blocks < self._blocks.stop)
-        )
+        found = np.flatnonzero((layers == layer) & (blocks >= self._blocks.start) & (blocks < self._blocks.stop))
         found = found[np.argsort(blocks[found])]
         if not np.array_equal(records["stamp"][found], self._stamps):
             raise ValueError("blocks are missing, or are of another prompt, tenant or layout")
-        pages: Pages = records["page"][found]
-        return pages
+        for first, end in pairwise([0, *(np.flatnonzero(np.diff(found) != 1) + 1), len(found)]):
+            yield slice(first, end), records["page"][found[first] : found[end - 1] + 1]
 
     @cached_property
     def _mapped(self) -> tuple[NDArray[Any], NDArray[np.uint32], NDArray[np.uint32]]:
-        records = np.asarray(np.memmap(self._path, self._layout.record, "r"))
+        records = np.asarray(np.memmap(self._path, self._layout.record, "c"))
         return records, records["block"].copy(), records["layer"].copy()

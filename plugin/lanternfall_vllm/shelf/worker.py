@@ -69,7 +69,7 @@ class ShelfWorker:
         digest = sha256(repr(traits).encode()).hexdigest()
         self._layout = Layout(digest, len(self._caches), spec.block_size, spec.page_size_bytes)
         self._writer = ThreadPoolExecutor(1, "shelf")
-        self._saves: list[tuple[BlockRun, list[int]]] = []
+        self._saves: list[tuple[BlockRun, Any]] = []
         self._unsaved_layers: dict[str, Any] = {}
         self._loads: dict[str, Iterator[None]] = {}
 
@@ -88,16 +88,17 @@ class ShelfWorker:
         self._saves = []
         for copy in copies:
             run = BlockRun(self._layout, self._folder, copy.order, copy.blocks)
+            block_ids = torch.tensor(copy.block_ids, device=next(iter(self._caches.values())).device)
             if copy.order.saves:
-                self._saves.append((run, copy.block_ids))
+                self._saves.append((run, block_ids))
             else:
-                self._loads[copy.request_id] = self._load(run, copy.block_ids)
+                self._loads[copy.request_id] = self._load(run, block_ids)
         self._unsaved_layers = dict(self._caches) if self._saves else {}
 
     def save_layer(self, name: str) -> None:
         if (cache := self._unsaved_layers.pop(name, None)) is not None:
             for run, block_ids in self._saves:
-                pages = cache[block_ids].cpu().contiguous().view(torch.uint8).reshape(len(block_ids), -1)
+                pages = cache.index_select(0, block_ids).cpu().contiguous().view(torch.uint8).reshape(len(block_ids), -1)
                 self._writer.submit(_append, run, self._numbers[name], pages.numpy())
 
     def save_other_layers(self) -> None:
@@ -105,10 +106,11 @@ class ShelfWorker:
         for name in list(self._unsaved_layers):
             self.save_layer(name)
 
-    def _load(self, run: BlockRun, block_ids: list[int]) -> Iterator[None]:
+    def _load(self, run: BlockRun, block_ids: Any) -> Iterator[None]:
         for layer, cache in enumerate(self._caches.values()):
-            pages = torch.from_numpy(run.read(layer)).view(cache.dtype).reshape(-1, *cache.shape[1:])
-            cache[block_ids] = pages.to(cache.device)
+            for place, pages in run.read(layer):
+                shaped = torch.from_numpy(pages).view(cache.dtype).unflatten(1, cache.shape[1:])
+                cache.index_copy_(0, block_ids[place], shaped.to(cache.device))
             yield
 
     def advance_loads(self) -> dict[str, bool]:

@@ -46,6 +46,7 @@ _MAX_FILL_FOR_TURNS = 0.5  # Streams that need more of each step regain their sl
 _ONE_LANE_BATCH_S, _CHUNK_S_PER_SERVER = 0.7, 0.03
 MANY_SERVERS = int(_ONE_LANE_BATCH_S / _CHUNK_S_PER_SERVER) + 1  # More in a region make no chunk longer.
 # A running chunk cannot be aborted, and the streams of a lost pod stall at their replica holder until it ends.
+_CHUNK_SHARE_OF_TTFT = 0.1  # Where the SLO is loose, short chunks would only slow a long prompt.
 _MAX_CHUNK_S, _MAX_REPLICATING_CHUNK_S = 1.5, 0.7
 # The lead is kept small, since a stream that joins later did not gain it.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5
@@ -424,7 +425,8 @@ class LaneBudget:
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the chunk too.
             servers = min(self.servers_in_region, self._servers_of_model)
             shared_s = min(_CHUNK_S_PER_SERVER * servers, _ONE_LANE_BATCH_S)
-            return SMALL_BATCH_S if self.promised_s else max(shared_s, SMALL_BATCH_S)
+            allowed_s = min(_CHUNK_SHARE_OF_TTFT * self.objectives.ttft_base_ms / 1000, _MAX_CHUNK_S)
+            return SMALL_BATCH_S if self.promised_s else max(shared_s, allowed_s, SMALL_BATCH_S)
         return min(
             max(0.1 * lanes, 0.2), _MAX_REPLICATING_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S
         )

@@ -60,7 +60,9 @@ def test_pages_arrive_whole_in_any_order_of_pieces_and_with_repeats(sent, incomi
     assert export.omitted == OMITTED
     order = order_in(json.loads(export.transfer_params), salt=ADA + b"another pod's")
     for layer in range(2):
-        assert np.array_equal(BlockRun(LAYOUT, tmp_path, order, range(1, 3)).read(layer), PAGES[layer, 1:])
+        places, runs = zip(*BlockRun(LAYOUT, tmp_path, order, range(3)).read(layer), strict=True)
+        assert places == (slice(0, 2), slice(2, 3))
+        assert np.array_equal(np.concatenate(runs), PAGES[layer])
 
 
 def test_every_flipped_bit_is_noticed_by_the_last_byte(sent, spec):
@@ -92,7 +94,7 @@ STRANGERS = {
 def test_a_file_loads_only_for_the_request_that_it_was_made_for(sent, incoming, tmp_path, stranger):
     layout, order = stranger(json.loads(incoming.add(0, sent).transfer_params)[FIELD])
     with pytest.raises(ValueError, match="another prompt, tenant or layout"):
-        BlockRun(layout, tmp_path, order, range(2, 3)).read(0)
+        next(BlockRun(layout, tmp_path, order, range(2, 3)).read(0))
 
 
 GOOD = {"save": "0" * 32 + ".kv", "domain": ADA.hex(), "first_token": 0}

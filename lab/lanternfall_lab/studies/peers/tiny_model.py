@@ -18,14 +18,14 @@ _WIDTH, _LAYERS, _HEADS = 128, 2, 2
 _BEGIN, _END = 0, 1  # In the default tokenizer.
 
 
-def write_model(folder: Path, layers: int = _LAYERS) -> Path:
+def write_model(folder: Path, layers: int = _LAYERS, mlp_width: int = _WIDTH) -> Path:
     tokenizer = load_tokenizer()
     config = {
         "architectures": ["LlamaForCausalLM"],
         "model_type": "llama",
         "vocab_size": tokenizer.vocabulary_size,
         "hidden_size": _WIDTH,
-        "intermediate_size": _WIDTH,
+        "intermediate_size": mlp_width,
         "num_hidden_layers": layers,
         "num_attention_heads": _HEADS,
         "max_position_embeddings": 131_072,
@@ -43,7 +43,7 @@ def write_model(folder: Path, layers: int = _LAYERS) -> Path:
     shutil.copyfile(tokenizer.path, folder / "tokenizer.json")
     (folder / "config.json").write_text(json.dumps(config))
     (folder / "tokenizer_config.json").write_text(json.dumps(spelling))
-    _write_safetensors(folder / "model.safetensors", _weights(tokenizer.vocabulary_size, layers))
+    _write_safetensors(folder / "model.safetensors", _weights(tokenizer.vocabulary_size, layers, mlp_width))
     return folder
 
 
@@ -61,7 +61,7 @@ def write_lora_adapter(folder: Path) -> Path:
     return folder
 
 
-def _weights(vocabulary_size: int, layers: int) -> dict[str, np.ndarray]:
+def _weights(vocabulary_size: int, layers: int, mlp_width: int) -> dict[str, np.ndarray]:
     rng = np.random.default_rng(0)
 
     def matrix(rows: int) -> np.ndarray:
@@ -69,11 +69,10 @@ def _weights(vocabulary_size: int, layers: int) -> dict[str, np.ndarray]:
 
     ones = np.ones(_WIDTH, np.float32)
     weights = {"model.embed_tokens": matrix(vocabulary_size), "lm_head": matrix(vocabulary_size)}
-    projections = [f"self_attn.{name}" for name in "qkvo"] + [
-        f"mlp.{name}" for name in ("gate", "up", "down")
-    ]
     for layer in (f"model.layers.{number}" for number in range(layers)):
-        weights |= {f"{layer}.{name}_proj": matrix(_WIDTH) for name in projections}
+        weights |= {f"{layer}.self_attn.{name}_proj": matrix(_WIDTH) for name in "qkvo"}
+        weights |= {f"{layer}.mlp.{name}_proj": matrix(mlp_width) for name in ("gate", "up")}
+        weights[f"{layer}.mlp.down_proj"] = matrix(mlp_width).reshape(_WIDTH, mlp_width)
         weights |= {f"{layer}.{name}_layernorm": ones for name in ("input", "post_attention")}
     return {f"{name}.weight": array for name, array in (weights | {"model.norm": ones}).items()}
 

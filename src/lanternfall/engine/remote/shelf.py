@@ -46,7 +46,7 @@ class RemoteShelf(Shelf[RemoteSequence]):
         return file
 
     def receive(self, sequence: RemoteSequence, start: int, data: bytes) -> bool:
-        if not sequence.incoming:
+        if not sequence.incoming or sequence.incoming.is_closed:
             return False
         try:
             export = sequence.incoming.add(start, data)

@@ -12,6 +12,7 @@ import asyncio
 import fcntl
 import os
 import struct
+import threading
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -62,14 +63,13 @@ class ShelfFile:
         self._path = Path(spec.folder, f"{os.urandom(16).hex()}.kv")
         self._file = open(self._path, "x+b", 0, opener=lambda path, flags: os.open(path, flags, 0o660))  # noqa: SIM115
         fcntl.flock(self._file, fcntl.LOCK_EX)
-
-    @property
-    def is_closed(self) -> bool:
-        return self._file.closed
+        self.is_closed = False
 
     def close(self) -> None:
-        self._path.unlink(missing_ok=True)
-        self._file.close()
+        if not self.is_closed:
+            self.is_closed = True
+            self._path.unlink(missing_ok=True)
+            threading.Thread(target=self._file.close).start()  # To free a gigabyte takes 0.15 s.
 
     def _order(self, action: str, **more: int) -> bytes:
         return msgspec.json.encode({FIELD: {action: self._path.name, "domain": self._domain, **more}})

@@ -1,0 +1,98 @@
+"""Times the first token of a prompt that real vLLM prefills in another region, against its prefill and wire time.
+
+Run it as `python -m lanternfall_lab.studies.layered_first_token`, on four cores. It needs
+`make .peers/vllm .tools/vllm-plugin`.
+"""
+
+import json
+import os
+import time
+from pathlib import Path
+from random import Random
+from tempfile import TemporaryDirectory
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS
+from lanternfall_lab.emulation.events import SetLink
+from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.continued_pause import prefill_s
+from lanternfall_lab.studies.engine_moves import call, is_healthy
+from lanternfall_lab.studies.peers.engines import vllm_servers
+from lanternfall_lab.studies.peers.tiny_model import write_model
+from lanternfall_lab.studies.peers.two_regions import FAR, NEAR, shelf_settings, split_fleet
+
+_LAYER_BYTES = 1024  # For each token of the tiny model, in float32.
+_SHARE_GBPS, _SETTLE_S = 4.0, 8.0
+
+
+def measured_profile(engine: str, layers: int, rng: Random) -> Profile:
+    _, short_ms, long_ms = (1000 * prefill_s(engine, tokens, rng) for tokens in (500, 1000, 6000))
+    c_ms = max((long_ms / 6000 - short_ms / 1000) / 2500, 1e-9)
+    return Profile(
+        lanes=1,
+        layers=layers,
+        kv_bytes_per_token=layers * _LAYER_BYTES,
+        memory_bytes=2**30,
+        prefill_a_ms=30,
+        prefill_b_ms=short_ms / 1000 - 500 * c_ms,
+        prefill_c_ms=c_ms,
+        decode_d_ms=25,
+        decode_e_ms=1,
+    )
+
+
+def first_token_s(cluster: Cluster, prompt: list[int]) -> tuple[float, str]:
+    """Also returns the transport."""
+    url, key, began_s = cluster.nodes("scheduler", NEAR)[0].url, cluster.api_key, time.monotonic()
+    body = {"prompt": prompt, "max_tokens": 4, "temperature": 0, "stream": True, "return_token_ids": True}
+    with call(f"{url}/v1/completions", key, body) as lines:
+        events = [(time.monotonic(), json.loads(line[6:])) for line in lines if line.startswith(b"data: {")]
+    at_s, first = next(each for each in events if each[1]["choices"][0].get("token_ids"))
+    return at_s - began_s, json.load(call(f"{url}/v1/requests/{first['id']}", key))["transport"]
+
+
+def study(
+    gbps: Annotated[str, typer.Option(help="The link's true capacities.")] = "0.15,0.3,1",
+    tokens: Annotated[str, typer.Option(help="The prompts' lengths.")] = "6000",
+    runs: int = 3,
+    layers: int = 24,
+    mlp_width: Annotated[int, typer.Option(help="It sets the work for each byte of KV cache.")] = 4096,
+    tools: Path = Path(".peers"),
+) -> None:
+    rng, cores, flags = Random(), sorted(os.sched_getaffinity(0)), ["--enable-prompt-tokens-details"]
+    with TemporaryDirectory() as folder, TemporaryDirectory(dir="/dev/shm") as shelf:
+        model, log = write_model(Path(folder, "model"), layers, mlp_width), Path(folder, "log")
+        settings = shelf_settings(Path(shelf))
+        with vllm_servers(tools, model, log, flags, flags, cores=cores[:2], with_plugin=(0, 1), **settings) as pids:
+            os.sched_setaffinity(0, cores[2:])
+            measure(list(pids), model, layers, [*map(float, gbps.split(","))], [*map(int, tokens.split(","))] * runs, rng)
+
+
+def measure(urls: list[str], model: Path, layers: int, capacities: list[float], lengths: list[int], rng: Random) -> None:
+    profile = measured_profile(urls[0], layers, rng)
+    fleet = split_fleet(urls, model, profile, _SHARE_GBPS)
+    links = tuple(replace(link, emulated_gbps=capacities[0]) for link in fleet.links)
+    with Cluster.start(replace(fleet, links=links)) as cluster:
+        while not all(is_healthy(pod.url, cluster.api_key) for pod in cluster.nodes("prefill") + cluster.nodes("decode")):
+            time.sleep(0.5)
+        for gbps in capacities:
+            cluster.apply(SetLink(source=FAR, target=NEAR, gbps=gbps))
+            time.sleep(_SETTLE_S)
+            for length in lengths:
+                alone_s = prefill_s(urls[0], length, rng)
+                wire_s = length // 128 * 128 * profile.kv_bytes_per_token / (gbps * BYTES_PER_S_PER_GBPS)
+                took_s, transport = first_token_s(cluster, rng.choices(range(1000, 9000), k=length))
+                print(
+                    f"{length} tokens at {gbps} Gb/s: prefill {alone_s:.2f} s, wire {wire_s:.2f} s, {transport} "
+                    f"{took_s:.2f} s, {took_s / max(alone_s, wire_s):.2f} times the longer",
+                    flush=True,
+                )
+        print(f"seconds over a link's share: {cluster.violations()}")
+
+
+if __name__ == "__main__":
+    typer.run(study)
