@@ -16,8 +16,9 @@ import typer
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS
-from lanternfall_lab.emulation.events import SetLink
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet
+from lanternfall.link.pacer import CreditPacer
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.continued_pause import prefill_s
 from lanternfall_lab.studies.engine_moves import call, is_healthy
@@ -26,16 +27,16 @@ from lanternfall_lab.studies.peers.tiny_model import write_model
 from lanternfall_lab.studies.peers.two_regions import FAR, NEAR, shelf_settings, split_fleet
 
 _LAYER_BYTES = 1024  # For each token of the tiny model, in float32.
-_SHARE_GBPS, _SETTLE_S = 4.0, 8.0
+_LAYERS, _SETTLE_S = 24, 8.0
 
 
-def measured_profile(engine: str, layers: int, rng: Random) -> Profile:
+def measured_profile(engine: str, rng: Random) -> Profile:
     _, short_ms, long_ms = (1000 * prefill_s(engine, tokens, rng) for tokens in (500, 1000, 6000))
     c_ms = max((long_ms / 6000 - short_ms / 1000) / 2500, 1e-9)
     return Profile(
         lanes=1,
-        layers=layers,
-        kv_bytes_per_token=layers * _LAYER_BYTES,
+        layers=_LAYERS,
+        kv_bytes_per_token=_LAYERS * _LAYER_BYTES,
         memory_bytes=2**30,
         prefill_a_ms=30,
         prefill_b_ms=short_ms / 1000 - 500 * c_ms,
@@ -55,43 +56,48 @@ def first_token_s(cluster: Cluster, prompt: list[int]) -> tuple[float, str]:
     return at_s - began_s, json.load(call(f"{url}/v1/requests/{first['id']}", key))["transport"]
 
 
+def measure(fleet: Fleet, lengths: list[int], rng: Random) -> None:
+    """The wire time is at the pace that the gate would keep if it knew the link's true capacity."""
+    link, far_engine = fleet.link_between[FAR, NEAR], fleet.region_named[FAR].engines[0]
+    capacity_bytes_per_s = (link.emulated_gbps or link.reserved_gbps) * BYTES_PER_S_PER_GBPS
+    bytes_per_s = CreditPacer(fleet, link, 0).bytes_per_s(capacity_bytes_per_s)
+    print(f"a share of {link.reserved_gbps} Gb/s, paced at {bytes_per_s / BYTES_PER_S_PER_GBPS:.2f}")
+    with Cluster.start(fleet) as cluster:
+        pods = cluster.nodes("prefill") + cluster.nodes("decode")
+        while not all(is_healthy(pod.url, cluster.api_key) for pod in pods):
+            time.sleep(0.5)
+        time.sleep(_SETTLE_S)
+        for length in lengths:
+            alone_s = prefill_s(far_engine, length, rng)
+            wire_s = length // BLOCK_TOKENS * BLOCK_TOKENS * fleet.default_profile.kv_bytes_per_token / bytes_per_s
+            took_s, transport = first_token_s(cluster, rng.choices(range(1000, 9000), k=length))
+            print(
+                f"  {length} tokens: prefill {alone_s:.2f} s, wire {wire_s:.2f} s, {transport} {took_s:.2f} s, "
+                f"{took_s / max(alone_s, wire_s):.2f} times the longer",
+                flush=True,
+            )
+        print(f"  seconds over the share: {cluster.violations()}")
+
+
 def study(
-    gbps: Annotated[str, typer.Option(help="The link's true capacities.")] = "0.15,0.3,1",
+    gbps: Annotated[str, typer.Option(help="The link's shares.")] = "0.2,0.4,2",
+    capacity: Annotated[float, typer.Option(help="Its true capacity, over its share.")] = 1.0,
     tokens: Annotated[str, typer.Option(help="The prompts' lengths.")] = "6000",
     runs: int = 3,
-    layers: int = 24,
     mlp_width: Annotated[int, typer.Option(help="It sets the work for each byte of KV cache.")] = 4096,
     tools: Path = Path(".peers"),
 ) -> None:
     rng, cores, flags = Random(), sorted(os.sched_getaffinity(0)), ["--enable-prompt-tokens-details"]
     with TemporaryDirectory() as folder, TemporaryDirectory(dir="/dev/shm") as shelf:
-        model, log = write_model(Path(folder, "model"), layers, mlp_width), Path(folder, "log")
+        model, log = write_model(Path(folder, "model"), _LAYERS, mlp_width), Path(folder, "log")
         settings = shelf_settings(Path(shelf))
         with vllm_servers(tools, model, log, flags, flags, cores=cores[:2], with_plugin=(0, 1), **settings) as pids:
             os.sched_setaffinity(0, cores[2:])
-            measure(list(pids), model, layers, [*map(float, gbps.split(","))], [*map(int, tokens.split(","))] * runs, rng)
-
-
-def measure(urls: list[str], model: Path, layers: int, capacities: list[float], lengths: list[int], rng: Random) -> None:
-    profile = measured_profile(urls[0], layers, rng)
-    fleet = split_fleet(urls, model, profile, _SHARE_GBPS)
-    links = tuple(replace(link, emulated_gbps=capacities[0]) for link in fleet.links)
-    with Cluster.start(replace(fleet, links=links)) as cluster:
-        while not all(is_healthy(pod.url, cluster.api_key) for pod in cluster.nodes("prefill") + cluster.nodes("decode")):
-            time.sleep(0.5)
-        for gbps in capacities:
-            cluster.apply(SetLink(source=FAR, target=NEAR, gbps=gbps))
-            time.sleep(_SETTLE_S)
-            for length in lengths:
-                alone_s = prefill_s(urls[0], length, rng)
-                wire_s = length // 128 * 128 * profile.kv_bytes_per_token / (gbps * BYTES_PER_S_PER_GBPS)
-                took_s, transport = first_token_s(cluster, rng.choices(range(1000, 9000), k=length))
-                print(
-                    f"{length} tokens at {gbps} Gb/s: prefill {alone_s:.2f} s, wire {wire_s:.2f} s, {transport} "
-                    f"{took_s:.2f} s, {took_s / max(alone_s, wire_s):.2f} times the longer",
-                    flush=True,
-                )
-        print(f"seconds over a link's share: {cluster.violations()}")
+            profile = measured_profile(next(iter(pids)), rng)
+            for share in map(float, gbps.split(",")):
+                fleet = split_fleet(list(pids), model, profile, share)
+                links = tuple(replace(link, emulated_gbps=share * capacity) for link in fleet.links)
+                measure(replace(fleet, links=links), [*map(int, tokens.split(","))] * runs, rng)
 
 
 if __name__ == "__main__":

@@ -72,7 +72,9 @@ class BlockRun:
         Raises `ValueError` first, unless each block is there once, with the right stamp.
         """
         records, blocks, layers = self._mapped
-        found = np.flatnonzero((layers == layer) & (blocks >= self._blocks.start) & (blocks < self._blocks.stop))
+        found = np.flatnonzero(
+            (layers == layer) & (blocks >= self._blocks.start) & (blocks < self._blocks.stop)
+        )
         found = found[np.argsort(blocks[found])]
         if not np.array_equal(records["stamp"][found], self._stamps):
             raise ValueError("blocks are missing, or are of another prompt, tenant or layout")

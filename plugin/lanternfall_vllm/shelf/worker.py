@@ -98,7 +98,13 @@ class ShelfWorker:
     def save_layer(self, name: str) -> None:
         if (cache := self._unsaved_layers.pop(name, None)) is not None:
             for run, block_ids in self._saves:
-                pages = cache.index_select(0, block_ids).cpu().contiguous().view(torch.uint8).reshape(len(block_ids), -1)
+                pages = (
+                    cache.index_select(0, block_ids)
+                    .cpu()
+                    .contiguous()
+                    .view(torch.uint8)
+                    .reshape(len(block_ids), -1)
+                )
                 self._writer.submit(_append, run, self._numbers[name], pages.numpy())
 
     def save_other_layers(self) -> None:
