@@ -50,14 +50,16 @@ class Regions:
         eventually(lambda: not list(self.shelf.iterdir()))
         return plan_of(self.cluster, reply, 1), counted([near], LOADED) - before
 
-    def set_link(self, gbps: float) -> None:
-        self.cluster.apply(SetLink(source=FAR, target=NEAR, gbps=gbps))
+    def mend_link(self) -> None:
+        self.cluster.apply(SetLink(source=FAR, target=NEAR, gbps=GBPS))
 
-        def is_measured() -> bool:
-            capacities = health(self.cluster, f"{FAR}-gate-0")["capacity_bytes_per_s"]
-            return 0.7 < capacities.get(NEAR, 0) / 125e6 / gbps < 1.3
+        def is_trusted() -> bool:
+            return (
+                health(self.cluster, f"{FAR}-gate-0")["capacity_bytes_per_s"].get(NEAR, 0)
+                > 0.9 * GBPS * 125e6
+            )
 
-        eventually(is_measured, within_s=120)
+        eventually(is_trusted, within_s=120)
         time.sleep(1.5)  # Until the schedulers have heard.
 
     def serve_through(self, fault: Callable[[Path], None]) -> tuple[dict[str, Any], float]:
@@ -90,7 +92,7 @@ def running(tools, model, tmp_path_factory):
 @pytest.fixture
 def regions(running):
     await_engines(running.cluster)
-    running.set_link(GBPS)
+    running.mend_link()
     return running
 
 
@@ -113,8 +115,10 @@ def test_each_transport_is_used_where_it_is_cheapest(regions):
     assert (record["transport"], loaded) == ("ship", WHOLE_BLOCKS_TOKENS)
     assert record["usage"]["prompt_tokens_details"]["cached_tokens"] >= WHOLE_BLOCKS_TOKENS - 128
 
-    regions.set_link(0.004)
+    regions.cluster.apply(SetLink(source=FAR, target=NEAR, gbps=GBPS / 50))
+    regions.serve(regions.new_prompt())  # Its transfer shows the gate that the link is slow.
     record, loaded = regions.serve(regions.new_prompt())
+    assert not record["earlier_plans"]
     assert (record["transport"], record["prefill_pod"], loaded) == ("recompute", f"{NEAR}-pod-0", 0)
 
 

@@ -69,7 +69,9 @@ def measure(fleet: Fleet, lengths: list[int], rng: Random) -> None:
         time.sleep(_SETTLE_S)
         for length in lengths:
             alone_s = prefill_s(far_engine, length, rng)
-            wire_s = length // BLOCK_TOKENS * BLOCK_TOKENS * fleet.default_profile.kv_bytes_per_token / bytes_per_s
+            wire_s = (
+                length // BLOCK_TOKENS * BLOCK_TOKENS * fleet.default_profile.kv_bytes_per_token / bytes_per_s
+            )
             took_s, transport = first_token_s(cluster, rng.choices(range(1000, 9000), k=length))
             print(
                 f"  {length} tokens: prefill {alone_s:.2f} s, wire {wire_s:.2f} s, {transport} {took_s:.2f} s, "
@@ -91,7 +93,9 @@ def study(
     with TemporaryDirectory() as folder, TemporaryDirectory(dir="/dev/shm") as shelf:
         model, log = write_model(Path(folder, "model"), _LAYERS, mlp_width), Path(folder, "log")
         settings = shelf_settings(Path(shelf))
-        with vllm_servers(tools, model, log, flags, flags, cores=cores[:2], with_plugin=(0, 1), **settings) as pids:
+        with vllm_servers(
+            tools, model, log, flags, flags, cores=cores[:2], with_plugin=(0, 1), **settings
+        ) as pids:
             os.sched_setaffinity(0, cores[2:])
             profile = measured_profile(next(iter(pids)), rng)
             for share in map(float, gbps.split(",")):

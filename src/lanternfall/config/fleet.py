@@ -192,8 +192,8 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # See journal/real-routers-on-our-pods.md.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     # Gain: real engines' KV cache is shipped and streamed between regions where that beats computing it again. Why
-    # off: gates then measure idle links with real bytes, 0.5% of each, which is billed as egress. Turn on: if the
-    # engines have a shelf, and the links are cheap. See journal/the-shelf.md.
+    # off: gates then learn a link's capacity only from transfers. Turn on: if the engines have a shelf, and the
+    # links are cheap. See journal/the-shelf.md.
     kv_crosses_regions: bool = False
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000

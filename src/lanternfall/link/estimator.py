@@ -20,8 +20,8 @@ _NOTABLE_CHANGE = 1.25  # An estimate that changes by this factor is measured ag
 _MIN_NOISE_S = 0.0005
 _OVERDUE_S = 0.15
 _COLLAPSED_S = 0.5  # By then a later probe would have overtaken one that was merely lost.
-_CUT_S = 3.0
-_CUT_BYTES_PER_S = _MIN_CREDIT_BYTES / _CUT_S  # A link this slow is not told apart from one that is cut.
+CUT_S = 3.0
+_CUT_BYTES_PER_S = _MIN_CREDIT_BYTES / CUT_S  # A link this slow is not told apart from one that is cut.
 _QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. No more can be stuck if capacity falls.
 _FORGET_S = 10.0
 
@@ -64,7 +64,6 @@ class CapacityEstimator:
         self.needs_measuring = True  # Something suggests that the estimate is wrong, so measure again.
         self.suspected_bytes_per_s: float | None = None
         self.flying_bytes = 0
-        self.max_credit_bytes = ceiling_bytes_per_s * CREDIT_S
         self._ceiling_bytes_per_s = ceiling_bytes_per_s
         self._flying: dict[Hashable, _Parcel] = {}  # In the order sent.
         self._round_trips_s = deque([round_trip_s], maxlen=12)
@@ -77,7 +76,7 @@ class CapacityEstimator:
     def credit_bytes(self) -> int:
         """The size of a send credit. Noisy acks need larger ones, up to the limit that `CreditPacer` allows for."""
         wire_s = min(max(CREDIT_S, 4 * self._jitter_s), 4 * CREDIT_S)
-        return int(min(self.sizing_bytes_per_s * wire_s, self.max_credit_bytes))
+        return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * CREDIT_S))
 
     @property
     def sizing_bytes_per_s(self) -> float:
@@ -103,7 +102,7 @@ class CapacityEstimator:
             if parcel.timeable:
                 silent_s = now_s - self._start_s(parcel)
                 if silent_s > owed_bytes / self.measured_bytes_per_s + (0.0 if self._falling else _OVERDUE_S):
-                    return owed_bytes / silent_s if silent_s < _CUT_S else 0.0
+                    return owed_bytes / silent_s if silent_s < CUT_S else 0.0
                 break
         return self.measured_bytes_per_s if self.measured_bytes_per_s > _CUT_BYTES_PER_S else 0.0
 
@@ -115,7 +114,7 @@ class CapacityEstimator:
         first = next(iter(self._flying.values()), None)
         if first is None:
             return False
-        return self._lateness_s(first, now_s) > _OVERDUE_S or now_s - self._start_s(first) > _CUT_S
+        return self._lateness_s(first, now_s) > _OVERDUE_S or now_s - self._start_s(first) > CUT_S
 
     def is_flying(self, key: Hashable) -> bool:
         return key in self._flying
@@ -187,7 +186,7 @@ class CapacityEstimator:
         fade = 0.0 if self._falling else math.exp((self._faded_at_s - now_s) / _MEMORY_S)
         wire_s = max(now_s - self._start_s(parcel), 1e-6)
         # The length of a cut counts for this ack alone. It would swamp those from the mended link.
-        self._faded_at_s = now_s if wire_s < _CUT_S else -math.inf
+        self._faded_at_s = now_s if wire_s < CUT_S else -math.inf
         self._recent_bytes = self._recent_bytes * fade + parcel.size_bytes
         self._recent_wire_s = self._recent_wire_s * fade + wire_s
         if not parcel.timeable and self._recent_wire_s < CREDIT_S:

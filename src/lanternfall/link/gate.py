@@ -11,10 +11,10 @@ from lanternfall.config.fleet import Fleet, Link
 from lanternfall.link.backlog import Backlog, Transfer
 from lanternfall.link.estimator import CapacityEstimator, Probing
 from lanternfall.link.pacer import SPAN_S, CreditPacer
+from lanternfall.link.throughput import ThroughputEstimator
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.links import (
-    MAX_PARCEL_BYTES,
     URGENT_S,
     Ack,
     CreditAsk,
@@ -40,9 +40,8 @@ class OutboundLink:
 
     def __init__(self, io: NodeIO, fleet: Fleet, link: Link, owned: Callable[[], bool]) -> None:
         self.backlog = Backlog()
-        self.capacity = self.capacity_kind(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
-        if fleet.kv_crosses_regions:
-            self.capacity.max_credit_bytes = min(self.capacity.max_credit_bytes, MAX_PARCEL_BYTES)
+        kind = ThroughputEstimator if fleet.kv_crosses_regions else self.capacity_kind
+        self.capacity = kind(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
         self._io, self._link, self._owned = io, link, owned
         self._credit_pacer = CreditPacer(fleet, link, io.now_s())
         self._probing = Probing(self.capacity)
@@ -301,3 +300,5 @@ class Gate(Node):
     def _drop(self, sender: str, transfer: int) -> None:
         if known := self._transfers.pop((sender, transfer), None):
             known[0].backlog.remove(known[1])
+            if isinstance(capacity := known[0].capacity, ThroughputEstimator):
+                capacity.abandon(sender, transfer)

@@ -14,7 +14,7 @@ from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Se
 CREDIT_VALID_S = 0.2
 MAX_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
 URGENT_S = 2.0
-MAX_PARCEL_BYTES = 2**21  # Real ones. It fits a TCP window, so it crosses in one burst and can be timed.
+MAX_PARCEL_BYTES = 2**20  # Real ones. A transfer is spread over its connections in pieces of this size.
 
 
 class LinkAsk(Message, tag="LinkAsk"):

@@ -48,7 +48,7 @@ _LOOK_UP_S = 1.0
 _MAX_LOOK_UPS = 256
 # A connection carries a window for each round trip, and Linux's largest send buffer is by default 4 MiB. So real KV
 # cache takes as many connections as its link needs. See journal/the-shelf.md.
-_WINDOW_BYTES, _MAX_BULK_CONNECTIONS = 3 * 2**20, 32
+_MAX_BULK_CONNECTIONS = 32
 _MAX_HELD_FRAMES = 16  # For each pod whose address is being looked up.
 
 
@@ -307,11 +307,8 @@ class SocketIO:
         return [outbox for outbox in found if outbox]
 
     def _post_bulk(self, name: str, framed: bytes, charged_bytes: int) -> None:
-        """Takes the first connection whose window has room, since one that is seldom used starts slowly."""
-        shrink, outboxes = self._fleet.bulk_shrink, self._bulk_outboxes_to(name)
-        outbox = min(
-            outboxes, key=lambda each: max(each.bytes_in_flight() + len(framed), _WINDOW_BYTES), default=None
-        )
+        shrink = self._fleet.bulk_shrink
+        outbox = min(self._bulk_outboxes_to(name), key=Outbox.bytes_in_flight, default=None)
         if outbox and outbox.has_room(charged_bytes // shrink):
             self._post(outbox, padded(framed, charged_bytes // shrink))
         else:
