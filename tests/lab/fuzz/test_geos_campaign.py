@@ -42,7 +42,7 @@ def test_a_prompt_that_is_rendered_abroad_is_caught(monkeypatch):
 
 def test_each_kind_of_message_with_bytes_of_its_own_is_known_to_hold_content_or_not():
     """A new one must be added to `Borders` if it can hold content."""
-    judged = "Offer OfferPiece Granted TokenFrame Replay Keep Render KeepReply TellUnfinished"
+    judged = "Offer OfferPiece Granted TokenFrame Replay Keep Render KeepReply TellUnfinished RemoteBlocks"
     without_content = "AllKeys KeepWanted CellDigest MissedKeys TellSettings AskTenants TellTenants"
     without_content += " TellRunning TellFacts AskStore"
     kinds = {
