@@ -19,7 +19,7 @@ from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.residency import Residency
-from lanternfall.protocol.serving import Keep, KvChunk, Render
+from lanternfall.protocol.serving import Keep, KvChunk, RemoteBlocks, Render
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import frame
@@ -87,6 +87,22 @@ async def test_messages_arrive_in_order_and_a_stranger_is_known_from_its_handsha
     await until(lambda: len(bob.heard) == 5000)
     assert bob.heard == [("ann", message) for message in drains(5000)]
     assert bob.members["ann"] == ann.io.me
+
+
+@on_uvloop
+async def test_real_kv_cache_is_spread_over_as_many_connections_as_its_link_needs():
+    links = tuple(replace(each, reserved_gbps=1, rtt_ms=30) for each in FLEET.links)  # Nearly four parcels.
+    fleet = replace(FLEET, kv_crosses_regions=True, links=links)
+    bob = await start(replace(member("bob", FLEET.regions[1].name), role="decode"), fleet=fleet)
+    ann = await start(replace(member("ann"), role="decode"), bob.io.me, fleet=fleet)
+    ann.io.ready_for_bulk("bob")
+    await until(lambda: ann.io.connections == 4)
+    parcels = [RemoteBlocks(2**20, 1, [], "gate", n, None, bytes([n]) * 2**20, n * 2**20) for n in range(8)]
+    for parcel in parcels:
+        ann.io.send("bob", parcel)
+    assert [len(each["bob"].frames) for each in ann.io._bulk_outboxes if each] == [2] * 4
+    await until(lambda: len(bob.heard) == len(parcels))
+    assert sorted([each for _, each in bob.heard], key=lambda each: each.number) == parcels
 
 
 @on_uvloop
