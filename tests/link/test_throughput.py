@@ -9,7 +9,7 @@ SHARE_BYTES_PER_S, RTT_S, TICK_S = 125e6, 0.1, 0.005
 
 
 def send_for(seconds, true_bytes_per_s, cold_s=0.0):
-    """Keeps a link busy that carries nothing for its first `cold_s`. Returns the estimate, and the most in flight."""
+    """The link carries nothing for its first `cold_s`. Returns the estimate, and the most that was in flight."""
     link, acks_s, free_s, peak_bytes = ThroughputEstimator(SHARE_BYTES_PER_S, RTT_S), {}, cold_s, 0
     link.review_stragglers(0.0)
     for tick in range(int(seconds / TICK_S)):
