@@ -5,6 +5,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
@@ -14,6 +15,7 @@ from lanternfall.records.memory import MemoryLog
 from lanternfall.records.reach import Reach
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
+from lanternfall.records.writer import packed_fact
 from tests.records.recorders import FIRST, STORE, one_region, running
 
 DOZEN = one_region(12, 1)
@@ -114,6 +116,22 @@ def test_a_full_size_fleet_spreads_its_shipping_and_its_far_copies_over_its_reco
         keepers[holders[-1]] += 1
     assert list(shippers.values()) == list(keepers.values()) == [4] * 10
     assert all(name.startswith("us-central") for name in keepers)
+
+
+def test_a_completion_is_left_out_only_of_a_shipment_that_has_its_receipt():
+    with running() as rig:
+        sent, withdrawn, resumed = (
+            rig.fact(rig.request(), step=1, ending="completed", is_unsent=True) for _ in range(3)
+        )
+        kept = [
+            withdrawn,
+            resumed,
+            replace(sent, step=2, is_unsent=False),
+            replace(withdrawn, step=2, ending="cancelled"),
+            replace(resumed, leg=1, step=2, is_unsent=False),
+        ]
+        rig.finish(FIRST, rig.records[FIRST]._shipper.ship(map(packed_fact, [sent, *kept])))
+        assert Counter(rig.stored()) == Counter(kept)
 
 
 def test_the_holders_that_a_late_batch_gains_get_its_receipt():

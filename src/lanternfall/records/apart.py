@@ -47,9 +47,10 @@ class LogAccess:
     size_bytes: int
     bytes_per_s: float
     read_bytes: int
+    in_bulk: bool
 
     def open(self, connection: StoreConnection) -> tuple[StoreLog, UsageTable]:
-        records = StoreLog(connection, self.size_bytes, self.bytes_per_s, self.read_bytes)
+        records = StoreLog(connection, self.size_bytes, self.bytes_per_s, self.read_bytes, self.in_bulk)
         return records, UsageTable(connection, records.pace)
 
 

@@ -105,13 +105,17 @@ class StoreLog:
         size_bytes: int = MIN_LIVE_BYTES,
         bytes_per_s: float = math.inf,
         read_bytes: int = BATCH_BYTES,
+        in_bulk: bool = False,
     ) -> None:
         """Appends are paced to `bytes_per_s`, as compressed."""
         self.pace = WritePace(bytes_per_s)
         self._connection = connection
         self._read_bytes = read_bytes
         self._partition_bytes = size_bytes // PARTITIONS
-        self._readers = [LogReader(connection, stream_name(each), read_bytes) for each in range(PARTITIONS)]
+        self._readers = [
+            LogReader(connection, stream_name(each), read_bytes, in_bulk=in_bulk)
+            for each in range(PARTITIONS)
+        ]
         self._sized_on = [
             0
         ] * PARTITIONS  # The number of the connection on which each one's size was checked.

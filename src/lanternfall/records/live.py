@@ -32,7 +32,7 @@ from lanternfall.records.settling import (
 from lanternfall.records.shared_memory import SharedSlots
 from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
-from lanternfall.runtime.archive import BATCH_BYTES
+from lanternfall.runtime.archive import BATCH_BYTES, BULK_BYTES
 from lanternfall.runtime.node import Site
 from lanternfall.runtime.store import RelayedConnection, StoreConnection
 
@@ -41,7 +41,7 @@ _DRAIN_S = 2.0
 # The parts of a region's link quota for records. The rest is for the burst by which a pace may overshoot.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
 # Any replica may answer a settler's read, however far, so reads are large. But Raft's messages queue behind them.
-_READ_S, _MAX_READ_BYTES = 0.15, 4 * 2**20
+_READ_S = 0.15
 
 
 class RecordsStatus(Struct, frozen=True):
@@ -115,8 +115,10 @@ def _settling(
 ) -> tuple[Coroutine[Any, Any, None], Callable[[], Report]]:
     """Returns the job that runs the node's settlers, and what reports on them."""
     fleet, quota_bytes_per_s = node.config.fleet, _quota_bytes_per_s(node)
-    read_bytes = int(min(max(_READ_S * quota_bytes_per_s, BATCH_BYTES), _MAX_READ_BYTES))
-    access = LogAccess(live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes)
+    read_bytes = int(min(max(_READ_S * quota_bytes_per_s, BATCH_BYTES), BULK_BYTES))
+    access = LogAccess(
+        live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes, fleet.is_large
+    )
     if fleet.is_large:
         tls_directory = site.tls.directory if site.tls else None
         route = StoreRoute(site.stores, node.config.secret, fleet.stores, tls_directory, site.relays)

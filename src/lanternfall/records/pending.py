@@ -4,29 +4,15 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-import msgspec
 from msgspec import Struct
 
 from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef
 from lanternfall.records.horizons import Lull
-from lanternfall.records.log import Entry, Kind
 from lanternfall.records.outcome import is_receipt
+from lanternfall.records.verdicts import Verdict
 
 ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
-
-
-class _FactHead(Struct, array_like=True, gc=False, tag=1):
-    request: RequestRef
-
-
-class _VerdictHead(Struct, array_like=True, gc=False, tag=1):
-    id: str
-    arrived_ms: int
-
-
-_fact_heads = msgspec.msgpack.Decoder(list[_FactHead]).decode
-_verdict_heads = msgspec.msgpack.Decoder(list[_VerdictHead]).decode
 
 
 class Pending(Struct, gc=False):
@@ -107,13 +93,7 @@ class Page:
         for name, each in self.take_from_agenda(None).items():
             self.agenda[each.covered_ms // 1000].append(name)
 
-    def knows_requests_in(self, entry: Entry) -> bool:
+    def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""
-        if not self.listed_from_ms:
-            return True
-        is_facts = entry.kind is Kind.FACTS
-        requests: Iterable[RequestRef | _VerdictHead] = (
-            [each.request for each in _fact_heads(entry.body)] if is_facts else _verdict_heads(entry.body)
-        )
         earlier = [each.id for each in requests if each.arrived_ms < self.listed_from_ms]
         return all(each in self.pending or each in self.decided or each in self.settled for each in earlier)

@@ -104,6 +104,9 @@ class Settler:
         self._unheld_until_ms = (
             start.last_arrival_ms if start.through else 0
         )  # The last arrival outside memory.
+        # By sequence number: what the last `pages_to_load` decoded, since those entries are applied next.
+        self._facts_in: dict[int, list[Fact]] = {}
+        self._verdicts_in: dict[int, list[Verdict]] = {}
         self._gap_ends_ms: dict[int, int] = {}
         self._covered_from: dict[int, int] = {}  # It lasts for one round, as does the next.
         self._retirements: list[Retirement] = []
@@ -165,6 +168,7 @@ class Settler:
         Only the last of the entries may be a gap.
         """
         needed: dict[int, None] = {}
+        self._facts_in, self._verdicts_in = {}, {}
         for entry in entries:
             number, page = entry.page, self._pages.get(entry.page)
             if entry.kind not in (Kind.FACTS, Kind.VERDICTS) or number in needed:
@@ -175,11 +179,18 @@ class Settler:
                     number, self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms
                 )
                 page.is_kept_whole = True
-            if page and page.knows_requests_in(entry):
+            if page and (not page.listed_from_ms or page.knows(self._requests_in(entry))):
                 self._pages[number] = page
             else:
                 needed[number] = None
         return list(needed)
+
+    def _requests_in(self, entry: Entry) -> list[RequestRef] | list[Verdict]:
+        if entry.kind is Kind.FACTS:
+            facts = self._facts_in[entry.sequence] = decode_outlines(entry.body)
+            return [fact.request for fact in facts]
+        verdicts = self._verdicts_in[entry.sequence] = decode_verdicts(entry.body)
+        return verdicts
 
     def load(self, number: int, history: History) -> None:
         """Takes a page's facts and verdicts up to `through`, in order."""
@@ -213,9 +224,9 @@ class Settler:
             page.first_sequence = min(page.first_sequence, entry.sequence)
             if entry.kind is Kind.FACTS:
                 # The release that kept no horizons let a completion claim its call without a receipt.
-                self._file_facts(page, entry.body, needs_receipt=entry.sequence > self._horizons[0].through)
+                self._file_facts(page, entry, needs_receipt=entry.sequence > self._horizons[0].through)
             elif entry.kind is Kind.VERDICTS:
-                self._file_verdicts(page, entry.body)
+                self._file_verdicts(page, entry)
             if entry.sequence < doubted_before:
                 for pending in page.pending.values():
                     pending.may_be_counted = True
@@ -249,10 +260,10 @@ class Settler:
         else:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:
-                for claim in self._file_facts(page, entry.body):
+                for claim in self._file_facts(page, entry):
                     self._waivers.claim(claim)
             else:
-                for verdict in self._file_verdicts(page, entry.body):
+                for verdict in self._file_verdicts(page, entry):
                     self.uncounted.append((entry.sequence, verdict))
                     self._waivers.count(verdict)
             self._schedulers.note(entry.page, page.accepted_ms, page.heard_ms, self.through, self.now_ms)
@@ -448,11 +459,12 @@ class Settler:
             page.lulls, page.is_kept_whole = (), False
             self.open_pages.pop(number, None)
 
-    def _file_facts(self, page: Page, body: bytes, *, needs_receipt: bool = True) -> list[CallClaim]:
+    def _file_facts(self, page: Page, entry: Entry, *, needs_receipt: bool = True) -> list[CallClaim]:
         """This runs four times for each request, so a fact that only replaces its leg's last takes a short way."""
         claims: list[CallClaim] = []
         completions: list[tuple[str, Pending]] = []
-        for fact, packed in zip(decode_outlines(body), _split(body), strict=True):
+        facts = self._facts_in.pop(entry.sequence, None) or decode_outlines(entry.body)
+        for fact, packed in zip(facts, _split(entry.body), strict=True):
             pending = page.pending.get(request_id := fact.request.id)
             if not pending or pending.order is None or fact.leg:
                 pending = self._admit(page, fact, claims)
@@ -538,11 +550,11 @@ class Settler:
             return True
         return is_whole or bool(kept)
 
-    def _file_verdicts(self, page: Page, body: bytes) -> list[Verdict]:
+    def _file_verdicts(self, page: Page, entry: Entry) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
         freed = 0
-        for verdict in decode_verdicts(body):
+        for verdict in self._verdicts_in.pop(entry.sequence, None) or decode_verdicts(entry.body):
             if verdict.id not in page.settled:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)

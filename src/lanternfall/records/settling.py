@@ -16,6 +16,7 @@ from functools import partial
 from traceback import clear_frames
 
 import msgspec
+from isal import isal_zlib
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -405,7 +406,7 @@ class PartitionRunner:
         self._saved_chunks = checkpoint.call_chunks[1]
         # While it loads pages it saves the same checkpoint again, so that its neighbour does not stand in.
         if stored.through < checkpoint.through or (stored.through == checkpoint.through and self._unapplied):
-            value = zlib.compress(pack(checkpoint), 1)
+            value = isal_zlib.compress(pack(checkpoint), 1)
             if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = checkpoint.through
                 if holes != self._saved_holes:  # Before the totals are said to have got that far.
@@ -471,22 +472,26 @@ class PartitionRunner:
             self._gaps |= gaps
             raise _Restored
         turns = deque(_in_turns(entries))
+        settler.trim()
         while turns:
-            settler.trim()
             some: list[list[Entry]] = []
             needed: set[int] = set()
             while turns and len(needed) < _MAX_LOADS:
                 some.append(turns.popleft())
                 needed.update(settler.pages_to_load(some[-1]))
-                await rest(0)  # Its node has other work.
-                if some[-1][-1].kind is Kind.GAP:  # It changes what a page that is loaded after it may lack.
+                # A gap changes what a page that is loaded after it may lack.
+                if not needed or some[-1][-1].kind is Kind.GAP:
                     break
-            await self._for_pages(partial(self._load, settler), sorted(needed))
+                await rest(0)  # Its node has other work.
+            if needed:
+                await self._for_pages(partial(self._load, settler), sorted(needed))
             for turn in some:
                 for entry in turn:
                     settler.apply(entry)
                 del self._unapplied[: len(turn)]
                 await rest(0)
+            if needed:
+                settler.trim()
 
     async def _for_pages(self, load: Callable[[int], Awaitable[None]], pages: list[int]) -> None:
         """Loads fewer at once after a failure. On a slow link, each could wait too long behind the others."""

@@ -16,6 +16,7 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
+from isal import isal_zlib
 from msgspec import Raw, Struct, field
 
 from lanternfall.config.errors import InputError
@@ -153,7 +154,7 @@ async def add_usage(
             new = [verdict for sequence, verdict in by_key[place] if sequence > totals.through]
             _add(totals, new)
             totals.through, totals.begun_ms = through, begun_ms
-            if await table.put(key, zlib.compress(pack(totals), 1), revision=entry.revision):
+            if await table.put(key, isal_zlib.compress(pack(totals), 1), revision=entry.revision):
                 note_added(new)
                 return
 

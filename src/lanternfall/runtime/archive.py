@@ -32,6 +32,7 @@ NEAREST = (
 )
 ORIGIN = "origin"  # In a restored stream's metadata: the number that the log began with, in its first store.
 BATCH_BYTES = 2**20
+BULK_BYTES = 4 * BATCH_BYTES  # What an archiver gives at once of the live log beside it.
 NO_LIMIT = 2**63 - 1
 LEAP = 2**32  # A restore skips so many numbers or more: more than a store can have taken since its last copy.
 GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
@@ -139,6 +140,11 @@ def archiver_subject(call: str, rank: int | str) -> str:
     return f"archive.{call}.{rank}"
 
 
+def beside(server_name: str) -> str:
+    """In place of a rank, this has that server's archiver read the live log, and not its archive."""
+    return f"beside.{server_name}"
+
+
 async def ask_archiver(
     connection: StoreConnection,
     call: str,
@@ -227,8 +233,16 @@ class LiveLog:
 class LogReader:
     """Joins a log's archive and its live log. Every method raises `StoreAway` if it cannot be sure."""
 
-    def __init__(self, connection: StoreConnection, stream: str, batch_bytes: int = BATCH_BYTES) -> None:
-        self._connection, self._stream = connection, stream
+    def __init__(
+        self,
+        connection: StoreConnection,
+        stream: str,
+        batch_bytes: int = BATCH_BYTES,
+        *,
+        in_bulk: bool = False,
+    ) -> None:
+        """`in_bulk` asks the archiver of the connection's server first, which answers with one large message."""
+        self._connection, self._stream, self._in_bulk = connection, stream, in_bulk
         self._live = LiveLog(connection, stream, batch_bytes)
         self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
         self._silent_until_s: dict[int | str, float] = {}  # By rank.
@@ -277,6 +291,11 @@ class LogReader:
         return self._state
 
     async def _read_live(self, after: int, through: int, confirms_end: bool) -> Batch:
+        own = beside(self._connection.client.server_name) if self._in_bulk else ""
+        if own and time.monotonic() >= self._silent_until_s.get(own, 0):
+            answer = await self._ask(own, ArchiveQuery(self._stream, after, None, through))
+            if answer and answer.batch:
+                return answer.batch
         messages = consecutive((await self._live.read(after, None, through - after))[0], after)
         if messages:
             return Batch(messages[-1].seq, messages)

@@ -65,7 +65,7 @@ class Rig:
         service = Service(connection, rank, Library(archive), archiver.flush)
         self._services[rank] = tuple(map(asyncio.create_task, (connection.keep(), service.keep_answering())))
         self._stack.push_async_callback(self.stop, rank)
-        await until(lambda: connection.is_up and len(connection.client._subs) >= 14)
+        await until(lambda: connection.is_up and len(connection.client._subs) >= 15)
         await connection.client.flush()
         self.archivers[rank] = archiver
         return archiver

@@ -50,6 +50,18 @@ async def test_a_replicas_files_read_as_its_server_answers_up_to_any_damage(rig)
     assert read_own_replica(rig.disk, "log", served[-3].seq) == [served[-2]]
 
 
+@pytest.mark.parametrize("has_files", [True, False])
+async def test_a_reader_in_bulk_asks_the_server_only_for_what_its_archiver_lacks(rig, has_files, monkeypatch):
+    await rig.append(30)
+    for rank in range(3) if has_files else ():
+        (rig.disk_of(rank) / "jetstream").symlink_to(rig.disk / "jetstream")
+    reader = LogReader(rig.connection, "log", in_bulk=True)
+    monkeypatch.setattr(reader._live, "read", direct := AsyncMock(wraps=reader._live.read))
+    batch = await reader.read(1004, through=1020)
+    assert batch == await LogReader(rig.connection, "log").read(1004, through=1020)
+    assert len(batch.messages) == 16 and direct.await_count == (not has_files)
+
+
 @pytest.mark.parametrize(("confirms_end", "commits"), [(True, 1), (False, 0)])
 async def test_a_reader_that_only_polls_costs_the_store_no_write(rig, monkeypatch, confirms_end, commits):
     await rig.overflow()

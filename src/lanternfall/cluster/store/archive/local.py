@@ -1,7 +1,7 @@
-"""Reads a live log from the files of this node's own replica.
+"""Reads a live log from the files of this node's own replica, for its archiver and for busy settlers.
 
-NATS gives a direct read to any replica, and four in five of a large store's are across a link. An archiver that
-read only that way copied about 5 MB/s, a quarter of what 22,000 requests a second append.
+NATS gives a direct read to any replica, and four in five of a large store's are across a link. There the answers
+hold up Raft's messages, and a reader that waits for each gets a quarter of what 22,000 requests a second append.
 """
 
 from bisect import bisect_right
@@ -9,22 +9,27 @@ from contextlib import suppress
 from pathlib import Path
 
 from lanternfall.cluster.store import disk
-from lanternfall.runtime.archive import Message, consecutive
+from lanternfall.runtime.archive import BULK_BYTES, NO_LIMIT, Message
 
 
-def read_own_replica(node_disk: Path, stream: str, after: int) -> list[Message]:
-    """Returns the next messages, as far as one file has them intact. The server may be writing or purging it."""
-    blocks = [
-        path for each in disk.streams_in(node_disk) if each.name == stream for path in disk.blocks_in(each)
-    ]
+def read_own_replica(node_disk: Path, stream: str, after: int, through: int = NO_LIMIT) -> list[Message]:
+    """Returns the next messages, as far as the files have them intact. The server may be changing them."""
+    folders = (each for each in disk.streams_in(node_disk) if each.name == stream)
+    blocks = [path for folder in folders for path in disk.blocks_in(folder)]
+    messages, room_bytes = list[Message](), BULK_BYTES
     with suppress(OSError):
-        if place := bisect_right(blocks, after + 1, key=disk.first_seq_in):
-            key, content = disk.checksum_key(blocks[place - 1]), memoryview(blocks[place - 1].read_bytes())
-            messages = [
-                Message(each.seq, each.at_ns, each.subject.decode(), each.headers, bytes(each.body))
-                for each in disk.records_in(content)
-                if each.is_message and each.seq > after
-                if each.checksum == disk.checksum_of(each, key) and not disk.has_a_false_length(each)
-            ]
-            return consecutive(messages, after)
-    return []
+        for block in blocks[max(bisect_right(blocks, after + 1, key=disk.first_seq_in) - 1, 0) :]:
+            key = disk.checksum_key(block)
+            for each in disk.records_in(memoryview(block.read_bytes())):
+                if not each.is_message or each.seq <= after:
+                    continue
+                room_bytes -= each.size_bytes
+                if each.seq != after + 1 or each.seq > through or (messages and room_bytes < 0):
+                    return messages
+                if each.checksum != disk.checksum_of(each, key) or disk.has_a_false_length(each):
+                    return messages
+                messages.append(
+                    Message(each.seq, each.at_ns, each.subject.decode(), each.headers, bytes(each.body))
+                )
+                after = each.seq
+    return messages

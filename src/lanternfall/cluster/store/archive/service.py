@@ -16,6 +16,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store.archive.index import Archive
+from lanternfall.cluster.store.archive.local import read_own_replica
 from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
 from lanternfall.cluster.store.archive.ranges import merged, reach
 from lanternfall.cluster.store.archive.shelf import Kind, Span
@@ -29,6 +30,7 @@ from lanternfall.runtime.archive import (
     Message,
     archiver_subject,
     ask_archiver,
+    beside,
 )
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
@@ -130,6 +132,10 @@ class Library:
                 break
         return ArchiveAnswer(batch)
 
+    def read_live(self, query: ArchiveQuery) -> ArchiveAnswer:
+        messages = read_own_replica(self._archive.folder.parents[1], query.stream, query.after, query.through)
+        return ArchiveAnswer(Batch(messages[-1].seq, messages) if messages else None)
+
     def extent(self, question: Extent) -> int:
         shelf = self._archive.shelves.get(question.stream)
         return reach(shelf.accounted_for if shelf else [], question.first)
@@ -206,6 +212,8 @@ class Service:
                     take = partial(self._take, *handler)
                     await client.subscribe(archiver_subject(call, self._rank), cb=take)
                     await client.subscribe(archiver_subject(call, NEAREST), queue="archivers", cb=take)
+                take = partial(self._take, ArchiveQuery, _in_a_thread(self._library.read_live))
+                await client.subscribe(archiver_subject("read", beside(client.server_name)), cb=take)
                 while client.is_connected:
                     await rest(_POLL_S)
             await rest(_POLL_S)
