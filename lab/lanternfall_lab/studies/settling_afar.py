@@ -9,7 +9,8 @@ The store and the settlers are those of a cluster in six emulated regions, which
 facts. All keep to their quotas. Those processes reach each other and their nearest store node with no delay.
 
 A fault comes after a minute. The study fails unless usage is at most 60 s behind, but for the fault and five
-minutes after it, and is exact in the end. Each of the five store nodes takes about 0.9 KB of disk for a request.
+minutes after it, and is exact in the end. Each of the five store nodes keeps 0.9 KB for a request in its live log,
+and as much in its archive. Each report gives every stage's cores, with the most CPU and memory of any one process.
 """
 
 import argparse
@@ -38,7 +39,7 @@ from lanternfall.config.fleet import SCHEDULERS_PER_TRIO, Fleet
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_nodes, store_regions
 from lanternfall.records.facts import Resumes
-from lanternfall.records.jetstream import UsageTable, stream_name
+from lanternfall.records.jetstream import LIVE_BYTES_PER_POD, UsageTable, stream_name
 from lanternfall.records.live import live_records
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.service import Records
@@ -81,10 +82,19 @@ def hosting_fleet() -> Fleet:
     return replace(FULL_SIZE, name="records", regions=regions)
 
 
-def played_fleet(schedulers: int) -> Fleet:
+def played_fleet(schedulers: int, live_gib: int) -> Fleet:
+    """Its starting pods only set the size of the live log."""
+    pods = live_gib * 2**30 // LIVE_BYTES_PER_POD // len(FULL_SIZE.regions)
     gates = 2 + 3 * math.ceil(schedulers / SCHEDULERS_PER_TRIO)
     regions = tuple(
-        replace(each, name=_PLAYED + each.name, schedulers=schedulers, gates=gates)
+        replace(
+            each,
+            name=_PLAYED + each.name,
+            schedulers=schedulers,
+            gates=gates,
+            decode_pods=pods,
+            max_pods=each.quota_pods,
+        )
         for each in FULL_SIZE.regions
     )
     links = tuple(
@@ -106,7 +116,7 @@ class Players:
     def __init__(self, cluster: Cluster, disks: Path, options: argparse.Namespace) -> None:
         self._options, self._disks = options, disks
         self._stores, self._secret = read_manifest(cluster.path).stores, read_secret(cluster.state / "secret")
-        self._fleet = played_fleet(options.schedulers)
+        self._fleet = played_fleet(options.schedulers, options.live_gib)
         recorders, writers = _groups_in(self._fleet)
         self._groups, self.first_writer = recorders + writers, len(recorders)
         names = {name for group in self._groups for name in group}
@@ -295,6 +305,7 @@ def main() -> None:
     parser.add_argument(
         "--schedulers", type=int, default=40, help="In each region. Fewer suit a small machine."
     )
+    parser.add_argument("--live-gib", type=int, default=16, help="Of each store node's live log.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     parser.add_argument(

@@ -4,34 +4,40 @@
 
 enum { PACKET_BYTES = 32 };
 
+typedef uint64_t Words __attribute__((vector_size(PACKET_BYTES)));
+typedef uint8_t Bytes __attribute__((vector_size(PACKET_BYTES)));
+
 typedef struct {
-    uint64_t left[4], right[4], first[4], second[4];
+    Words left, right, first, second;
 } State;
 
 static uint64_t swap_halves(uint64_t word) { return word >> 32 | word << 32; }
 
 static uint64_t rotate(uint32_t half, int bits) { return (uint32_t)(half << bits | half >> (32 - bits)); }
 
-static inline void add_shuffled(uint64_t *target, const uint64_t *source) {
-    static const int zipper[16] = {3, 12, 2, 5, 14, 1, 15, 0, 11, 4, 10, 13, 9, 6, 8, 7};
-    for (int n = 0; n < 4; n++)
-        for (int byte = 0; byte < 8; byte++) {
-            int from = zipper[n % 2 * 8 + byte];
-            target[n] += (source[(n & 2) + from / 8] >> from % 8 * 8 & 0xFF) << byte * 8;
-        }
-}
+#define ZIPPER(at) at + 3, at + 12, at + 2, at + 5, at + 14, at + 1, at + 15, at, \
+                   at + 11, at + 4, at + 10, at + 13, at + 9, at + 6, at + 8, at + 7
+#if defined(__clang__)
+#define SHUFFLED(words) (Words) __builtin_shufflevector((Bytes)(words), (Bytes)(words), ZIPPER(0), ZIPPER(16))
+#else
+#define SHUFFLED(words) (Words) __builtin_shuffle((Bytes)(words), (Bytes){ZIPPER(0), ZIPPER(16)})
+#endif
 
-static void absorb(State *state, const void *packet) {
-    uint64_t words[4];
-    memcpy(words, packet, PACKET_BYTES);
-    for (int n = 0; n < 4; n++) {
-        state->right[n] += state->first[n] + words[n];
-        state->first[n] ^= (uint32_t)state->right[n] * (state->left[n] >> 32);
-        state->left[n] += state->second[n];
-        state->second[n] ^= (uint32_t)state->left[n] * (state->right[n] >> 32);
+#if defined(__x86_64__) && defined(__GLIBC__)
+__attribute__((target_clones("avx2", "default"))) /* AVX2 shuffles a whole packet at once. */
+#endif
+static void absorb(State *into, const char *packets, Py_ssize_t count) {
+    State state = *into;
+    for (Words words; count--; packets += PACKET_BYTES) {
+        memcpy(&words, packets, PACKET_BYTES);
+        state.right += state.first + words;
+        state.first ^= (state.right & UINT32_MAX) * (state.left >> 32);
+        state.left += state.second;
+        state.second ^= (state.left & UINT32_MAX) * (state.right >> 32);
+        state.left += SHUFFLED(state.right);
+        state.right += SHUFFLED(state.left);
     }
-    add_shuffled(state->left, state->right);
-    add_shuffled(state->right, state->left);
+    *into = state;
 }
 
 static void absorb_tail(State *state, const char *tail, int count) {
@@ -44,7 +50,7 @@ static void absorb_tail(State *state, const char *tail, int count) {
     memcpy(packet, tail, whole);
     if (count >= 16) memcpy(packet + 28, tail + count - 4, 4);
     else if (odd) packet[16] = tail[whole], packet[17] = tail[whole + odd / 2], packet[18] = tail[count - 1];
-    absorb(state, packet);
+    absorb(state, packet, 1);
 }
 
 static PyObject *highway_hash(PyObject *module, PyObject *args) {
@@ -60,11 +66,11 @@ static PyObject *highway_hash(PyObject *module, PyObject *args) {
     memcpy(words, key, PACKET_BYTES);
     for (int n = 0; n < 4; n++)
         state.left[n] = state.first[n] ^ words[n], state.right[n] = state.second[n] ^ swap_halves(words[n]);
-    for (; size >= PACKET_BYTES; size -= PACKET_BYTES, content += PACKET_BYTES) absorb(&state, content);
-    if (size) absorb_tail(&state, content, size);
+    absorb(&state, content, size / PACKET_BYTES);
+    if (size % PACKET_BYTES) absorb_tail(&state, content + size - size % PACKET_BYTES, size % PACKET_BYTES);
     for (int round = 0; round < 4; round++) {
         for (int n = 0; n < 4; n++) words[n] = swap_halves(state.left[n ^ 2]);
-        absorb(&state, words);
+        absorb(&state, (const char *)words, 1);
     }
     return PyLong_FromUnsignedLongLong(state.left[0] + state.right[0] + state.first[0] + state.second[0]);
 }

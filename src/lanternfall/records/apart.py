@@ -37,7 +37,7 @@ _FROZEN_S = 20  # A child that has reported nothing for so long, while its node 
 _SPREAD_EVERY_S = 15.0
 _LENGTH_BYTES = 4
 # On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
-LARGE_PACE = Pace(usage_s=2.0, max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
+LARGE_PACE = Pace(max_held=3 * MAX_HELD, round_bytes=128 * 2**20)
 
 
 @dataclass(frozen=True)

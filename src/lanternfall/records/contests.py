@@ -8,7 +8,7 @@ carries one bill.
 All of this follows from the log's entries alone, so settlers that overlap choose the same try.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ SILENT_AFTER_MS = 15_000
 _MISSED_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
 _LONGEST_STEP_MS = SILENT_AFTER_MS // 3
+_STEP_MS = 50
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
 
 
@@ -47,8 +48,13 @@ class ContestsState(Struct, frozen=True, array_like=True):
 
 class Contests:
     def __init__(self, state: ContestsState) -> None:
-        self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
-        self._calls = {claim.request_id: claim.call for claim in state.claims}
+        self._claims = OrderedDict[bytes, CallClaim]()
+        self.calls: dict[
+            str, bytes
+        ] = {}  # By request, of the claims that could still lose to an earlier one.
+        self._by_time = defaultdict[int, dict[str, int]](dict)  # Their times, in steps and by request.
+        for claim in state.claims:
+            self._open(claim)
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
         self._shipped_ms = self._shipped_by_all_ms()
@@ -57,16 +63,16 @@ class Contests:
         words = {trio: words.copy() for trio, words in self._words.items()}
         return ContestsState(list(self._claims.values()), words, self._marked_ms)
 
-    def is_open(self, request_id: str) -> bool:
-        """Whether that request's claim could still lose to an earlier one."""
-        return request_id in self._calls
-
     def begin(self, claim: CallClaim) -> None:
         """Takes a call's first claim."""
         if claim.at_ms > self._shipped_ms:
-            self._claims[claim.call], self._calls[claim.request_id] = claim, claim.call
+            self._open(claim)
         if len(self._claims) > _MAX_CLAIMS:
             self.close(next(iter(self._claims.values())).request_id)
+
+    def _open(self, claim: CallClaim) -> None:
+        self._claims[claim.call], self.calls[claim.request_id] = claim, claim.call
+        self._by_time[claim.at_ms // _STEP_MS][claim.request_id] = claim.at_ms
 
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
@@ -78,8 +84,8 @@ class Contests:
         return leader
 
     def close(self, request_id: str) -> None:
-        if call := self._calls.pop(request_id, None):
-            del self._claims[call]
+        if call := self.calls.pop(request_id, None):
+            del self._by_time[self._claims.pop(call).at_ms // _STEP_MS][request_id]
 
     def note_mark(self, mark: Mark, newest_ms: int) -> None:
         """`newest_ms` is how far the earlier marks had got."""
@@ -97,10 +103,14 @@ class Contests:
             for trio, words in self._words.items()
             if (heard := {name: word for name, word in words.items() if word.heard_ms > since_ms})
         }
-        before_ms, self._shipped_ms = self._shipped_ms, self._shipped_by_all_ms()
-        if self._shipped_ms > before_ms:
-            for claim in [each for each in self._claims.values() if each.at_ms <= self._shipped_ms]:
-                self.close(claim.request_id)
+        self._shipped_ms = self._shipped_by_all_ms()
+        for step in [each for each in self._by_time if each <= self._shipped_ms // _STEP_MS]:
+            for request_id in [
+                name for name, at_ms in self._by_time[step].items() if at_ms <= self._shipped_ms
+            ]:
+                self.close(request_id)
+            if not self._by_time[step]:
+                del self._by_time[step]
 
     def _shipped_by_all_ms(self) -> int:
         return min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)

@@ -34,7 +34,7 @@ from lanternfall.runtime.store import (
 log = logging.getLogger(__name__)
 
 USAGE_TABLE = "usage"
-_LIVE_BYTES_PER_POD = 32 * 2**20
+LIVE_BYTES_PER_POD = 32 * 2**20
 MIN_LIVE_BYTES = 128 * 2**20
 _MAX_LIVE_BYTES = 16 * 2**30  # About half an hour of 22,000 requests/s.
 SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
@@ -49,7 +49,7 @@ BURST_S = 0.1  # Writes may run ahead of their pace by this much.
 def live_bytes(fleet: Fleet) -> int:
     """Returns the most that each store node keeps in the partitions' streams together."""
     pods = sum(region.pods for region in fleet.regions)
-    return min(max(_LIVE_BYTES_PER_POD * pods, MIN_LIVE_BYTES), _MAX_LIVE_BYTES)
+    return min(max(LIVE_BYTES_PER_POD * pods, MIN_LIVE_BYTES), _MAX_LIVE_BYTES)
 
 
 def disk_bytes(size_bytes: int) -> int:

@@ -329,7 +329,7 @@ class Settler:
         if not (opened := self.open_pages.get(number)):
             return []
         page = self._pages[number]
-        is_contested, covered_ms = self._waivers.contests.is_open, self.covered_ms
+        contested, covered_ms = self._waivers.contests.calls, self.covered_ms
         past_ms = self.now_ms if self._is_past(0) else -1
         # No request of a young page is overdue, so its agenda has all that can be due.
         young_until_ms = page.last_arrival_ms + _YOUNG_MS
@@ -337,9 +337,9 @@ class Settler:
         requests = page.take_from_agenda(covered_ms if has_agenda else None)
         verdicts = []
         for request_id, each in requests.items():
-            is_due = (each.covered_ms <= covered_ms or each.latest_ms <= past_ms) and not is_contested(
-                request_id
-            )
+            is_due = (
+                each.covered_ms <= covered_ms or each.latest_ms <= past_ms
+            ) and request_id not in contested
             if is_due and (verdict := self._judge_plain(each) or self._judge(page, each)):
                 verdicts.append(verdict)
             else:
