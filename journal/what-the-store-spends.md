@@ -94,9 +94,15 @@ The next table is for those five nodes under 140 writes and 70 reads a second. C
   A recorder's last mark thus covers its next check of the log.
 - **The keeper checks its files with ISA-L's CRC.** It reads 100 MB/s under load, and went from 0.11 core to 0.09.
 
-Together, idle, NATS went from 0.53 core and 11,300 wake-ups a second to 0.30 and 4,300. Under `make bench`'s load the whole store took 0.93 core
-without the halt and 0.83 with it, where it had taken 1.34, and woke 6,600 times a second, not 22,500. Those are single stretches of 9 s, in which other
-work starved the fleet, so **they do not show that the aim of 1 ms is met.**
+Together, on 16 cores that other work shared, in one run each:
+
+| | Idle cores | Loaded cores | Of those, NATS | Pacers | Wake-ups a second | Empty commits a second | ms a request | Good |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0.78 | 1.34 | 0.90 | 0.31 | 22,600 | 16 | 1.51 | 80% |
+| After | 0.50 | 0.80 | 0.47 | 0.22 | 6,800 | 7 | 0.90 | 57% |
+
+Both fleets were short of CPU, and the second run had other changes too, with 108 appends of facts a second. A quiet machine gave 2.1 ms for the first row's
+code, so **this does not show that the aim of 1 ms is met.** At the same ratio it would be about 1.3.
 
 ## What is left
 
