@@ -22,7 +22,8 @@ from msgspec import Struct, structs
 from lanternfall.api.errors import SATURATED, STILL_SATURATED, ApiError
 from lanternfall.api.tenants.cpu import CpuBudget
 
-TURN_S = 0.04  # A first token waits for about four turns.
+TURN_S = 0.02  # A first token waits for about six turns, and a flood makes each about twice as long.
+LONG_WORK_S = 0.04  # The queue cannot share out work that takes longer.
 MAX_QUEUED = 1024
 # It gathers for this long, or for as long as that many requests take to come. See journal/a-leaner-reply-path.md.
 GATHER_S, _GATHERED = 0.03, 4
@@ -108,7 +109,7 @@ class CpuGate:
         """Calls `proceed` once, with whether the request is to be served. Returns whether that may be later."""
         now_s, queue = time.monotonic(), self._queue
         is_overloaded = now_s < self._overloaded_until_s
-        if self.gathers and self._serves_until_s is None:
+        if self.gathers and self._serves_until_s is None and not is_overloaded:
             self._gather(now_s)
         self._note_turn(now_s)
         self._promised = max(self._promised - 1, 0)
@@ -138,10 +139,11 @@ class CpuGate:
 
     def _is_lighter(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether a request of that tenant would go ahead of another's that is queued, or has a place kept."""
-        last = [(waiter.heaviness, waiter.cpu) for waiter in self._queue[-1:]]
-        rivals = [*last, self._heaviest_promised] if self._promised else last
         own = self._heaviness(cpu, now_s)
-        return any(cpu is not other and own < heaviness for heaviness, other in rivals)
+        if self._queue and (last := self._queue[-1]).cpu is not cpu and own < last.heaviness:
+            return True
+        heaviest, other = self._heaviest_promised
+        return self._promised > 0 and other is not cpu and own < heaviest
 
     def _is_overrun(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether this queue, or the one for the tenant's own share, holds more than a burst."""
@@ -160,7 +162,7 @@ class CpuGate:
         started_s = time.monotonic()
         proceed(True)
         now_s = time.monotonic()
-        self._usual_s += (min(now_s - started_s, TURN_S) - self._usual_s) / 4
+        self._usual_s += (min(now_s - started_s, LONG_WORK_S) - self._usual_s) / 4
         self._served = self._served * exp(self._served_s - now_s) + 1
         self._served_s = now_s
 
@@ -168,7 +170,7 @@ class CpuGate:
         """Puts the next turn off, if the last has only just been."""
         if (wait_s := self._served_s + min(GATHER_S, _GATHERED / (1 + self._served)) - now_s) > 0.001:
             self._serves_until_s = 0.0
-            asyncio.get_running_loop().call_later(wait_s, self._take_turn)
+            asyncio.get_running_loop().call_later(wait_s, self._take_turn, True)
 
     def _note_turn(self, now_s: float) -> None:
         if self._serves_until_s is None:
@@ -179,14 +181,15 @@ class CpuGate:
         self._refused_in_turn = 0
         asyncio.get_running_loop().call_soon(self._take_turn)
 
-    def _take_turn(self) -> None:
+    def _take_turn(self, has_gathered: bool = False) -> None:
         """Serves at least one request, so that even a starved scheduler serves its lightest tenants."""
         now_s, queue = time.monotonic(), self._queue
         self._serves_until_s = None
         if not queue:
             self._promised = 0  # The loop has time to spare, so no place is kept for a slow upload.
             return
-        left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - (now_s - self._served_s)
+        other_work_s = 0.0 if has_gathered else now_s - self._served_s
+        left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - other_work_s
         self._begin_turn(until_s := now_s + min(left_s, _MAX_SERVING_S))
         self._serve(queue.pop(0).leave)
         if queue and now_s < self._overloaded_until_s:

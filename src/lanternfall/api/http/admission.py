@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, cast
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, Routed
-from lanternfall.api.overload import TURN_S
+from lanternfall.api.overload import LONG_WORK_S
 from lanternfall.api.tenants.quotas import PoolUsage
 
 if TYPE_CHECKING:
@@ -176,8 +176,8 @@ class AdmissionQueue:
             connection.keep_alive = False
             connection.refuse(BUG)
         cpu_s = time.thread_time() - cpu_s
-        # The gate lets one tenant have what others leave, but cannot share out work longer than a turn.
-        if routed.is_new_work and cpu_s < TURN_S:
+        # The gate lets one tenant have what others leave, but long work must be paid for.
+        if routed.is_new_work and cpu_s < LONG_WORK_S:
             cpu.note_use(started_s, cpu_s)
             return
         # No caller can make a probe long. If a garbage collection does, the next scrape must not be refused.

@@ -281,10 +281,13 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self.socket = sock
 
     def before_read(self) -> int:
-        """Returns how much is left of a tenant's body that needs no parsing."""
+        """Returns how much is left of a tenant's new request's body, if that needs no parsing."""
         is_new = not (self.is_receiving or self.transport.is_closing())
         self._came_s = time.monotonic() - unread_s(self.socket) if is_new else inf
-        if not ((routed := self.queue.incoming) and routed.keeps_body and routed.is_new_work):
+        if not (
+            (routed := self.queue.incoming)
+            and (routed.skips_queue or (routed.keeps_body and routed.is_new_work))
+        ):
             return 0
         length = self.incoming.headers.get(b"content-length", b"")
         return int(length) - self._body_bytes if length.isdigit() and len(length) < 10 else 0

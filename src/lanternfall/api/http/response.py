@@ -17,13 +17,13 @@ _JSON_AT_ONCE = b"Content-Type: application/json\r\nX-Accel-Buffering: no\r\n"
 
 
 def _mend_for(request: HttpRequest) -> bytes:
-    """What completes a torn comment, or nothing if this request's stream is not to be torn.
+    """What completes a torn comment, or nothing if this HTTP/1.0 request's stream is not to be torn.
 
     A blank line keeps the comment apart from the next event, for a gateway that skips whatever begins as one.
     After an event id, though, the SDK would take that for an empty event.
     """
     headers = request.headers
-    if request.chunked or b"OpenAI/Python" not in headers.get(b"user-agent", b""):
+    if b"OpenAI/Python" not in headers.get(b"user-agent", b""):
         return b""
     if b"x-resumable" in headers or b"x-resumable-whole" in headers:
         return b""
@@ -63,7 +63,7 @@ class ResponseWriter(ABC):
 
     def _frame_for(self, request: HttpRequest) -> None:
         self.chunked = request.chunked
-        self._mend = _mend_for(request)
+        self._mend = b"" if request.chunked else _mend_for(request)
 
     def pad(self, request_id: str, headers: bytes) -> None:
         """Keeps a proxy that speaks HTTP/1.0 waiting for a JSON reply, with a `200` and then spaces."""

@@ -39,7 +39,7 @@ class Source(Protocol):
     def take(self, tokens: list[int], end: int) -> None: ...
 
     def take_deltas(self, deltas: list[Delta], *, from_start: bool, position: int = 0) -> None:
-        """`position` is as in `next_event`."""
+        """Only a passthrough has any. `position` is as in `next_event`."""
 
     def start_afresh(self) -> None:
         """Forgets the tokens that it has not given out. They will be delivered again."""

@@ -177,13 +177,13 @@ class TextSource:
         return self._detokenizer.whole(self._backlog)
 
     def _text(self, tokens: "array[int]", end: int) -> str:
-        if end and self._matcher and (cut := self._matcher.cut_characters):
+        if not end:
+            return self._detokenizer.text(tokens)
+        if self._matcher and (cut := self._matcher.cut_characters):
             return "".join(self._detokenizer.pieces(tokens))[:-cut]
         if self._ends_in_stop_token(tokens, end):
             tokens = tokens[:-1]
-        if end:
-            tokens = tokens[: self._detokenizer.whole(tokens)]
-        return self._detokenizer.text(tokens)
+        return self._detokenizer.text(tokens[: self._detokenizer.whole(tokens)])
 
     def _ends_in_stop_token(self, tokens: Sequence[int], end: int) -> bool:
         """A real engine is not sent the stop strings, and may have stop tokens that the model's files lack."""
