@@ -339,7 +339,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             self.io.call_at(self._look_again_s(step), self._make_first_token, sequence, state, step, on_made)
             return
         sequence.kv_receiver = None
-        position, length = len(sequence.early) // TOKEN_BYTES, self._length_of(sequence)
+        position, length = len(sequence.early) // TOKEN_BYTES, self.length_of(sequence)
         token, end, state = self._batch.first_token(state, length, position, sequence.reply)
         packed = token.to_bytes(TOKEN_BYTES, "little")
         sequence.early += packed
@@ -423,7 +423,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         return sequence.hashes + added, rows[: len(added) // HASH_BYTES * ROW_BYTES]
 
     def _leave_batch(self, sequence: SimulatedSequence) -> None:
-        self.lanes.add_decode(-1, -self._length_of(sequence))
+        self.lanes.add_decode(-1, -self.length_of(sequence))
         if sequence.slot >= 0:
             del self._by_slot[sequence.slot]
             self._batch.remove(sequence.slot)
@@ -434,7 +434,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         assert sequence.reply is not None
         return self.reply_of(sequence)[len(sequence.reply.so_far) :]
 
-    def _length_of(self, sequence: SimulatedSequence) -> int:
+    def length_of(self, sequence: SimulatedSequence) -> int:
         if sequence.slot >= 0:
             return self._batch.context_tokens(sequence.slot)
         return sequence.context_tokens + len(self._made_by(sequence)) // TOKEN_BYTES
@@ -467,7 +467,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self._fabric_in.bytes_per_s = self._fabric_out.bytes_per_s = profile.fabric_bytes_per_s
         self.memory.refit(profile, self.io.now_s())
 
-    # Faults and audits, which only the lab calls.
+    # Faults, which only the lab calls.
 
     def set_slowdown(self, factor: float) -> None:
         self.lanes.set_slowdown(factor)
@@ -479,15 +479,3 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         host_blocks = cache.host_blocks
         cache.evict_from_host(blocks, now_s)
         cache.evict(blocks - (host_blocks - cache.host_blocks), now_s, offload=False)
-
-    def count_uncached_blocks(self) -> float:
-        """Counts the blocks that running contexts hold outside the prefix cache, without trusting the accounts."""
-        blocks = 0.0
-        for sequence in self.contexts:
-            if sequence.early is not None:
-                blocks += blocks_for(self._length_of(sequence)) - sequence.allocation.last_node.end
-            elif sequence.rows:
-                blocks += max(len(sequence.rows) / ROW_BYTES - sequence.allocation.last_node.end, 0)
-            elif sequence.kv_receiver:
-                blocks += sequence.kv_receiver.arrived_blocks
-        return blocks
