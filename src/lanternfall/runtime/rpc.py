@@ -19,7 +19,6 @@ import msgspec
 
 from lanternfall.config.catalog import mark_of, meaning_marks
 from lanternfall.link.pacer import Pacer, QuotaLease
-from lanternfall.native.timers import Timers
 from lanternfall.protocol.links import MAX_PARCEL_BYTES
 from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
@@ -37,6 +36,7 @@ from lanternfall.runtime.connection import (
 from lanternfall.runtime.member_list import MemberList, Start
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES, Caller, Outbox, Route, split_address
 from lanternfall.runtime.registry.scope import Scope
+from lanternfall.runtime.timers import Timers
 from lanternfall.runtime.tls import LOOPS_READ_BYTES, Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)
@@ -95,7 +95,7 @@ class SocketIO:
         self._fleet, self._via, self._tls = config.fleet, via or {}, tls
         self._secret = config.secret
         self._loop = asyncio.get_running_loop()
-        self._timers = Timers(self._loop, monotonic, self._on_core_error, self._begin_turn, self._flush)
+        self._timers = Timers(self._on_core_error, self._begin_turn, self._flush)
         self.call_at = self._timers.call_at
         self.before_turn: Callable[[], None] | None = None  # For an observer that must not wake the node.
         self._encode = msgspec.msgpack.Encoder().encode
@@ -168,8 +168,8 @@ class SocketIO:
     def broadcast(self, to: Iterable[str], message: Message) -> None:
         try:
             framed = frame(self._encode(message))
-        except (TypeError, ValueError, OverflowError) as error:
-            self._on_core_error(error)
+        except (TypeError, ValueError, OverflowError):
+            self._on_core_error()
             return
         if len(framed) > MAX_FRAME_BYTES:
             self.troubles["oversized_message"] += 1
@@ -446,8 +446,8 @@ class SocketIO:
                 self.received_messages += 1
                 try:
                     self._node.on_message(sender, message)
-                except Exception as error:
-                    self._on_core_error(error)
+                except Exception:
+                    self._on_core_error()
         finally:
             self._flush()
 
@@ -486,9 +486,9 @@ class SocketIO:
     def _tell(self, callback: Callable[[Any], None], news: object) -> None:
         try:
             callback(news)
-        except Exception as error:
-            self._on_core_error(error)
+        except Exception:
+            self._on_core_error()
 
-    def _on_core_error(self, error: Exception) -> None:
+    def _on_core_error(self) -> None:
         self.troubles["core_error"] += 1
-        log.error("the core raised an exception", exc_info=error)
+        log.exception("the core raised an exception")

@@ -11,12 +11,12 @@ from types import SimpleNamespace
 import pytest
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.native.timers import Timers
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.core_store import NatsStore
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall.runtime.timers import Timers
 from lanternfall_lab.emulation.events import Kill, Partition, Wipe
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, serves_exactly, small_fleet
@@ -61,8 +61,7 @@ async def test_the_store_is_shut_to_another_secret(cluster):
 
 async def test_a_lease_has_one_holder_and_passes_on_with_a_higher_term(cluster):
     async with table_at(cluster, 0) as near, table_at(cluster, 1) as far:
-        loop, leases = asyncio.get_running_loop(), []
-        timers = [Timers(loop, time.monotonic, pytest.fail, int, int) for _ in range(2)]
+        timers, leases = [Timers(pytest.fail), Timers(pytest.fail)], []
         for n, table in enumerate((near, far)):
             me, store = Member(f"rival-{n}", "link", "us-east", 1), NatsStore(table)
             port = SimpleNamespace(me=me, store=store, now_s=time.monotonic, call_at=timers[n].call_at)
