@@ -1,9 +1,11 @@
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
+from lanternfall.runtime import process
 from lanternfall.runtime.timers import Timers
 
 
@@ -41,3 +43,15 @@ async def test_a_timer_that_raises_does_not_stop_the_next():
     timers.call_at(0.0, done.set)
     await done.wait()
     assert errors == [1]
+
+
+@pytest.mark.parametrize("wait_s", [0.9, 1.0, 1.1, 3.0, 4.4])
+def test_long_waits_end_together_and_never_much_later_than_was_asked(monkeypatch, wait_s):
+    ends_s = []
+    for now_s in (100 + n / 37 for n in range(37)):
+        monkeypatch.setattr(process, "time", SimpleNamespace(monotonic=lambda now_s=now_s: now_s))
+        assert 0 < process.in_step(wait_s) <= 1.15 * wait_s and process.in_step(0.5) == 0.5
+        ends_s.append(now_s + process.in_step(wait_s))
+    assert [end_s - ends_s[0] for end_s in ends_s] == pytest.approx(
+        [round(s - ends_s[0]) for s in ends_s], abs=1e-6
+    )

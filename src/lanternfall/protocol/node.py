@@ -106,6 +106,8 @@ class NodeIO(Protocol):
 class Node:
     """A core. It receives the kinds of message that it lists in `handlers`, and ignores the rest."""
 
+    in_step: Callable[[float], float] = float  # With it, a runtime may have `every` share wake-ups.
+
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         self.io = io
         self.config = config
@@ -137,7 +139,7 @@ class Node:
         """Repeats for ever, from a random phase so that nodes do not act in step."""
 
         def run() -> None:
-            self.io.call_at(self.io.now_s() + interval_s, run)
+            self.io.call_at(self.io.now_s() + self.in_step(interval_s), run)
             callback()
 
         self.io.call_at(self.io.now_s() + self.io.rng.random() * interval_s, run)

@@ -22,7 +22,7 @@ from lanternfall.protocol.members import AskAddress
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role, recording_gates
 from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
-from lanternfall.runtime.process import read_if_present, rest_in_step, write_atomically
+from lanternfall.runtime.process import in_step, read_if_present, rest_in_step, write_atomically
 from lanternfall.runtime.registry.introductions import ask_after, tell_of_caller
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.registry.registration import Registration
@@ -120,7 +120,7 @@ class NodeRuntime:
         }
         self.registry: Registration | Watcher
         if site.role in POD_ROLES:
-            self.registry = Registration(self.io)
+            self.registry = Registration(self.io, in_step)
             self.io.store = PodStore(self.connection, self.io.store, self.registry)
         elif site.role == "scheduler":
             self.registry = Registrar(self.io, lambda: self.membership.in_touch)
@@ -154,6 +154,8 @@ class NodeRuntime:
         """A failure of any background task ends the node: it is better restarted than half alive."""
         node.handlers[AskAddress] = partial(tell_of_caller, self.io)  # A scheduler's registry knows more.
         node.handlers |= self.registry.handlers
+        if self.site.role in POD_ROLES:  # A busier node is better off with its periodic work spread out.
+            node.in_step = in_step
         await self.io.open(node, self.site.bind_host)
         self.registry.start()
         # The fleet file bounds how many pods hold a quota lease or run a recorder.

@@ -219,6 +219,7 @@ def allow_many_files() -> int:
 
 _PHASE_STEP_S = 0.618  # The golden ratio spreads neighbouring process ids evenly.
 _EARLY_S = 0.005
+_STEP_STRETCH = 1.15
 
 
 async def rest(seconds: float) -> None:
@@ -237,6 +238,12 @@ async def rest_in_step(period_s: float) -> None:
     await rest(_until_next_step_s(period_s))
 
 
+def in_step(wait_s: float) -> float:
+    """Moves the end of a wait of a second or more to the last step that is not much later. Returns the new wait."""
+    first_s = _until_next_step_s(1.0)
+    return first_s + max(wait_s * _STEP_STRETCH - first_s, 0.0) // 1 if wait_s * _STEP_STRETCH > 1 else wait_s
+
+
 def _until_next_step_s(period_s: float) -> float:
     """Each process has its own phase. The loop's timers can fire a little early, so a very near step is skipped."""
     wait_s = period_s - (time.monotonic() + os.getpid() * _PHASE_STEP_S) % period_s
@@ -252,6 +259,7 @@ _CHECK_S = 0.25
 # A process that has used this little of a core since the last check is left asleep for longer.
 _IDLE_CORES = 0.04
 _IDLE_CHECK_S = 1.0
+_LEAST_CPU_S = 0.005  # In less, a process cannot fill its allowance.
 MIN_ALLOWANCE_BYTES = 16 * 2**20
 _ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
 
@@ -289,11 +297,13 @@ class GrowthWatch:
         self._cpu_s, self._period_s = 0.0, _CHECK_S
 
     def keep_checking(self) -> None:
-        before_s, self._cpu_s = self._cpu_s, time.process_time()
-        self._period_s = _IDLE_CHECK_S if self._cpu_s - before_s < _IDLE_CORES * self._period_s else _CHECK_S
+        used_s = time.process_time() - self._cpu_s
+        self._period_s = _IDLE_CHECK_S if used_s < _IDLE_CORES * self._period_s else _CHECK_S
         asyncio.get_running_loop().call_later(_until_next_step_s(self._period_s), self.keep_checking)
-        with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
-            self.check()
+        if used_s > _LEAST_CPU_S:
+            self._cpu_s += used_s
+            with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
+                self.check()
 
     def check(self) -> None:
         size_bytes = self._process.memory_info().rss

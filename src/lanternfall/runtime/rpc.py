@@ -35,6 +35,7 @@ from lanternfall.runtime.connection import (
 )
 from lanternfall.runtime.member_list import MemberList, Start
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES, Caller, Outbox, Route, split_address
+from lanternfall.runtime.process import in_step
 from lanternfall.runtime.registry.scope import Scope
 from lanternfall.runtime.timers import Timers
 from lanternfall.runtime.tls import LOOPS_READ_BYTES, Tls, key_for, listen, signed_line
@@ -57,7 +58,7 @@ class IdleLimits:
     """How long a connection may go unused, in both directions, before its caller closes it."""
 
     unused_s: float = 60.0
-    sweep_s: float = 2.5
+    sweep_s: float = 3.0
 
 
 class SocketIO:
@@ -265,7 +266,7 @@ class SocketIO:
         """Only a caller hangs up, since a listener's doing so would read as its death."""
         limits = self._idle_limits
         now_s = monotonic()
-        self.call_at(now_s + limits.sweep_s, self._close_idle)
+        self.call_at(now_s + in_step(limits.sweep_s), self._close_idle)
         for outboxes in (self._outboxes, *self._bulk_outboxes):
             for name, outbox in list(outboxes.items()):
                 outbox.idle_s += limits.sweep_s

@@ -41,8 +41,8 @@ class Registration:
     only once it has stayed for a while.
     """
 
-    def __init__(self, io: MemberIO) -> None:
-        self._io = io
+    def __init__(self, io: MemberIO, in_step: Callable[[float], float] = float) -> None:
+        self._io, self._in_step = io, in_step
         self._copy = RosterCopy(io.member_list, _REGISTRAR, delay_s=SUSPECT_S)
         self._registrar: Member | None = None
         self._has_store = False
@@ -72,7 +72,7 @@ class Registration:
 
     def start(self) -> None:
         io = self._io
-        io.call_at(io.now_s() + self._renew_s * io.rng.uniform(0.9, 1.1), self.start)
+        io.call_at(io.now_s() + self._in_step(self._renew_s * io.rng.uniform(0.9, 1.1)), self.start)
         self._unanswered += 1
         self._storeless = 0 if self._has_store else self._storeless + 1
         if io.now_s() > self._reread_at_s:
