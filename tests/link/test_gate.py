@@ -1,6 +1,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.link.gate import TERM_S
 from lanternfall.protocol.links import MAX_BACKLOG_S
@@ -14,6 +15,19 @@ def test_an_idle_link_is_measured_for_under_one_percent_of_its_capacity(gbps):
     rig.run(60)
     assert rig.gbps() == pytest.approx(gbps, rel=0.03)
     assert rig.link.carried_bytes - before < 0.01 * 60 * gbps * GB / 8
+
+
+def test_a_link_that_kv_cache_cannot_afford_is_hardly_probed_and_is_still_seen_to_fall_and_recover():
+    fleet = two_regions(10)
+    rig = Rig(replace(fleet, links=tuple(replace(each, egress_usd_per_gb=0.09) for each in fleet.links)))
+    rig.run(65)
+    before = rig.link.carried_bytes
+    rig.run(120)
+    assert rig.link.carried_bytes - before < 0.001 * 120 * 10 * GB / 8
+    for gbps, within_s in ((0.4, 2), (10, 10)):
+        rig.network.set_capacity("a", "b", gbps)
+        rig.run(within_s)
+        assert rig.gbps() == pytest.approx(gbps, rel=0.1)
 
 
 def test_the_estimate_stops_at_the_reserved_share():

@@ -71,6 +71,11 @@ class Profile(Struct, frozen=True, kw_only=True):
         """One chunk alone on an idle lane."""
         return self.prefill_a_ms / 1000 + self.work_s(new_tokens, cached_tokens)
 
+    def is_cheap_to_send(self, egress_usd_per_gb: float) -> bool:
+        """Whether sending KV cache costs so little more than computing it that new requests may choose to."""
+        compute_usd = self.work_s(1, 0) * self.spot_usd_per_hour / 3600 / self.lanes
+        return egress_usd_per_gb * self.kv_bytes_per_token / 1e9 < 3 * compute_usd
+
     def host_load_s(self, tokens: float) -> float:
         """Loading that many tokens' KV cache from host memory, with no other load in progress."""
         return self.host_load_ms / 1000 + tokens * self.kv_bytes_per_token / self.host_read_bytes_per_s

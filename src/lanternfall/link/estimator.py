@@ -219,6 +219,8 @@ _MAX_TINY_WIRE_S = 0.0008
 _MARKER_BYTES = 100
 _FRESH_S = 0.11  # An ack is still fresh at the gate's next tick, in case the pacer allows nothing sooner.
 _FULL_EVERY_S = 5.0
+_UNUSED_S = 60.0  # A dear link that no KV cache has asked for in this long gets full probes only this often.
+_FALLEN = 8  # Unless it is this many times slower than it has been, since then it may not be asked.
 _MIN_FULL_INTERVAL_S = 2.5  # On average. A pair counts as its share of a full probe.
 _FULL_IN_A_ROW = 8  # Enough to climb from the smallest send credit to the largest.
 
@@ -239,13 +241,16 @@ class Probing:
       wrong.
 
     Probes cost egress. Together they take under 1% of an idle link, and under 1.5% however noisy the acks are.
-    A link so narrow that even the smallest send credit takes it a long time gives up more.
+    Where KV cache is too dear to send, they take far less. A link so narrow that even the smallest send credit
+    takes it a long time gives up more.
     """
 
     def __init__(self, capacity: CapacityEstimator) -> None:
         self._capacity = capacity
         self._sent_at_s = -math.inf
         self._paid_until_s = -math.inf
+        self.wanted_at_s = math.inf  # When KV cache last asked for the link, if the link is a dear one.
+        self._best_bytes_per_s = 0.0
 
     def next_probes(self, now_s: float) -> Probes:
         """What to send now, back to back."""
@@ -270,12 +275,18 @@ class Probing:
         if capacity.suspected_bytes_per_s is not None:
             size_bytes = min(size_bytes, math.ceil(capacity.suspected_bytes_per_s * 2 * CONFIRMED_S))
             probes: Probes = (ParcelKind.MARKER, _MARKER_BYTES), (ParcelKind.CONFIRMING, size_bytes)
-        elif capacity.needs_measuring or now_s > capacity.measured_at_s + _FULL_EVERY_S:
+        elif capacity.needs_measuring or now_s > capacity.measured_at_s + self._full_every_s(now_s):
             probes = ((ParcelKind.CREDIT, size_bytes),)
         else:
             return ()
         self._paid_until_s = paid_until_s + _MIN_FULL_INTERVAL_S * size_bytes / capacity.credit_bytes
         return probes
+
+    def _full_every_s(self, now_s: float) -> float:
+        bytes_per_s = self._capacity.measured_bytes_per_s
+        self._best_bytes_per_s = max(self._best_bytes_per_s, bytes_per_s)
+        is_unused = now_s > self.wanted_at_s + _UNUSED_S and _FALLEN * bytes_per_s > self._best_bytes_per_s
+        return _UNUSED_S if is_unused else _FULL_EVERY_S
 
     def _tiny(self, now_s: float) -> Probes:
         if not self._is_tiny_due(now_s):

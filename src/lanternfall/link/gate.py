@@ -45,6 +45,9 @@ class OutboundLink:
         self._io, self._link, self._owned = io, link, owned
         self._credit_pacer = CreditPacer(fleet, link, io.now_s())
         self._probing = Probing(self.capacity)
+        profiles = [model.profile for model in fleet.model_named.values()]
+        if not any(profile.is_cheap_to_send(link.egress_usd_per_gb) for profile in profiles):
+            self._probing.wanted_at_s = io.now_s()
         self._remote_gate = 0
         self._wake_due = False
         self.granted_bytes = 0  # Of KV cache, in send credits.
@@ -52,6 +55,7 @@ class OutboundLink:
 
     def admit(self, transfer: Transfer) -> float | None:
         """In how long its last byte will arrive, or `None` if it is refused."""
+        self._probing.wanted_at_s = max(self._probing.wanted_at_s, self._io.now_s())
         return self.backlog.admit(transfer, *self._conditions())
 
     def wait_s(self, transfer: Transfer) -> float | None:

@@ -214,9 +214,8 @@ class Pricing:
         if profile.lanes == 1:
             self._penalty_s = max(self._penalty_s, _SERVER_CROSS_REGION_PENALTY_S)
             self._hurried_penalty_s = _HURRIED_SERVER_CROSS_REGION_PENALTY_S
-        block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
-        egress_usd = [link.egress_usd_per_gb * block_gb for link in cluster_state.fleet.links]
-        self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
+        links = cluster_state.fleet.links
+        self.links_are_cheap = any(profile.is_cheap_to_send(link.egress_usd_per_gb) for link in links)
 
     @property
     def delay_usd_per_s(self) -> float:
