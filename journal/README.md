@@ -758,6 +758,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Envoy never passed on a resume that took over 0.4 s to send](bugs/bug-envoy-never-passes-a-long-resume.md)
 - [Behind Envoy, a scheduler's death failed our client's calls with short deadlines](bugs/bug-envoys-503-fails-our-clients-call.md)
 - [Many equal tenants got a light one refused](bugs/bug-equal-tenants-get-a-light-one-refused.md)
+- [Tokens that came just as a connection closed were billed](bugs/bug-tokens-billed-into-a-closing-connection.md)
 - [On a starved scheduler, a stream can get every token and miss its ending](bugs/bug-every-token-but-no-ending.md) (**open**)
 - [An old disk made an expired request `unknown` for good](bugs/bug-expired-request-is-reopened.md)
 - [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)

@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import openai
 import pytest
@@ -341,7 +342,7 @@ async def test_a_write_that_raises_leaves_no_hole_in_any_stream(rig):
     sse_encoder = site.core.last.client.sse_encoder
     second = await site.open(completion())
     site.core.emit(5)
-    sse_encoder.write = lambda chunk: 1 / 0
+    sse_encoder.transport = SimpleNamespace(write=lambda chunk: 1 / 0, is_closing=bool)
     while site.core.jobs:
         with suppress(Exception):
             site.core.emit(10)

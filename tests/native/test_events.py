@@ -1,4 +1,5 @@
 from array import array
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -23,6 +24,10 @@ TIME_S = st.floats(0, 1e9)
 PATTERN = st.lists(st.lists(st.binary(max_size=150), max_size=3).map(NUMBER.join), max_size=5).map(HOLE.join)
 KEY = st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES) | st.just(b"")
 SSE_ENCODER = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
+
+
+def transport(write, is_closing=False):
+    return SimpleNamespace(write=write, is_closing=lambda: is_closing)
 
 
 def make(kind, position, digest, digest_key, deadline_s, key, pattern):
@@ -62,7 +67,7 @@ ROW = st.tuples(
 
 
 @given(
-    st.lists(st.tuples(SSE_ENCODER, st.booleans()), max_size=4),
+    st.lists(st.tuples(SSE_ENCODER, st.sampled_from([False, True, None])), max_size=4),
     st.lists(ROW, max_size=8),
     st.lists(st.binary(max_size=900), min_size=3, max_size=4),
     st.sampled_from([[], [None]]),
@@ -71,8 +76,8 @@ ROW = st.tuples(
 def test_rows_are_written_as_by_the_fallback(sse_encoders, rows, texts, fragment, now_s):
     def outcome(kind, write):
         own, written = {slot: make(kind, *facts) for slot, (facts, _) in enumerate(sse_encoders)}, []
-        for slot, (_, may_write) in enumerate(sse_encoders):
-            own[slot].write = written.append if may_write else None
+        for slot, (_, is_closing) in enumerate(sse_encoders):
+            own[slot].transport = None if is_closing is None else transport(written.append, is_closing)
             own[slot].texts = texts + fragment
         result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), now_s)
         return (
@@ -92,11 +97,18 @@ def test_rows_are_written_as_by_the_fallback(sse_encoders, rows, texts, fragment
     assert outcome(SseEncoder, write_rows) == outcome(fallback_of(SseEncoder), fallback_of(write_rows))
 
 
+def test_tokens_for_a_connection_that_is_closing_do_not_count_as_sent():
+    sse_encoder = make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
+    sse_encoder.transport = transport(pytest.fail, is_closing=True)
+    assert write_rows({0: sse_encoder}, unpack_rows(pack_row(0, 0, bytes(4), 0)), 0.0) == [(0, [0], 0)]
+    assert sse_encoder.position == 0
+
+
 def test_a_write_may_close_every_stream():
     sse_encoders = {slot: make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
     every = list(sse_encoders.values())
     for slot in sse_encoders:
-        sse_encoders[slot].write = lambda chunk: sse_encoders.clear()
+        sse_encoders[slot].transport = transport(lambda chunk: sse_encoders.clear())
     rows = unpack_rows(b"".join(pack_row(slot, 0, bytes(4), 0) for slot in range(3)))
     assert write_rows(sse_encoders, rows, 0.0) == []
     assert [each.position for each in every] == [1, 0, 0]
@@ -113,6 +125,6 @@ def test_streams_that_are_quiet_or_due_are_found_as_by_the_fallback():
 
 def test_a_writes_exception_is_the_callers():
     sse_encoder = make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
-    sse_encoder.write = lambda chunk: 1 / 0
+    sse_encoder.transport = transport(lambda chunk: 1 / 0)
     with pytest.raises(ZeroDivisionError):
         write_rows({0: sse_encoder}, unpack_rows(pack_row(0, 0, bytes(4), 0)), 0.0)

@@ -14,6 +14,7 @@ from contextlib import ExitStack
 from random import Random
 from statistics import median
 from time import process_time
+from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
 
@@ -86,7 +87,8 @@ def time_events(sse_encoder_kind: Function, write: Function, has_ids: bool) -> f
     rng, sse_encoders = np.random.default_rng(0), {}
     for slot in range(ROWS_AT_ONCE):
         sse_encoder = sse_encoders[slot] = sse_encoder_kind(0, 0, 2**60 + slot, 600.0)
-        sse_encoder.key, sse_encoder.write = bytes(KEY_BYTES * has_ids), len
+        sse_encoder.key = bytes(KEY_BYTES * has_ids)
+        sse_encoder.transport = SimpleNamespace(write=len, is_closing=bool)
         sse_encoder.pattern = b"i" * 120 + HOLE * has_ids + b"d" * 200 + HOLE + b"}]}\n\n"
     tables = rng.integers(0, _VOCABULARY, (_EVENTS, ROWS_AT_ONCE, ROW_WORDS), np.uint32)
     tables[..., 0], tables[..., 3], tables[..., 4] = range(ROWS_AT_ONCE), _EVENT_TOKENS, 0

@@ -23,7 +23,7 @@ typedef struct {
     uint32_t position, number;
     unsigned long long digest, digest_key, uncounted_tokens;
     double deadline_s;
-    PyObject *key, *pattern, *write, *texts;
+    PyObject *key, *pattern, *transport, *texts;
 } SseEncoder;
 
 static const char DIGITS[] = "0123456789abcdef";
@@ -56,7 +56,7 @@ static uint64_t extend_digest(uint64_t digest, uint64_t key, const unsigned char
     return digest % PRIME;
 }
 
-static PyObject *blake2s, *digest_name; /* `hashlib.blake2s`, and "digest". */
+static PyObject *blake2s, *digest_name, *is_closing_name, *write_name; /* `hashlib.blake2s`, and methods' names. */
 
 /* Leaves the start of the message's digest in `mac`. It is -1 on an error. */
 static int hash(const char *message, Py_ssize_t size, unsigned char mac[MAC_BYTES]) {
@@ -153,7 +153,7 @@ static int sse_init(SseEncoder *sse, PyObject *args, PyObject *keywords) {
 static void sse_free(SseEncoder *sse) {
     Py_XDECREF(sse->key);
     Py_XDECREF(sse->pattern);
-    Py_XDECREF(sse->write);
+    Py_XDECREF(sse->transport);
     Py_XDECREF(sse->texts);
     Py_TYPE(sse)->tp_free(sse);
 }
@@ -169,7 +169,7 @@ static PyTypeObject SseEncoderType = {
     .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
                                   MEMBER(texts, T_OBJECT), MEMBER(uncounted_tokens, T_ULONGLONG),
-                                  MEMBER(write, T_OBJECT), MEMBER(number, T_UINT), MEMBER(quiet_s, T_DOUBLE),
+                                  MEMBER(transport, T_OBJECT), MEMBER(number, T_UINT), MEMBER(quiet_s, T_DOUBLE),
                                   MEMBER(check_s, T_DOUBLE), {NULL}},
 };
 
@@ -198,9 +198,8 @@ static void prefetch_rows(PyObject *encoders, const Row *rows, size_t count) {
     for (int pass = 0; pass < 2; pass++) {
         for (size_t i = 0; i < count; i++) {
             SseEncoder *sse = found[i];
-            if (!sse || !Py_IS_TYPE(sse, &SseEncoderType) || !sse->write) continue;
-            if (!pass) prefetch(sse->write, 128), prefetch(sse->key, 128), prefetch(sse->pattern, 512);
-            else if (PyMethod_Check(sse->write)) prefetch(PyMethod_GET_SELF(sse->write), 384);
+            if (!sse || !Py_IS_TYPE(sse, &SseEncoderType) || !sse->transport) continue;
+            if (!pass) prefetch(sse->transport, 384), prefetch(sse->key, 128), prefetch(sse->pattern, 512);
             for (uint32_t j = 0; j < Py_MIN(rows[i].count, ROW_TOKENS); j++) {
                 PyObject **text = text_of(sse, rows[i].tokens[j]);
                 if (text) pass ? prefetch(*text, 128) : prefetch(text, 1);
@@ -209,10 +208,15 @@ static void prefetch_rows(PyObject *encoders, const Row *rows, size_t count) {
     }
 }
 
-/* 1 if it was written, 0 if it is left, -1 on an error. A write may run any code, so nothing is kept across it. */
-static int write_row(SseEncoder *sse, const Row *row, uint32_t count, double now_s) {
+/* 1 if it was written, 0 if it is left, -1 on an error. A transport may run any code, so the caller holds both. */
+static int write_row(SseEncoder *sse, PyObject *transport, const Row *row, uint32_t count, double now_s) {
     PyObject *spelled[ROW_TOKENS];
-    if (row->end || !sse->write || sse->write == Py_None) return 0;
+    if (row->end || !transport || transport == Py_None) return 0;
+    PyObject *is_closing = PyObject_CallMethodNoArgs(transport, is_closing_name);
+    if (!is_closing) return -1;
+    int is_open = is_closing == Py_False;
+    Py_DECREF(is_closing);
+    if (!is_open) return 0;
     for (uint32_t i = 0; i < count; i++) {
         PyObject **text = text_of(sse, row->tokens[i]);
         if (!text || !PyBytes_Check(spelled[i] = *text)) return 0;
@@ -220,8 +224,7 @@ static int write_row(SseEncoder *sse, const Row *row, uint32_t count, double now
     const unsigned char *tokens = (const unsigned char *)row + offsetof(Row, tokens);
     PyObject *chunk = make_event(sse, tokens, count, spelled, count, 0, now_s, 1);
     if (!chunk) return -1;
-    PyObject *write = Py_NewRef(sse->write), *result = PyObject_CallOneArg(write, chunk);
-    Py_DECREF(write);
+    PyObject *result = PyObject_CallMethodOneArg(transport, write_name, chunk);
     Py_DECREF(chunk);
     if (!result) return -1;
     Py_DECREF(result);
@@ -250,7 +253,10 @@ static PyObject *write_rows(PyObject *module, PyObject *args) {
         if (!left || !sse || !Py_IS_TYPE(sse, &SseEncoderType)) continue;
         uint32_t count = Py_MIN(row->count, ROW_TOKENS);
         sse->uncounted_tokens += count;
-        int written = write_row(sse, row, count, now_s);
+        PyObject *transport = Py_XNewRef(sse->transport);
+        int written = write_row((SseEncoder *)Py_NewRef(sse), transport, row, count, now_s);
+        Py_DECREF(sse);
+        Py_XDECREF(transport);
         if (written < 0 || (!written && append(left, unwritten(row, count)))) Py_CLEAR(left);
     }
     PyBuffer_Release(&table);
@@ -290,6 +296,8 @@ PyMODINIT_FUNC PyInit__events(void) {
     blake2s = hashlib ? PyObject_GetAttrString(hashlib, "blake2s") : NULL;
     Py_XDECREF(hashlib);
     if (!blake2s || !(digest_name = PyUnicode_InternFromString("digest"))) return NULL;
+    if (!(is_closing_name = PyUnicode_InternFromString("is_closing"))) return NULL;
+    if (!(write_name = PyUnicode_InternFromString("write"))) return NULL;
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &SseEncoderType)) Py_CLEAR(module);
     return module;

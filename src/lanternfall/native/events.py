@@ -1,6 +1,6 @@
 """Encodes, signs and writes server-sent events, of which a request has about seventy.
 
-Bytes go out only through `SseEncoder.write`, which is a transport's own method. So nothing here knows of sockets,
+Bytes go out only through `SseEncoder.transport`. So nothing here knows of sockets,
 and closing, TLS and back-pressure are the event loop's business as ever.
 
 An event id covers the tokens delivered so far with a digest: a polynomial in a secret key, as in Poly1305. It can
@@ -10,7 +10,7 @@ So the id carries the digest encrypted, with a pad that is derived from its MAC 
 """
 
 from array import array
-from collections.abc import Callable
+from asyncio import WriteTransport
 from hashlib import blake2s
 from hmac import compare_digest
 from typing import Any
@@ -66,7 +66,7 @@ class SseEncoder:
         self.number = 0  # Of the next event whose pattern has a `NUMBER`.
         self.key = b""  # Of `KEY_BYTES`, or empty if events have no id and so no hole for one.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
-        self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
+        self.transport: WriteTransport | None = None  # Only while `write_rows` may use it.
         self.texts: list[bytes | None] = []  # By token, as JSON spells it.
         self.uncounted_tokens = 0  # `write_rows` adds those of every row, written or not.
 
@@ -92,8 +92,8 @@ def write_rows(
 ) -> list[tuple[int, list[int], int]]:
     """Writes each token row as one HTTP chunk, with the SSE encoder in its slot.
 
-    Returns the slot, tokens and end of each that is left unwritten: last rows, rows whose SSE encoder may not
-    write, and rows with a token that has no text of its own.
+    Returns the slot, tokens and end of each that is left unwritten: last rows, rows with no open transport, and
+    rows with a token that has no text of its own. A closing transport would drop tokens that are then billed.
     """
     left = []
     for slot, _, _, count, end, *columns in rows.tolist():
@@ -102,11 +102,12 @@ def write_rows(
         tokens, texts = columns[:count], sse_encoder.texts
         sse_encoder.uncounted_tokens += len(tokens)
         spelled = [text for token in tokens if token < len(texts) and (text := texts[token]) is not None]
-        if end or sse_encoder.write is None or len(spelled) < len(tokens):
+        transport = sse_encoder.transport
+        if end or transport is None or transport.is_closing() or len(spelled) < len(tokens):
             left.append((slot, tokens, end))
             continue
         event = sse_encoder.event(array("I", tokens), b"".join(spelled), end, now_s)
-        sse_encoder.write(b"%x\r\n%b\r\n" % (len(event), event))
+        transport.write(b"%x\r\n%b\r\n" % (len(event), event))
     return left
 
 

@@ -64,7 +64,7 @@ class StreamOwner(Protocol):
 class ResponseStream:
     """Drives one reply through its stages.
 
-    Most tokens never pass through here: while `sse_encoder.write` is set, `OutputProcessor.deliver` writes them
+    Most tokens never pass through here: while `sse_encoder.transport` is set, `OutputProcessor.deliver` writes them
     natively. Everything else (the first token, an ending, stop strings, part of a character, a reply that is not
     streamed, a slow reader) goes by way of the source.
     """
@@ -141,7 +141,7 @@ class ResponseStream:
             self._stop_waiting()
         if stage > Stage.OPEN and not self.closed:
             self.closed = True
-            self.sse_encoder.write = None
+            self.sse_encoder.transport = None
             for task in self._tasks:
                 task.cancel()
             self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
@@ -266,7 +266,7 @@ class ResponseStream:
 
     def hold(self) -> None:
         self._holds += 1
-        self.sse_encoder.write = None
+        self.sse_encoder.transport = None
 
     def release(self) -> None:
         self._holds -= 1
@@ -437,7 +437,7 @@ class ResponseStream:
             return
         has_streamed = sent.position > self.outcome.leg.start_position
         if connection.congested:
-            sent.write = None
+            sent.transport = None
             if not source.may_wait(connection.reserve_unread):
                 self.fail(UNREAD, "cancelled")
         elif source.end:
@@ -446,7 +446,7 @@ class ResponseStream:
             self._sign()
             self.writer.allow_native(self._encoder.text_pattern)
         else:
-            sent.write = None
+            sent.transport = None
         if has_streamed and not (self.outcome.has_recorded_tokens or self.closed or self._holds):
             self.outcome.record_progress()
 

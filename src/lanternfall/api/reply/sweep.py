@@ -49,7 +49,7 @@ class SweptStreams:
         """After a pause, pods' tokens may be read before their clients' hang-ups, and would be billed."""
         if now_s > self._awake_s + _PAUSE_S:
             for stream in [each for each in self.open.values() if each.connection.has_hung_up()]:
-                stream.sse_encoder.write = None
+                stream.sse_encoder.transport = None
                 stream.connection.transport.abort()
         if now_s > self._awake_s + _LONG_PAUSE_S:
             self._records.lookups.note_woken()

@@ -69,7 +69,7 @@ class EventWriter:
         spelled = marks.join(self._around_marks).encode("ascii", "replace")
         self._id_line = b"id: %b%b\n" % (spelled, HOLE)
         self.sse_encoder.key = self._id_signer.event_key(self._parsed.fingerprint, spelled)
-        self.sse_encoder.write = None
+        self.sse_encoder.transport = None
         return True
 
     def allow_native(self, pattern: bytes | None) -> None:
@@ -77,13 +77,13 @@ class EventWriter:
         connection = self._connection
         if pattern and connection.chunked and not (connection.congested or self._preamble):
             self.sse_encoder.pattern = self._id_line + pattern
-            self.sse_encoder.write = connection.transport.write
+            self.sse_encoder.transport = connection.transport
         else:
-            self.sse_encoder.write = None
+            self.sse_encoder.transport = None
 
     def event(self, frame: Frame, tokens: "array[int]", end: int) -> bytes:
         """Returns the event's bytes. From now on its tokens count as sent."""
-        self.sse_encoder.write, self._has_ended = None, end != GOES_ON
+        self.sse_encoder.transport, self._has_ended = None, end != GOES_ON
         self.sse_encoder.pattern = self._id_line + frame.pattern
         before, self._preamble = self._preamble + (frame.before and self._numbered(frame.before)), b""
         return before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
@@ -137,7 +137,7 @@ class EventWriter:
         self._connection.send(KEEP_ALIVE)
         if not (self._parsed.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
             self._preamble = END_OF_COMMENT + self._preamble
-            self.sse_encoder.write = None
+            self.sse_encoder.transport = None
 
     def _ping_if_due(self, now_s: float) -> bytes:
         """Its id stands for the same place in the reply as the last one did."""
