@@ -143,3 +143,14 @@ def test_a_node_that_is_rolled_back_to_a_release_without_watchers_hears_and_is_h
     for _ in range(80):
         rig.run_for(0.5)
         assert [len(seen_by(node)) for node in rig.schedulers()] == [6] * 3
+
+
+def test_a_follower_that_wakes_to_a_backlog_asks_a_doubtful_pod_once_and_misses_no_keys():
+    rig = cell()
+    rig.ask(500, 600, scheduler=NEXT)
+    busy = scheduler(rig, 2).fleet_state.pods["r0-pod-0"]
+    rig.faults.strike(FOLLOWER, Pause(for_s=2.5))
+    busy.is_deaf = True
+    sent = [each for sender, _, each in messages(rig, 3) if sender == FOLLOWER]
+    assert sum(type(each) is ReportVia and not each.watcher for each in sent) == 1
+    assert rig.sent["Resync"] == 0

@@ -94,7 +94,7 @@ class StatusReporter:
         self.rest = RestPolicy(pod)
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self.listeners = Listeners(pod)
-        self._told: list[str] = []  # The listeners that its last status went to.
+        self._usage: Usage | None = None  # It waits for the next status, to share its packet.
         self._followers = Followers(pod.io)  # Schedulers of other cells, which cannot hear this cell's.
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
 
@@ -152,7 +152,10 @@ class StatusReporter:
         self._fabric_fill += _FABRIC_SMOOTHING * (
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
-        names = self._told = self.listeners.direct_names()
+        names = self.listeners.direct_names()
+        if self._usage:
+            self._io.broadcast(names, self._usage)
+            self._usage = None
         names = names + [name for name in self._followers.current() if name not in names]
         load, changes = self.load(), self._pod.kv_publisher.take_changes()
         self.rest.note_status(load, has_work=bool(changes) or self._has_jobs())
@@ -221,11 +224,11 @@ class StatusReporter:
         )
 
     def send_usage(self, usage: Usage) -> None:
+        self._usage = usage
         if self.is_resting:
             if self._io.now_s() > self._sent_s + RESTING_STATUS_GAP_S + _LATE_S:
                 self.rest.note_activity()
             self.send_status()
-        self._io.broadcast(self._told, usage)
 
     def usage(self, jobs: int, term: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()

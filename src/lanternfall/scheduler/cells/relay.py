@@ -13,11 +13,12 @@ from collections.abc import Callable
 from math import inf
 
 from lanternfall.protocol.cells import RelayedReports, ReportVia
-from lanternfall.protocol.control import PassedOnSummary, Status, Summary
+from lanternfall.protocol.control import KeyChanges, PassedOnSummary, Status, Summary
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Usage
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.health import PodHealth
+from lanternfall.scheduler.state.pods import PodState
 
 _MIN_CELL_SHARE = 1 / 9  # Of `cell_pods`. Fewer pods send too few statuses to be worth delaying.
 _RELAY_S, _RESTING_RELAY_S = 0.04, 0.25  # How long a status is held. It must arrive before `PodHealth` asks.
@@ -33,12 +34,14 @@ class Relay:
         fleet_state: FleetState,
         pod_health: PodHealth,
         take_status: Callable[[str, Status, float], None],
+        take_keys: Callable[[list[KeyChanges]], None],
     ) -> None:
         self._node = node
         self._io = node.io
         self._pods = fleet_state.pods
         self._pod_health = pod_health
         self._take_status = take_status
+        self._take_keys = take_keys
         self._cell_pods: set[str] = set()
         self._followers: list[str] = []
         self._statuses: list[tuple[float, Status]] = []  # Each with the time at which it came.
@@ -87,7 +90,8 @@ class Relay:
             name = status.load.pod
             pod = self._pods.get(name)
             if not pod or pod.load.incarnation != status.load.incarnation:
-                self._io.send(name, ReportVia())  # Only the pod can say which incarnation is the later.
+                # Only the pod can say which incarnation is the later.
+                self._io.send(name, ReportVia(heard=max(status.number - 1, 0)))
             elif status.number <= pod.status_number:
                 if now_s > max(pod.asked_s, pod.excused_s, self._doubts_all_until_s - _DOUBT_S) + _DOUBT_S:
                     pod.excused_s = now_s
@@ -95,7 +99,15 @@ class Relay:
             elif health.believes(pod, has_doubts=now_s < self._doubts_all_until_s):
                 self._take_status(pod.region.spec.name, status, now_s - age_s)
             else:
-                # It reaches the watcher and not this scheduler, and others may be cut off in the same way.
-                if pod.heard_s < pod.asked_s < now_s - age_s - _ANSWER_S:
-                    self._doubts_all_until_s = now_s + _DOUBT_S
-                health.ask_directly(pod)
+                self._doubt(pod, status, now_s - age_s)
+
+    def _doubt(self, pod: PodState, status: Status, heard_s: float) -> None:
+        """Takes the status's keys, and asks the pod for the rest. A backlog of them makes only one question."""
+        now_s = self._io.now_s()
+        self._take_keys(status.changes)
+        pod.status_number = status.number - 1
+        if pod.heard_s < pod.asked_s < heard_s - _ANSWER_S:
+            # It reaches the watcher and not this scheduler, and others may be cut off in the same way.
+            self._doubts_all_until_s = now_s + _DOUBT_S
+        if now_s > pod.asked_s + _ANSWER_S:
+            self._pod_health.ask_directly(pod)

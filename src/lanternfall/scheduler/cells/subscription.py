@@ -49,7 +49,9 @@ class Subscription:
         is_passed_on = now_s - self._passed_on_s < FOLLOW_INTERVAL_S
         if is_well and (now_s - self._renewed_s < _RENEW_S or (is_passed_on and self._shares_choice)):
             return
-        if is_broken or now_s - max(self._chosen_s, self.heard_s) > _TRY_ANOTHER_S + self._rtt_s:
+        # If it has not been asked since it was last heard, it may be this scheduler that stood still.
+        is_quiet = now_s - max(self._chosen_s, self.heard_s) > _TRY_ANOTHER_S + self._rtt_s
+        if is_broken or (is_quiet and self._renewed_s >= self.heard_s):
             if not group:
                 return
             others = [name for name in group if name != self.followed] if self.followed else preferred

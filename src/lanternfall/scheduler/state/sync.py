@@ -63,7 +63,7 @@ class StateSync:
         self._on_ejected = on_ejected
         events = PodEvents(self._mark_down, on_ejected, self._on_keys)
         self.siblings = Siblings(io, fleet_state, events)
-        self.relay = Relay(node, fleet_state, pod_health, self._take_status)
+        self.relay = Relay(node, fleet_state, pod_health, self._take_status, self._take_own_keys)
         self._working_set = WorkingSet(fleet_state, self.siblings, io.me.cell, io.rng)
         self._digests = DigestPublisher(io, fleet_state.fleet.cells_in(io.me.region), self.own_pods)
         self._remotes = RemoteRegions(node, fleet_state, events)
@@ -158,9 +158,7 @@ class StateSync:
         pod = self._direct[region][sender] = fleet_state.report(region, load, now_s)
         pod.knowledge = Knowledge.REPORTS
         pod.is_far = False
-        if is_local:
-            self._digests.note_keys(status.changes)
-        else:
+        if not is_local:
             self._direct_s[sender] = now_s
         if load.ejected and load.streams:
             self._on_ejected(pod)
@@ -170,7 +168,12 @@ class StateSync:
             pod.resynced_s = now_s
             self._io.send(sender, Resync())
         pod.status_number = status.number
-        self._on_keys(status.changes)
+        if status.changes:
+            (self._take_own_keys if is_local else self._on_keys)(status.changes)
+
+    def _take_own_keys(self, changes: list[KeyChanges]) -> None:
+        self._digests.note_keys(changes)
+        self._on_keys(changes)
 
     def _on_keys(self, all_changes: list[KeyChanges]) -> None:
         here = self._io.me.region
