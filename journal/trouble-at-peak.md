@@ -1,4 +1,4 @@
-# Four troubles at peak
+# Troubles at peak
 
 A stress review found each of these with a script. Each figure is one run, on four cores of a crowded machine with no steal time.
 
@@ -49,6 +49,66 @@ The pressure is now dropped once a surge has ebbed for 20 s and requests find ro
 | Good a second during 10 times (worst seed) | 42 (34) | 33 (18) | 44 (38) |
 | Good from 10 to 20 s after it | 54% | 94% | 91% |
 | Good requests in the whole run | 8,440 | 8,820 | 9,020 |
+
+**What stands in the way of 95%.** The pressure now also halves each second in which requests find room and 15% of the lanes are idle, and a scattered decode pool is packed quickly (below).
+Together, on the review's script:
+
+| Simulated, 18 servers | Before, seeds 0 to 2 | After, seeds 0 to 3 |
+|---|---|---|
+| Good from 10 to 20 s after twice the load | 84, 81, 88% | 100% on all |
+| After 5 times | 91, 96, 93% | 94, 97, 97, 92% |
+| After 10 times | 85, 87, 80% | 88, 98, 87, 91% |
+| Good a second during the surges, on average | 49 | 51 |
+
+After ten times the load, the fleet is really full: 10 s later the surge's streams still need 7 servers, where the usual load needs 3 or 4. We forked runs at the end of a surge, on four seeds, three of them tenfold.
+They were 86 to 92% good as they were, and 77 to 84% with no shedding, throttle or retry debt at all. Letting in a fixed 70 or 85% of the work gained nothing. On two tenfold seeds, a shedder that ignored both tenants' shares and the floor for
+each length reached 89 to 96%. So 95% there needs fewer streams admitted during the surge, or less fairness.
+
+## A cold start
+
+Every node of 36 servers is killed for 10 s, at load 0.85 of `peak`. Times count from the restart. About 1,200 contexts must be computed again, which takes the whole fleet 20 to 25 s. New requests were
+95% good only after 65 s, for three reasons.
+
+1. **Recoveries were scattered.** Each decoded where it was prefilled, so all 36 servers paid for decode steps, at a tenth of a batch each. A recovery's penalty for decoding on a prefill server now grows with the
+   number that wait. Vacating took one server a second, and about two of its streams, since a pod moves only 0.15 s of KV cache at each request. It now asks all strays five times a second, if they are many.
+   A stray that prefills also keeps its streams at the edge of their SLO, where they may not pause to move, so it now holds its prefills back for a moment if they can wait.
+2. **The shedder wound up** on refusals that no shedding could prevent, and then refused half of the load beside 27 idle servers.
+3. **New pods overfilled.** A pod does not know its engine's noise at first, so it took one lucky measurement for a speed-up. It now believes one only after 20 measurements. In a minute of a filling fleet, that cut the
+   streams that fell behind from 186 to 6, of 6,400 (with 8 measurements).
+
+| Simulated, seed 1; the kill came after 50 to 70 s | Good at 25 s | At 35 s | At 45 s |
+|---|--:|--:|--:|
+| Before | 22% | 42% | 56% |
+| No recovery decodes on a prefill server, if it has a choice | 26% | 73% | 85% |
+| Without that, but vacating several at once, holding prefills back, and letting go beside idle lanes | 24% | 99% | 99% |
+| All | 41% | 100% | 100% |
+
+Seed 3 was 98% good at 35 s, and from 93 to 97% after that. In one live run of the same fleet, on three cores, requests were 88% good from 40 s after the kill, and 99% from 45 s.
+`target` has more context to compute, and in one run of an earlier version it was 90% good only after 50 s.
+
+These lost:
+
+- **Not counting refusals while many recoveries wait.** One tenant could then turn shedding off, by hanging up and resuming.
+- **Counting on fewer streams to end before a promised one starts.** We first blamed that for the overfilling, and one run agreed, by luck. Using the measured rate of endings doubled the late streams.
+- **Ending the throttle beside idle servers too.** It made no difference on two seeds.
+
+## Nodes that stutter
+
+A fifth of the nodes are frozen half of the time. The review froze them every 100 ms, which can lock onto frames that go every 200 ms, and hide most of the harm: we measured a p99 gap of 224 ms that way.
+So each freeze now lasts from 25 to 75 ms. A shorter default interval would cost every fleet CPU and packets. Instead, a pod sends at 0.8 of the interval while its own timers are often late, or
+a scheduler says that its are. A node that is turning work away for want of CPU does not ask for that.
+
+| Live, 250 requests/s, one run each | p99 gap, calm | Stuttering | Schedulers' cores then | Pods' |
+|---|--:|--:|--:|--:|
+| Always 200 ms | 211 ms | 253 ms | 1.08 | 0.40 |
+| 160 ms while nodes stutter | 212 ms | 226 ms | 1.15 | 0.42 |
+
+It takes a few seconds to notice, and the first 5 s had 245 ms. One stuttering scheduler makes all of its pods send sooner, to the other schedulers too.
+
+## The cost of fair shares
+
+With 10,000 tenants and 137 requests/s, one scheduler's admission took 74 microseconds a request in the simulator, of which the reviews were 26. Adding grants in place, and finding the rivals once a second, made that 62 and 23.
+Half of the reviews is the sample of 500 running streams. A smaller one would blur the shares that refusals depend on, to save about a five-hundredth of a live request's CPU.
 
 ## Scrapes
 

@@ -10,7 +10,7 @@
 
 **Fix.** The offers are fixed. A recovery's pause grows with the number that wait, so that together they ask about 100 times a second. It is at most about a second, and 2% of the time to its deadline. It starts short, so a crowd slows no newcomer. Sixty waiting recoveries made 6.5 offers a second each, and now make under two.
 
-**What is left.** That is not shown to shorten the recovery. Simulated servers (`--scale 0.00625 --load 0.7`, with every pod and scheduler killed for 10 s) were 63.9% good in the first minute before, and 62.6% after. Both were 100% good in the second. So that simulation does not show the slow recovery, and the live run was not repeated.
+**What is left.** That is not shown to shorten the recovery. Simulated servers (`--scale 0.00625 --load 0.7`, with every pod and scheduler killed for 10 s) were 63.9% good in the first minute before, and 62.6% after. Both were 100% good in the second. So that simulation does not show the slow recovery, and the live run was not repeated. Three more causes were found at load 0.85, and are fixed: see [a cold start](../trouble-at-peak.md#a-cold-start).
 
 **Test.** `tests/scheduler/test_mass_failure.py::test_recoveries_that_must_wait_for_room_make_few_offers`, and the test after it.
 

@@ -51,3 +51,14 @@ def test_a_conversation_leaves_once_and_its_cache_follows_if_it_can(policy, is_c
 )
 def test_a_conversation_stays(story):
     assert set(regions_of(talk_through_a_notice(**story))) == {"r0"}
+
+
+@pytest.mark.parametrize(("ask", "regions"), [({}, ["r0", "r1"]), ({"inference_geo": "eu"}, ["r0"])])
+def test_a_long_reply_leaves_well_before_the_end_if_it_may_and_never_for_a_neighbour(ask, regions):
+    rig = Rig(decode=3, regions=2, gbps=100, geos=("eu", "us"), **SMALL_KV)
+    rig.run_for(10)
+    client = rig.ask(20_000, 4000, **ask)
+    rig.run_for(10)
+    rig.faults.apply(Preempt(region="r0", fraction=1.0, notice_s=120))
+    rig.run_for(80)
+    assert [placement.decode_pod[:2] for placement in client.placements] == regions

@@ -142,6 +142,7 @@ class Pool:
         self.fairness.review()
         self.shedder.review()
         self.evacuation.review()
+        self._io.broadcast([pod.name for pod in self.evacuation.pods_to_drain()], DrainStreams())
         self._vacate(_VACATING_ROUNDS)
         self.flex.review()
 

@@ -50,6 +50,9 @@ def routing_for(
         leaving = stream.pool.evacuation.regions_to_leave(routing, request.residency)
         routing.room_tokens |= dict.fromkeys(leaving, _NO_ROOM)
         routing.can_wait &= not leaving
+    if urgency is Urgency.MIGRATE:
+        routing.evacuated = stream.pool.evacuation.closed_regions
+        routing.room_tokens |= dict.fromkeys(routing.evacuated, _NO_ROOM)
     if request.is_deferrable and not stream.accepted:
         # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.
         routing.may_pay_egress = stream.missed_slo

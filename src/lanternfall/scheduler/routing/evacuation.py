@@ -3,8 +3,8 @@
 A pod under notice hands its cache to its neighbours, which is no help if they are going too. Left alone, such a
 region keeps its conversations to the end, and all are then computed again at once. So it is closed to new ones, and
 each of its own leaves at one of its next turns. The planner chooses between fetching and recomputing, as usual.
-Short contexts stay, since they are cheap to lose and have little time to travel.
-See journal/evacuating-a-region.md.
+Short contexts stay, since they are cheap to lose and have little time to travel. In the last minute, streams that
+still run there migrate too. See journal/evacuating-a-region.md.
 """
 
 from statistics import median_low
@@ -15,10 +15,11 @@ from lanternfall.protocol.sizing import NOTICE_DRAIN_S
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.scoring import OverlapScores
-from lanternfall.scheduler.state.pods import ClusterState, RegionState
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
-# A turn leaves with odds of this over the time that is left, which spreads conversations evenly over that time.
-_USUAL_TURN_S = 15.0
+# A turn leaves with odds of this over the time that is left. It is about two of an agent's turns.
+_TURNS_S = 30.0
+_DRAIN_EVERY_S = 4  # A pod moves a few streams each time that it is asked.
 
 
 class Evacuation:
@@ -26,6 +27,7 @@ class Evacuation:
         self._cluster_state = cluster_state
         # For each region most of whose pods have a notice: the odds that a turn leaves it.
         self.odds: dict[RegionState, float] = {}
+        self._seconds = 0
 
     def review(self) -> None:
         """Called each second."""
@@ -33,8 +35,19 @@ class Evacuation:
         for region in self._cluster_state.regions.values():
             notices_s = [pod.load.gone_in_s for pod in region.pods if pod.load.gone_in_s]
             if 2 * len(notices_s) > len(region.pods):
-                left_s = max(median_low(notices_s) - NOTICE_DRAIN_S, _USUAL_TURN_S)
-                self.odds[region] = _USUAL_TURN_S / left_s * len(notices_s) / len(region.pods)
+                left_s = max(median_low(notices_s) - NOTICE_DRAIN_S, _TURNS_S)
+                self.odds[region] = _TURNS_S / left_s * len(notices_s) / len(region.pods)
+
+    @property
+    def closed_regions(self) -> list[RegionState]:
+        """Those that every turn now leaves. No stream migrates to them either."""
+        return [region for region, odds in self.odds.items() if odds >= 1]
+
+    def pods_to_drain(self) -> list[PodState]:
+        """Called each second. Long replies have no next turn in time, and must not all move at the last moment."""
+        self._seconds += 1
+        regions = [] if self._seconds % _DRAIN_EVERY_S else self.closed_regions
+        return [pod for region in regions for pod in region.pods if pod.load.streams]
 
     def regions_to_leave(self, routing: RoutingRequest, residency: Residency | None) -> list[RegionState]:
         """Those that a long context should avoid, if it may use a region that is staying."""

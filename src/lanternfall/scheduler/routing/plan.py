@@ -1,5 +1,6 @@
 """The question that a planner is asked, and the plan that answers it."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from random import Random
@@ -35,6 +36,7 @@ class RoutingRequest:
     # Pods are asked if they could be on time at best, whatever their queues. It has no time to wait for better.
     is_hopeful: bool = False
     waiting_recoveries: int = 0  # For a recovery: how many others have found no room.
+    evacuated: Sequence[RegionState] = ()  # For a migration: the regions all of whose pods will soon be gone.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""
@@ -97,7 +99,7 @@ class Planner:
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         targets = [pod for pod in targets if pod.name not in routing.avoid]
         targets = [pod for pod in targets if not pod.is_cut_from(leaving, routing.now_s)]
-        if not (targets and leaving.load.transfers):
+        if not (targets and leaving.load.transfers) or region in routing.evacuated:
             return None
         target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.slowdown)
         target.add_stream(routing.context_tokens)
