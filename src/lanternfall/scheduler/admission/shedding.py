@@ -12,6 +12,7 @@ from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
 from lanternfall.scheduler.admission.shares import (
+    LIGHT_SHARE,
     shortfalls,
 )
 from lanternfall.scheduler.counters import SchedulerCounters
@@ -226,7 +227,7 @@ class LoadShedder:
         short: dict[str, float] = {}
         first: dict[str, float] = {}
         if totals.asked_s and asked_s:
-            served = max(1 - totals.refused_s / totals.asked_s, 0.0)
+            served = max(1 - totals.refused_s / totals.asked_s, LIGHT_SHARE)
             weights = {name: self._directory.weight_of(name) for name in asked_s}
             if (let_in := max(math.exp(-self._excess()), self._surge.share_with_room)) < 1:
                 short = shortfalls(asked_s, weights, let_in, served)
@@ -297,7 +298,8 @@ class LoadShedder:
         profile, objectives = fleet.default_profile, fleet.objectives
         cached_tokens = cached_tokens_of(self._cluster_state, request)
         share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
-        decode_s = share_of_lane * objectives.step_target_s * min(self._mean_reply_tokens, request.max_tokens)
+        reply_tokens = request.known_tokens or min(self._mean_reply_tokens, request.max_tokens)
+        decode_s = share_of_lane * objectives.step_target_s * reply_tokens
         return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens
 
 
