@@ -60,6 +60,9 @@ Together, on the review's script:
 | After 10 times | 85, 87, 80% | 88, 98, 87, 91% |
 | Good a second during the surges, on average | 49 | 51 |
 
+These runs are noisy. After later changes to routing, seed 2 gave 97% and 79%. Exempting the lightest tenants from shedding as well gave 90 to 98% and 71 to 97% on the four seeds, and was taken out.
+It was meant for a light tenant that was shed beside a flood of long replies, and pricing a reply of known length by that length was enough there.
+
 After ten times the load, the fleet is really full: 10 s later the surge's streams still need 7 servers, where the usual load needs 3 or 4. We forked runs at the end of a surge, on four seeds, three of them tenfold.
 They were 86 to 92% good as they were, and 77 to 84% with no shedding, throttle or retry debt at all. Letting in a fixed 70 or 85% of the work gained nothing. On two tenfold seeds, a shedder that ignored both tenants' shares and the floor for
 each length reached 89 to 96%. So 95% there needs fewer streams admitted during the surge, or less fairness.

@@ -23,9 +23,9 @@ _MAX_THROTTLED = 0.97
 # Unthrottled traffic is never less than this share of what is served, and a smaller share in a deeper overload.
 # Throttling knows less of costs than shedding does, and left to overshoot it kept an overload going.
 _MIN_ORDINARY = 0.9
-# A tenant that asks for less than this share of the mean is never throttled or shed. While long replies fill a
-# fleet, it admits next to nothing, and every tenant would be over its share of that.
-LIGHT_SHARE = 0.2
+# A tenant that asks for less than this share of the mean is never throttled. While long replies fill a fleet, it
+# admits next to nothing, and every tenant would be over its share of that.
+_LIGHT_SHARE = 0.2
 _MEAN_WEIGHT = 0.02
 _FLOOD_SHARE = 0.7  # Of all tokens asked for. Ordinary traffic is uneven, and one tenant may well have half.
 
@@ -104,7 +104,7 @@ class Fairness:
         self._odds = {}
         if self._throttled and len(self._asked_tokens) > 1:
             weights = {tenant: self._tenants.weight_of(tenant) for tenant in self._asked_tokens}
-            served = max(self._served, LIGHT_SHARE)
+            served = max(self._served, _LIGHT_SHARE)
             self._odds = shortfalls(self._asked_tokens, weights, 1 - self._throttled, served)
         over_share_tokens = sum([self._asked_tokens[tenant] for tenant in self._odds])
         self._is_flooded = over_share_tokens > _FLOOD_SHARE * self._all_asked_tokens

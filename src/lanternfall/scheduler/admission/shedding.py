@@ -12,7 +12,6 @@ from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
 from lanternfall.scheduler.admission.shares import (
-    LIGHT_SHARE,
     shortfalls,
 )
 from lanternfall.scheduler.counters import SchedulerCounters
@@ -227,7 +226,7 @@ class LoadShedder:
         short: dict[str, float] = {}
         first: dict[str, float] = {}
         if totals.asked_s and asked_s:
-            served = max(1 - totals.refused_s / totals.asked_s, LIGHT_SHARE)
+            served = max(1 - totals.refused_s / totals.asked_s, 0.0)
             weights = {name: self._directory.weight_of(name) for name in asked_s}
             if (let_in := max(math.exp(-self._excess()), self._surge.share_with_room)) < 1:
                 short = shortfalls(asked_s, weights, let_in, served)
