@@ -16,6 +16,7 @@ and as much in its archive. Each report gives every stage's cores, with the most
 import argparse
 import asyncio
 import gc
+import logging
 import math
 import multiprocessing
 import signal
@@ -318,6 +319,7 @@ def main() -> None:
         "--recorder-disks", type=Path, help="A folder for them. An outage takes 9 KB a request."
     )
     options = parser.parse_args()
+    logging.disable(logging.WARNING)  # Each of some hundred players would report an outage.
     allow_many_files()
     Traffic(Resumes.NEVER, [])  # The players share what this loads.
     gc.freeze()

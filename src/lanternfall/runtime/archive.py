@@ -32,7 +32,7 @@ NEAREST = (
 )
 ORIGIN = "origin"  # In a restored stream's metadata: the number that the log began with, in its first store.
 BATCH_BYTES = 2**20
-BULK_BYTES = 4 * BATCH_BYTES  # What an archiver gives at once of the live log beside it.
+BULK_BYTES = 4 * BATCH_BYTES  # What an archiver gives at once to a reader beside it.
 NO_LIMIT = 2**63 - 1
 LEAP = 2**32  # A restore skips so many numbers or more: more than a store can have taken since its last copy.
 GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
@@ -73,6 +73,9 @@ class ArchiveQuery(Struct, frozen=True):
     after: int
     subject: str | None = None
     through: int = NO_LIMIT
+    is_live: bool = (
+        False  # Only for `beside`. An archive may have numbers that a store which went back uses again.
+    )
 
 
 class ArchiveAnswer(Struct):
@@ -141,7 +144,7 @@ def archiver_subject(call: str, rank: int | str) -> str:
 
 
 def beside(server_name: str) -> str:
-    """In place of a rank, this has that server's archiver read the live log, and not its archive."""
+    """In place of a rank, this asks that server's archiver for a large batch, even of the live log."""
     return f"beside.{server_name}"
 
 
@@ -259,7 +262,9 @@ class LogReader:
         after = max(after, state.origin - 1)
         if after >= through:
             return Batch(after, is_at_end=True)
-        if after + 1 < state.whole_from:
+        if self._in_bulk and not subject and (found := await self._read_in_bulk(state, after, through)):
+            batch = found
+        elif after + 1 < state.whole_from:
             batch = await self._read_archived(ArchiveQuery(self._stream, after, subject, through))
         elif subject:
             batch = await self._read_live_subject(after, subject)
@@ -290,12 +295,16 @@ class LogReader:
         self._state = await self._live.state()
         return self._state
 
+    async def _read_in_bulk(self, state: LiveState, after: int, through: int) -> Batch | None:
+        own = beside(self._connection.client.server_name)
+        if time.monotonic() < self._silent_until_s.get(own, 0):
+            return None
+        is_live = after + 1 >= state.whole_from
+        through = through if is_live else min(through, state.whole_from - 1)
+        answer = await self._ask(own, ArchiveQuery(self._stream, after, None, through, is_live))
+        return answer.batch if answer else None
+
     async def _read_live(self, after: int, through: int, confirms_end: bool) -> Batch:
-        own = beside(self._connection.client.server_name) if self._in_bulk else ""
-        if own and time.monotonic() >= self._silent_until_s.get(own, 0):
-            answer = await self._ask(own, ArchiveQuery(self._stream, after, None, through))
-            if answer and answer.batch:
-                return answer.batch
         messages = consecutive((await self._live.read(after, None, through - after))[0], after)
         if messages:
             return Batch(messages[-1].seq, messages)

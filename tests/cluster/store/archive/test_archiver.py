@@ -60,6 +60,8 @@ async def test_a_reader_in_bulk_asks_the_server_only_for_what_its_archiver_lacks
     batch = await reader.read(1004, through=1020)
     assert batch == await LogReader(rig.connection, "log").read(1004, through=1020)
     assert len(batch.messages) == 16 and direct.await_count == (not has_files)
+    await rig.overflow()
+    assert [each.seq for each in (await reader.read_all()).messages] == sorted(rig.written)
 
 
 @pytest.mark.parametrize(("confirms_end", "commits"), [(True, 1), (False, 0)])

@@ -22,6 +22,7 @@ from lanternfall.cluster.store.archive.ranges import merged, reach
 from lanternfall.cluster.store.archive.shelf import Kind, Span
 from lanternfall.runtime.archive import (
     BATCH_BYTES,
+    BULK_BYTES,
     NEAREST,
     NO_LIMIT,
     ArchiveAnswer,
@@ -31,6 +32,7 @@ from lanternfall.runtime.archive import (
     archiver_subject,
     ask_archiver,
     beside,
+    consecutive,
 )
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
@@ -94,7 +96,7 @@ class Library:
         self._archive = archive
         self._read_whole = lru_cache(_CACHED_FILES)(archive.read)
 
-    def read(self, query: ArchiveQuery) -> ArchiveAnswer:
+    def read(self, query: ArchiveQuery, room_bytes: int = BATCH_BYTES) -> ArchiveAnswer:
         """A batch has messages, or one range that is lost or dropped, which another archive may have."""
         shelf = self._archive.shelves.get(query.stream)
         spans = shelf.spans_from(query.after + 1) if shelf else iter(())
@@ -114,7 +116,7 @@ class Library:
                 )
             )
         found = self._archive.find(query.stream, query.subject, query.after) if query.subject else {}
-        batch, room_bytes = Batch(query.after), BATCH_BYTES
+        batch = Batch(query.after)
         for span in chain([first], spans):
             if span.first > batch.through + 1 or batch.through >= query.through:
                 break
@@ -132,8 +134,15 @@ class Library:
                 break
         return ArchiveAnswer(batch)
 
-    def read_live(self, query: ArchiveQuery) -> ArchiveAnswer:
-        messages = read_own_replica(self._archive.folder.parents[1], query.stream, query.after, query.through)
+    def read_in_bulk(self, query: ArchiveQuery) -> ArchiveAnswer:
+        """Gives only messages. Whether any are lost or dropped is for all archives to say."""
+        if query.is_live:
+            messages = read_own_replica(
+                self._archive.folder.parents[1], query.stream, query.after, query.through
+            )
+        else:
+            archived = self.read(query, BULK_BYTES).batch or Batch(0)
+            messages = consecutive(archived.messages, query.after)[: query.through - query.after]
         return ArchiveAnswer(Batch(messages[-1].seq, messages) if messages else None)
 
     def extent(self, question: Extent) -> int:
@@ -212,7 +221,7 @@ class Service:
                     take = partial(self._take, *handler)
                     await client.subscribe(archiver_subject(call, self._rank), cb=take)
                     await client.subscribe(archiver_subject(call, NEAREST), queue="archivers", cb=take)
-                take = partial(self._take, ArchiveQuery, _in_a_thread(self._library.read_live))
+                take = partial(self._take, ArchiveQuery, _in_a_thread(self._library.read_in_bulk))
                 await client.subscribe(archiver_subject("read", beside(client.server_name)), cb=take)
                 while client.is_connected:
                     await rest(_POLL_S)
