@@ -135,6 +135,7 @@ class Pool:
         self.profile = self.model.profile
         self.cluster_state.reconfigure(fleet.for_model(self.model))
         self.replica_holders.min_tokens = fleet.objectives.replicate_from_tokens
+        self.fair_share.read_cost_model()
 
     def review(self) -> None:
         """Called each second."""

@@ -77,7 +77,7 @@ class FairShareLimiter:
         # Fleet-wide as of the last review, with what has been granted here since. Prefill is in lane seconds.
         self._granted: defaultdict[str, Work] = defaultdict(Work)
         self._reviewed_s = now_s()
-        self._read_cost_model()
+        self.read_cost_model()
         self._lanes = 1.0
         self._prefill_lanes = 1.0
         self._memory_lanes = 0.0  # How many more lanes all streams fill by their memory than by their time.
@@ -246,7 +246,6 @@ class FairShareLimiter:
         self._first_weight = rivals.pop(self._weightiest, 0.0)
         self._second_weight = max(rivals.values(), default=0.0)
         self.held_resumes.review(others)
-        self._read_cost_model()
         self._claimed_pods = {
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }
@@ -287,8 +286,7 @@ class FairShareLimiter:
     def _lanes_for(self, context_tokens: float) -> float:
         return self._stream_lanes + self._token_lanes * context_tokens
 
-    def _read_cost_model(self) -> None:
-        """Once a second, since settings may change."""
+    def read_cost_model(self) -> None:
         profile, objectives = self._cluster_state.fleet.default_profile, self._cluster_state.fleet.objectives
         self._stream_lanes = profile.decode_load_s(1, 0) / objectives.decode_room_s(profile)
         self._token_lanes = profile.decode_load_s(0, 1) / objectives.decode_room_s(profile)
