@@ -64,7 +64,14 @@ One scheduler had a core, and 10,000 tenants sent `peak` with the stock SDKs' re
 | 10 ms, with a smaller allowance for refusals | | | 172, 0 |
 | 40 ms, with half the queue | | | 97, 41 |
 
-We expected the queue to be what made requests late. It was the turns: a first token waits for about six, and refusals make each longer. **Turns are now 20 ms,** which lies between the two best and was not itself run.
-A whole run with turns of 15 ms had 172 good at 2,250/s and 84 at 4,500/s, where the earlier code had 237 and 45. Other processes shared its core in both, and its capacity was about 360.
+We expected the queue to be what made requests late. It was the turns: a first token waits for about six, and refusals make each longer. **Turns are now 20 ms,** between the two best.
 
-So 80% at five times and 50% at ten are **not shown**. A refusal takes about 130 µs, of which the kernel's reads and write are about 50, and no Python function has over 10. At ten times the load, that alone is half of a core.
+| One whole run each, with a capacity of roughly 400 | Good at 2,250/s | Good at 4,500/s |
+|---|--:|--:|
+| The earlier code | 237 | 45 |
+| Turns of 15 ms, and gathering even in a flood | 172 | 84 |
+| **Turns of 20 ms** | 262 | 223 |
+
+Other processes shared the core in the first two, and the host withheld up to a fifth of a core in the last, which also had later changes to the records.
+So **80% at five times is missed,** at about 65%. Half at ten times was reached in that one run, and in two of its three 5 s.
+A refusal takes about 130 µs, of which the kernel's reads and write are about 50, and no Python function has over 10. At five times the load that is a quarter of a core, and at ten times a half.
