@@ -12,7 +12,7 @@ from lanternfall.protocol.links import MAX_PARCEL_BYTES
 
 _QUEUE_S = 0.1
 _RAMP_ROUND_TRIPS, _MIN_RAMP_S = 16, 0.6  # A new connection took 13 for its first parcel.
-_MAX_FALL = 16  # At one time. A link may be too slow for any parcel to arrive while it is judged.
+_MAX_FALL = 64  # At one time. A link may be too slow for any parcel to arrive while it is judged.
 _DOUBLING_S = 6.0
 
 

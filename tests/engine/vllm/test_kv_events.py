@@ -121,6 +121,15 @@ async def test_blocks_come_and_go_as_the_engine_says_and_tenants_stay_apart(rig)
     await rig.shows(0, 0)
 
 
+async def test_a_prefix_is_held_until_it_has_left_host_memory_too(rig):
+    offloaded = stored(0, 0, 24) | {"medium": "CPU", "token_ids": [], "block_size": 0, "extra_keys": None}
+    await rig.subscribe()
+    await rig.publish(stored(0), offloaded, removed(0, 0))
+    await rig.shows(3)
+    await rig.publish(stored(0, 0, 8), removed(0, 0, medium="CPU"))  # Its first block was loaded again.
+    await rig.shows(1)
+
+
 async def test_what_came_before_the_pod_and_what_was_dropped_are_replayed(rig):
     await rig.publish(stored(0))
     await rig.subscribe()

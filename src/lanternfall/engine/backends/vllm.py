@@ -26,7 +26,8 @@ class VllmBackend(Backend):
         self._alphabet = parts.alphabet
         self._wants_shelf = parts.wants_shelf
         self._renderer = Renderer(self.client)
-        self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers)
+        # A request loads through one connector only, so a transfer to a shelf must begin where GPU memory ends.
+        self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers, not parts.wants_shelf)
         self._events = EventSubscriber(endpoints_in(parts.url), self._blocks.apply)
 
     async def render(self, ask: Render) -> RenderedPrompt:

@@ -175,6 +175,7 @@ class EngineBlock:
     end: BlockPosition
     hashes: bytes  # Of our blocks that end in it.
     copies: int = 1  # vLLM stores a block again whenever it has computed it again.
+    host_copies: int = 0
 
 
 class BlockIndex:
@@ -188,12 +189,17 @@ class BlockIndex:
     A parent may be unknown, because it was stored before the events that we have. A popular system prompt is never
     stored again, so its descendants would stay unknown for ever. They are looked for in the latest prompts instead.
 
+    A block that was offloaded to host memory stays until that copy goes too, since the engine loads it by itself.
+
     A model with several kinds of layer has a group of blocks for each, and events for every group. The first group
     that keeps all its blocks is followed. The others drop early blocks that a later hit does not need, and their
     events do not say which blocks they name.
     """
 
-    def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
+    def __init__(
+        self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int, follows_host: bool = True
+    ) -> None:
+        self._media = (None, "GPU", "CPU") if follows_host else (None, "GPU")  # The CPU build says "GPU" too.
         self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
         self._blocks: dict[BlockHash, EngineBlock] = {}
         self._era = b""
@@ -215,17 +221,19 @@ class BlockIndex:
             self._cache_index.clear()
         elif not self._is_followed(event):
             return
-        elif isinstance(event, BlockStored):
+        elif isinstance(event, BlockStored) and event.medium != "CPU":
             self._store(event)
-        else:
+        else:  # An event about host memory may have no tokens, but its blocks were in GPU memory first.
             for block_hash in event.block_hashes:
-                self._remove(block_hash)
+                self._count(
+                    block_hash, 1 if isinstance(event, BlockStored) else -1, on_host=event.medium == "CPU"
+                )
 
     def _is_followed(self, event: BlockStored | BlockRemoved) -> bool:
-        if event.medium not in (None, "GPU"):  # An offloaded copy. The CPU build says "GPU" too.
+        if event.medium not in self._media:
             return False
         group = event.group_idx or 0
-        if isinstance(event, BlockStored) and self._group is None:
+        if isinstance(event, BlockStored) and self._group is None and event.medium != "CPU":
             if event.kv_cache_spec_kind in _DENSE_KINDS:
                 self._group = group
             else:
@@ -271,10 +279,11 @@ class BlockIndex:
                 return BlockPosition(previous, prompt[start - start % BLOCK_BYTES : start])
         return None
 
-    def _remove(self, block_hash: BlockHash) -> None:
+    def _count(self, block_hash: BlockHash, change: int, *, on_host: bool) -> None:
         if block := self._blocks.get(block_hash):
-            block.copies -= 1
-            if not block.copies:
+            block.copies = max(block.copies + change * (not on_host), 0)
+            block.host_copies = max(block.host_copies + change * on_host, 0)
+            if not (block.copies or block.host_copies):
                 del self._blocks[block_hash]
                 self._cache_index.remove(block.hashes)
 
