@@ -20,7 +20,6 @@ from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet
 from lanternfall.link.pacer import CreditPacer
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall_lab.emulation.live_cluster import Cluster
-from lanternfall_lab.studies.continued_pause import prefill_s
 from lanternfall_lab.studies.engine_moves import call, is_healthy
 from lanternfall_lab.studies.peers.engines import vllm_servers
 from lanternfall_lab.studies.peers.tiny_model import write_model
@@ -31,7 +30,7 @@ _LAYERS, _SETTLE_S, _SLICE_TOKENS = 24, 4.0, 1536
 
 
 def measured_profile(engine: str, rng: Random) -> Profile:
-    _, short_ms, long_ms = (1000 * prefill_s(engine, tokens, rng) for tokens in (500, 1000, 6000))
+    _, short_ms, long_ms = (1000 * sliced_prefill_s(engine, tokens, rng) for tokens in (500, 1000, 6000))
     c_ms = max((long_ms / 6000 - short_ms / 1000) / 2500, 1e-9)
     return Profile(
         lanes=1,
@@ -70,15 +69,13 @@ def measure(fleet: Fleet, lengths: list[int], rng: Random) -> None:
     capacity_bytes_per_s = (link.emulated_gbps or link.reserved_gbps) * BYTES_PER_S_PER_GBPS
     bytes_per_s = CreditPacer(fleet, link, 0).bytes_per_s(capacity_bytes_per_s)
     print(f"a share of {link.reserved_gbps} Gb/s, paced at {bytes_per_s / BYTES_PER_S_PER_GBPS:.2f}")
-    # Before the pod starts, which would take so long a silence for a hung engine.
-    prefills_s = {length: sliced_prefill_s(far_engine, length, rng) for length in set(lengths)}
     with Cluster.start(fleet) as cluster:
         pods = cluster.nodes("prefill") + cluster.nodes("decode")
         while not all(is_healthy(pod.url, cluster.api_key) for pod in pods):
             time.sleep(0.5)
         time.sleep(_SETTLE_S)
         for length in lengths:
-            alone_s = prefills_s[length]
+            alone_s = sliced_prefill_s(far_engine, length, rng)
             wire_s = (
                 length // BLOCK_TOKENS * BLOCK_TOKENS * fleet.default_profile.kv_bytes_per_token / bytes_per_s
             )

@@ -6,6 +6,7 @@ spread over steps, so that the streams in the batch go on.
 """
 
 import logging
+import shutil
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -63,7 +64,8 @@ class ShelfWorker:
             config.compilation_config.static_forward_context,
         )
         # A CPU's kernel packs a page in its own way with AMX, in a tensor of the same shape.
-        traits = [vllm.__version__, current_platform.device_type, spec, torch.cpu._is_amx_tile_supported()]
+        has_amx = current_platform.is_cpu() and torch.cpu._is_amx_tile_supported()
+        traits = [vllm.__version__, current_platform.device_type, spec, has_amx]
         for name, cache in self._caches.items():
             traits += [name, layers[name].get_attn_backend().get_name(), cache.shape[1:], cache.dtype]
         digest = sha256(repr(traits).encode()).hexdigest()
@@ -77,7 +79,7 @@ class ShelfWorker:
         layout = self._layout
         return {
             "folder": str(self._folder),
-            "capacity_bytes": capacity_bytes(),
+            "capacity_bytes": min(capacity_bytes(), shutil.disk_usage(self._folder).total),
             "layout": layout.digest,
             "block_tokens": layout.block_tokens,
             "layers": layout.layers,
@@ -96,16 +98,14 @@ class ShelfWorker:
         self._unsaved_layers = dict(self._caches) if self._saves else {}
 
     def save_layer(self, name: str) -> None:
-        if (cache := self._unsaved_layers.pop(name, None)) is not None:
+        if (cache := self._unsaved_layers.pop(name, None)) is None:
+            return
+        try:
             for run, block_ids in self._saves:
-                pages = (
-                    cache.index_select(0, block_ids)
-                    .cpu()
-                    .contiguous()
-                    .view(torch.uint8)
-                    .reshape(len(block_ids), -1)
-                )
+                pages = cache.index_select(0, block_ids).cpu().contiguous().view(torch.uint8).flatten(1)
                 self._writer.submit(_append, run, self._numbers[name], pages.numpy())
+        except RuntimeError as error:  # As when a GPU has no room for the copy. It must not end the engine.
+            log.warning("a layer was not saved to the shelf: %s", error)
 
     def save_other_layers(self) -> None:
         """A whole CUDA graph calls no layer's hook."""
@@ -126,7 +126,7 @@ class ShelfWorker:
             request_id, load = next(iter(self._loads.items()))
             try:
                 next(load)
-            except (StopIteration, OSError, ValueError) as ending:
+            except (StopIteration, OSError, ValueError, RuntimeError) as ending:
                 ended[request_id] = isinstance(ending, StopIteration)
                 del self._loads[request_id]
                 if not ended[request_id]:

@@ -164,7 +164,8 @@ class Jobs:
         )
 
     def _is_far(self, name: str) -> bool:
-        return self._pod.region_of(name) not in ("", self._io.me.region)
+        """In a large fleet a pod of another cell may not be listed yet, but its name gives its region."""
+        return (self._pod.region_of(name) or name.rpartition("-pod-")[0]) not in ("", self._io.me.region)
 
     def _is_inside(self, downstream: str, offer: Offer) -> bool:
         """Whether the content may be here, and at the one node to which this job would send KV cache or tokens."""
