@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 import lanternfall_vllm
-from lanternfall_vllm import continuation, hooks
+from lanternfall_vllm import continuation, hooks, shelf
 from lanternfall_vllm.continuation.frontend import UnmergedOutputs
 from lanternfall_vllm.continuation.options import DELIVERED, BadOption, read_options, seal, sealed_tokens
 
@@ -33,6 +33,7 @@ def vllm(monkeypatch):
     monkeypatch.setattr(hooks, "resolve_name", lambda name: _attribute(module, name.partition(":")[2]))
     monkeypatch.setattr(Engine, "step", Engine.step)
     monkeypatch.setattr(continuation, "HOOKS", {"vllm:Engine.step": doubled})
+    monkeypatch.setattr(shelf, "HOOKS", {})
     return module
 
 
@@ -62,11 +63,18 @@ def test_it_changes_nothing_if_one_of_the_internals_is_missing(vllm, caplog):
     assert Engine().step(1) == 1 and "is off" in caplog.text
 
 
-def test_it_needs_nothing_but_python():
-    nodes = [node for path in FOLDER.rglob("*.py") for node in ast.walk(ast.parse(path.read_text()))]
-    names = [node.module for node in nodes if isinstance(node, ast.ImportFrom)]
-    names += [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
-    assert {name.partition(".")[0] for name in names} - sys.stdlib_module_names == {"lanternfall_vllm"}
+def test_it_needs_nothing_but_python_until_vllm_makes_its_connector():
+    """The connector's three modules may also use what vLLM itself cannot run without."""
+    connectors = {FOLDER / "shelf" / f"{name}.py" for name in ("connector", "pages", "worker")}
+    for path in FOLDER.rglob("*.py"):
+        nodes = list(ast.walk(ast.parse(path.read_text())))
+        names = [node.module for node in nodes if isinstance(node, ast.ImportFrom)]
+        names += [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+        allowed = {"lanternfall_vllm", *(("vllm", "torch", "numpy") if path in connectors else ())}
+        assert {name.partition(".")[0] for name in names} - sys.stdlib_module_names <= allowed, path
+        assert path in connectors or not {f"lanternfall_vllm.shelf.{each.stem}" for each in connectors} & set(
+            names
+        )
     assert tomllib.loads((FOLDER.parent / "pyproject.toml").read_text())["project"]["dependencies"] == []
 
 

@@ -46,11 +46,19 @@ def measured_profile(engine: str, rng: Random) -> Profile:
 
 
 def sliced_prefill_s(engine: str, tokens: int, rng: Random) -> float:
-    """With a wide MLP, a CPU engine is quicker in slices than in one request, which would flatter the result."""
+    """In slices, or its pod would take so long a silence for a hung engine."""
     began_s, prompt = time.monotonic(), rng.choices(range(1000, 9000), k=tokens)
     for end in range(_SLICE_TOKENS, tokens + _SLICE_TOKENS, _SLICE_TOKENS):
         call(f"{engine}/v1/completions", "none", {"prompt": prompt[: end + 1], "max_tokens": 1}).read()
     return time.monotonic() - began_s
+
+
+def prefilling_s(engine: str) -> float:
+    """All the time that it has spent on prefills, by its own count."""
+    lines = call(f"{engine}/metrics", "none").read().splitlines()
+    return sum(
+        float(line.split()[-1]) for line in lines if line.startswith(b"vllm:request_prefill_time_seconds_sum")
+    )
 
 
 def first_token_s(cluster: Cluster, prompt: list[int]) -> tuple[float, str]:
@@ -75,14 +83,16 @@ def measure(fleet: Fleet, lengths: list[int], rng: Random) -> None:
             time.sleep(0.5)
         time.sleep(_SETTLE_S)
         for length in lengths:
-            alone_s = sliced_prefill_s(far_engine, length, rng)
+            alone_s, before_s = sliced_prefill_s(far_engine, length, rng), prefilling_s(far_engine)
             wire_s = (
                 length // BLOCK_TOKENS * BLOCK_TOKENS * fleet.default_profile.kv_bytes_per_token / bytes_per_s
             )
             took_s, transport = first_token_s(cluster, rng.choices(range(1000, 9000), k=length))
+            own_s = prefilling_s(far_engine) - before_s
             print(
-                f"  {length} tokens: prefill {alone_s:.2f} s, wire {wire_s:.2f} s, {transport} {took_s:.2f} s, "
-                f"{took_s / max(alone_s, wire_s):.2f} times the longer",
+                f"  {length} tokens: prefill {own_s:.2f} s ({alone_s:.2f} s with no pod), "
+                f"wire {wire_s:.2f} s, {transport} {took_s:.2f} s, "
+                f"{took_s / max(min(own_s, alone_s), wire_s):.2f} times the longer",
                 flush=True,
             )
         print(f"  seconds over the share: {cluster.violations()}")
