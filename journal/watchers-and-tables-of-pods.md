@@ -59,6 +59,14 @@ A first version made 1.2% more offers, since a relayed status wiped out the work
 
 When the busiest of 144 servers vanishes, its streams' median pause was 0.83 s with the relay and 0.78 s without, and their p99 1.53 s and 1.57 s (means of six seeds, whose medians range over 0.14 s). If the watcher freezes at the same moment, the relay adds 0.10 s to the median (three seeds).
 
+## Live
+
+One cell of 144 servers ran on four cores at load 0.35, once on 0.3.1 and once with this and all other work since (`lanternfall_lab.studies.one_cell --load 0.35 --stores 1 --warmup 25 --seconds 15`).
+A scheduler took 8.2 and then 7.5 ms a request, the product 18.2 and 15.7, and the load generator 1.65 and 1.84. Internal packets fell from 90 to 56. **None of that is the halving that was wanted.**
+Idle, the cell took 1.05 cores on 0.3.1 and 0.43 now, of which four schedulers take 0.18. The study's own idle figure was 1.38, since the store and the schedulers are now still busy for about 13 s after its tenants have been added, and it waits 8.
+
+Two regions with three cells of three schedulers rolled from 0.3.1 and back under 28 requests/s. All 11,254 requests were good.
+
 ## Wrong guesses
 
 - **Sticky decode pods** would cut the token frames that cross cells, we thought. Preferring pods that a scheduler had just used gave 4.86 to 4.89 frames a request, for 4.95, in three cells, and two of three variants lost over a point of goodput. A small model has only two or three decode pods, which all its schedulers share, and those frames already have ten rows each.
