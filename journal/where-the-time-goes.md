@@ -74,3 +74,8 @@ So the cost of one request, which one cell shows and which we had meant to halve
 4. **Clients leave slow schedulers for equally slow ones:** there were 601,530 resumes, and their streams then crossed the network.
 
 **Wrong guess:** that a burn of a few seconds finds the slow machines. In a trial on four machines, the burn showed nothing withheld, and the load then lost 13 to 20% on two of them. Hosts also withhold time from a machine that wakes often.
+
+## After the first repairs
+
+**The question, written before the machines were started.** The four storms were each mended in simulation or on one machine. Are they gone on real networks, and what is next? Six regions of three cells
+are the smallest fleet that has siblings, summaries of several cells, recorders of their own and the large fleets' member lists.
