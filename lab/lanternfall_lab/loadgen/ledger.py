@@ -19,6 +19,7 @@ from lanternfall_lab.workloads.target_traffic import FLOODER
 _COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
 # A request that was accepted and did not complete, or was never answered, may be billed for part of its reply.
 _RECEIVED, _UNFINISHED = "received", "unfinished"
+_NAMED_ACCOUNTS = 20
 
 
 class Entry(NamedTuple):
@@ -102,6 +103,7 @@ class Column(Struct):
     exported: int = 0
     accounts: int = 0
     accounts_that_differ: int = 0  # By more than their unfinished requests explain.
+    differences: dict[str, tuple[int, int, int]] = {}  # Of the first few: received, unfinished and exported.
 
 
 def compare_usage(receipts: Mapping[str, int], rows: Iterable[Row]) -> dict[str, Column]:
@@ -116,5 +118,8 @@ def compare_usage(receipts: Mapping[str, int], rows: Iterable[Row]) -> dict[str,
         column.unfinished += unfinished
         column.exported += exported[key]
         column.accounts += 1
-        column.accounts_that_differ += not received <= exported[key] <= received + unfinished
+        if not received <= exported[key] <= received + unfinished:
+            column.accounts_that_differ += 1
+            if column.accounts_that_differ <= _NAMED_ACCOUNTS:
+                column.differences[key.partition("/")[2]] = received, unfinished, exported[key]
     return columns

@@ -145,3 +145,5 @@ def show_usage(usage: Mapping[str, Column]) -> None:
     for name, column in usage.items():
         totals = f"{column.received:18,}{column.exported:18,}{column.unfinished:14,}"
         print(f"{name:18}{totals}  {column.accounts_that_differ:,} of {column.accounts:,}")
+        for account, (received, unfinished, exported) in column.differences.items():
+            print(f"{'':18}{received:18,}{exported:18,}{unfinished:14,}  {account}")
