@@ -79,3 +79,22 @@ So the cost of one request, which one cell shows and which we had meant to halve
 
 **The question, written before the machines were started.** The four storms were each mended in simulation or on one machine. Are they gone on real networks, and what is next? Six regions of three cells
 are the smallest fleet that has siblings, summaries of several cells, recorders of their own and the large fleets' member lists.
+
+One drill of `4c29e711`, seed 7602: 2,592 servers and 108 schedulers on 74 machines with 448 cores, for 80 s after 150. Its hosts withheld 17% of the time, twice as much as in the first run, and its processors were a quarter slower.
+
+**The storms were gone, and the load was still not held:** 70.4% of 6,719 requests a second were good, and about 96% at the start of the ramp, which is half of that load. No reply was wrong or lost.
+
+| | 8,640 servers, before | 2,592 servers, after |
+|---|--:|--:|
+| One link: MB and packets a second | 86; 37,200 | 7.9; 10,800 |
+| One serving machine: the same | 28; 26,300 | 11; 14,400 |
+| CPU ms a request: schedulers, pods, the network, in all | 12.5; 8.6; 15.4; 39.7 | 10.2; 6.3; 11.6; 33.5 |
+| Usage behind, at most | The whole run | 22 s |
+| Fell behind, refused, late first token | 22%, 22%, 8% | 14%, 9%, 6% |
+
+The fleets differ in size, so this does not show what the repairs gain at full size. What was left:
+
+- **Stalls.** Cores were a third idle, yet even machines that lost 1 to 2% of their time were only 83 to 95% good, since their streams decode elsewhere.
+- **1,600 pods restarted in four minutes.**
+- **Half of all packets were bare acknowledgements,** and a fifth were events for clients that had left their own machine.
+- **The billed cache hits of 2 accounts in 27,267 differed** from what their clients had been told, which failed the drill. Requests, prompt tokens and completion tokens matched.
