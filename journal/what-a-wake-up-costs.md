@@ -3,7 +3,7 @@
 **Problem.** In a cell of 72 servers, the pods took 8.1 ms a request, more than the schedulers' 5.9. They woke 32 times a request, at about 250 µs each.
 On `make bench`, pods, gates and link emulators took 3.3 of 9.7 ms. The aim was 0.55 of release 0.3.1's CPU for the whole product.
 
-**Result.** Loaded pods of servers take about 0.75 of what they took, and idle ones about half. `make bench` gains little from this, since its racks seldom hand KV cache over and were already busy.
+**Result.** **The aim was missed.** Loaded pods of servers took 0.76 of the CPU of `9211946e` in one pair of runs, but 0.81 and 0.91 of release 0.3.1's in two others. Idle ones take 0.21 of 0.3.1's. `make bench` gains little from this, since its racks seldom hand KV cache over and were already busy.
 Every attempt to make a wake-up cheaper failed. Only waking less often helped.
 
 All figures are live, from single runs on four cores of a crowded AMD virtual machine, with Python 3.11. Its speed drifted by 20% between runs.
@@ -52,6 +52,23 @@ Earlier layers no longer delay a transfer that was on the receiver's fabric at t
 A release that does not know the new field takes the chunk as whole. Across a link, real bytes still go layer by layer.
 
 Simulated on two seeds of `peak` at load 0.9, the good share was 99.99% and 99.96%, for 99.99% and 99.94%. The p99 first token was 5,186 and 6,109 ms, for 5,169 and 6,027, and the p99 gap 204 ms in both.
+
+### Against 0.3.1
+
+These are `one_cell` with two schedulers, one store node and load 0.6, for 25 s after 25 s. The later commit has all other work up to this entry too.
+
+| 0.3.1, and then the later commit | 36 servers, both at once | 72 servers, in turn |
+|---|---|---|
+| Pods, ms a request | 7.8, 6.3 | 7.1, 6.4 |
+| The product, ms a request | 19.1, 16.3 | 15.0, 14.2 |
+| Internal packets a request | 64, 54 | 54, 39 |
+| Idle cores | 0.36, 0.19 | 0.53, 0.23 |
+| Good | 86.6%, 89.9% | 95.2%, 96.5% |
+| p99 first token, s | 8.5, 9.6 | 8.2, 8.7 |
+| p99 gap, ms | 212, 212 | 210, 218 |
+| Time that the host withheld | 0.4%, 0.3% | 0.3%, 4.7% |
+
+The later commit refused a quarter fewer requests, and its p99 first token was longer. We did not find out whether the one explains the other.
 
 ## What was dropped
 
