@@ -59,7 +59,8 @@ class WaitingRoom:
         self._counters = shared.counters
         self._lag = shared.lag
         self._place = place
-        self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
+        # Oldest first, each with its count of engine failures. A timer runs while it is not empty.
+        self._late_queue: dict[Stream, int] = {}
         self._expired_s = -inf  # When a request in the late queue was last refused.
 
     def admit(self, stream: Stream) -> None:
@@ -262,7 +263,7 @@ class WaitingRoom:
         elif self._may_wait_late(stream):
             if not self._late_queue:
                 self._io.call_at(self._io.now_s() + _LATE_RETRY_S, self._serve_late_queue)
-            self._late_queue[stream] = None
+            self._late_queue[stream] = stream.engine_failures
         else:
             self._refuse_for_want_of_room(stream)
 
@@ -295,9 +296,9 @@ class WaitingRoom:
         )
 
     def _may_wait_late(self, stream: Stream) -> bool:
-        is_only_busy = not (stream.throttled or stream.engine_failure) and self._pool.availability.has_pods(
-            stream.request.residency
-        )
+        """One failure may be a draining engine's, and says nothing of the request or of the other engines."""
+        has_pods = self._pool.availability.has_pods(stream.request.residency)
+        is_only_busy = has_pods and not (stream.throttled or stream.engine_failures > 1)
         return is_only_busy and self._io.now_s() < stream.waiting.until_s
 
     def is_starving(self, stream: Stream, now_s: float) -> bool:
@@ -320,11 +321,13 @@ class WaitingRoom:
     def _serve_late_queue(self) -> None:
         """Lets each tenant's oldest ask again, and those whose time is up ask for the last time."""
         now_s = self._io.now_s()
-        # One that an engine has failed has a timer of its own.
-        queue = [
-            s for s in self._late_queue if self._sequencer.holds(s) and not (s.accepted or s.engine_failure)
-        ]
-        self._late_queue = dict.fromkeys(queue)
+        # One that an engine has failed since it joined has a timer of its own.
+        self._late_queue = {
+            stream: failures
+            for stream, failures in self._late_queue.items()
+            if self._sequencer.holds(stream) and not stream.accepted and stream.engine_failures == failures
+        }
+        queue = list(self._late_queue)
         if queue:
             self._io.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
         tries = defaultdict[Residency | None, int](int)  # So that a full geography holds up no other.
