@@ -453,3 +453,32 @@ def test_models_that_are_not_rare_take_turns_too_if_they_would_leave_no_pod(weig
 def test_pods_that_are_rented_for_models_without_one_start_with_those_models():
     rig = six_servers([1] * 10, 0.3, "dpp", seconds=200)
     assert serving(rig).keys() == rig.mix.keys()
+
+
+def test_a_rise_that_has_ended_is_no_longer_projected():
+    popularity, rises = Popularity(pod_sizes=[1]), {}
+    for second in range(170):
+        rates = {"a": 1000, "b": 1000, "c": np.interp(second, (120, 150), (300, 900))}
+        samples = {model: [Traffic(offered_per_s=n, load_pods=n / 3)] for model, n in rates.items()}
+        popularity.observe(second, 1.0, samples)
+        rises[second] = (popularity.demand_pods("abc", 60) - popularity.demand_pods("abc", 0))[2, 0]
+    assert rises[169] < rises[149] / 3
+
+
+def test_a_rise_in_a_full_fleet_does_not_strip_its_small_models():
+    demand = np.array([650, 230, 300, 80, 60, 40, 30, 30, 25, 20, 20, 20.0])
+    pods = (demand * 1440 / demand.sum()).round()[:, None]
+    table = Table(
+        demand_pods=demand[:, None],
+        rise_pods=400.0 * (np.arange(12) == 2),
+        debt=np.zeros(12),
+        fewest=np.ones(12),
+        movable=pods,
+        fixed=np.zeros_like(pods),
+        may_grow=np.ones_like(pods),
+        kept=np.zeros_like(pods),
+        pod_capacity=np.ones(1),
+        rtt_s=np.zeros((1, 1)),
+        lanes=1,
+    )
+    assert (share_out(Objective(table, Weights()))[:, 0] > 0.75 * demand).all()

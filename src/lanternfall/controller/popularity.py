@@ -17,6 +17,8 @@ ModelSample = Sequence[Traffic]  # One model's traffic over one tick, by region.
 
 _LATEST_S, _QUICK_S, _STEADY_S, _SLOW_S = 3.0, 8.0, 40.0, 120.0  # The memories of four running means.
 _CHANCE_SIGMAS = 2.0
+_LATEST_CHANCE = 0.2  # The deviation of the latest mean from the quick one, over the root of the rate.
+_EARLY_SLOPE = 1.8
 _USUAL_SWING = 0.03  # One model's rate moves by this share against the others', however large it is.
 _USUAL_BURST = 1.2  # All rates together often rise by this factor for some seconds.
 _QUEUE_CLEARS_S = 15.0
@@ -121,7 +123,11 @@ def _rates_per_s(forecasts: Sequence[ModelForecast], ahead_s: float) -> Vector:
     own = latest * quick.sum() / max(latest.sum(), 1e-9) / shared
     slope = (own - steady - _chance(steady, _LATEST_S)).clip(min=0) / (_STEADY_S - _LATEST_S)
     level = np.minimum(steady, quick + _chance(steady, _QUICK_S))
-    rates: Vector = max(shared / _USUAL_BURST, 1.0) * (level + slope * (_STEADY_S + ahead_s))
+    # That slope is too low as a rise begins, and lingers for a minute after it has ended. The latest one does not,
+    # but chance moves it more, so each bounds the other.
+    latest_slope = (own - quick / shared + _LATEST_CHANCE * np.sqrt(quick)) / (_QUICK_S - _LATEST_S)
+    projected = ahead_s * latest_slope.clip(0, _EARLY_SLOPE * slope)
+    rates: Vector = max(shared / _USUAL_BURST, 1.0) * (level + slope * _STEADY_S + projected)
     return rates
 
 

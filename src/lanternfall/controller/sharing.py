@@ -36,7 +36,7 @@ class Weights:
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
     )
-    sure_rise: float = 0.9  # The part of a projected rise that even a full fleet provides for.
+    sure_rise: float = 0.5  # The part of a projected rise that even a full fleet provides for.
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.12  # The extra work of the last request, if a region forwards all of its own.
     travel: float = 6.0  # Times a round trip's square, which is about the share that it makes late.
@@ -107,9 +107,11 @@ class Objective:
         served = demand + (1 - depth) * rise + depth * (_capped(ample, claims, capacity) - ample)
         self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(min=0)[:, None]
         # Only differences between models may move pods. So what all of them lack or owe is taken off.
-        lacking = max(_MIN_HEADROOM - (capacity - served.sum()) / swing.sum(), 0.0)
+        lack = max(_MIN_HEADROOM * swing.sum() + served.sum() - capacity, 0.0)
+        # It goes by their swings, but no model bears more than its share by demand and its spare lanes.
+        lacking = _capped(set_aside + lack * served / max(served.sum(), 1e-9), swing, lack)
         debt = table.debt - np.average(table.debt, weights=swing)
-        self._needed = served + set_aside + (weights.debt * debt - lacking) * swing
+        self._needed = served + set_aside + weights.debt * debt * swing - lacking
         stretch = min(max(headroom / _MAX_HEADROOM, 1.0), _MAX_STRETCH)
         self._swing = swing * stretch
         # At the fleet's headroom one more pod is then worth 1, or less if the fleet has more than it needs.
