@@ -142,9 +142,9 @@ async def test_a_client_that_was_itself_paused_blames_no_scheduler(rig, stage):
 def test_one_timeout_does_not_eject_a_scheduler_whose_other_streams_are_flowing():
     (endpoint,) = Endpoints.of(["only"], Random(0)).all
     endpoint.heard_s = 9.95
-    endpoint.note_timeout(10)
+    Endpoints([[endpoint]], Random(0)).note_timeout(endpoint, 10)
     assert not endpoint.ejected
-    endpoint.note_timeout(10.5)
+    Endpoints([[endpoint]], Random(0)).note_timeout(endpoint, 10.5)
     assert endpoint.ejected
 
 

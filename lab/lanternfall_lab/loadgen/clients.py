@@ -179,9 +179,9 @@ class Clients:
         return connection
 
     async def _dial_and_ask(self, client: Client, endpoint: Endpoint) -> None:
-        left_s = client.deadline_s - monotonic()
+        left_s, backoff_s = client.deadline_s - monotonic(), self._backoff_s(client)
         try:
-            async with asyncio.timeout(self._timeouts.first_byte_s(client.timeouts, left_s)):
+            async with asyncio.timeout(self._timeouts.first_byte_s(client.timeouts, left_s, backoff_s)):
                 connection = await self._dial(endpoint)
         except OSError as error:
             client.fell_silent = isinstance(error, TimeoutError)
@@ -190,6 +190,9 @@ class Clients:
             self._leave(client, endpoint)
         else:
             self._ask(client, endpoint, connection)
+
+    def _backoff_s(self, client: Client) -> float:
+        return self._endpoints_of[client.call.arrival.region].backoff_s(monotonic())
 
     def _ask(self, client: Client, endpoint: Endpoint, connection: SseConnection) -> None:
         left_s = max(client.deadline_s - monotonic(), 0.001)
@@ -213,7 +216,8 @@ class Clients:
                 body = with_delivered_text(body, text)
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(body))
         self._asking[connection] = client, endpoint
-        connection.wait_s = self._timeouts.first_byte_s(client.timeouts, left_s)
+        connection.backoff_s = self._backoff_s(client)
+        connection.wait_s = self._timeouts.first_byte_s(client.timeouts, left_s, connection.backoff_s)
         connection.on_status = client.on_status
         connection.on_hint = self._on_hint if self._can_move else None
         connection.timeouts, connection.deadline_s = self._timeouts, client.deadline_s
@@ -293,7 +297,7 @@ class Clients:
         if not client.fell_silent:
             endpoint.eject(monotonic())
         elif not self._pauses.was_paused(monotonic()):
-            endpoint.note_timeout(monotonic())
+            self._endpoints_of[client.call.arrival.region].note_timeout(endpoint, monotonic())
         client.failures, client.fell_silent = client.failures + 1, False
         self._start(self._search(client))
 
@@ -351,10 +355,11 @@ class Clients:
         for connection, (_, endpoint) in self._asking.items() if silent else ():
             endpoint.heard_s = max(endpoint.heard_s, connection.received_s)
         for connection in silent:
-            client, _ = self._asking[connection]
-            client.fell_silent = True
-            client.timeouts += client.transcript.attempts[-1].status is None
-            connection.abort()
+            client, endpoint = self._asking[connection]
+            if connection.is_given_up_by(due_s, endpoint.heard_s):
+                client.fell_silent = True
+                client.timeouts += client.transcript.attempts[-1].status is None
+                connection.abort()
         for endpoint in next(iter(self._endpoints_of.values())).due_for_probe(now_s):
             self._probe(endpoint)
 

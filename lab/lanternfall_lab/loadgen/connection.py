@@ -18,7 +18,8 @@ import msgspec
 from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
-from lanternfall.client.endpoints import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts, with_patience_s
+from lanternfall.client.silence import crowded_out_s
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.native.skimming import BETWEEN_TEXT_AND_IDS, skim
 
@@ -91,10 +92,12 @@ class SseConnection(asyncio.Protocol):
         self.heard_s = 0.0  # Or when it was last asked, if that is later.
         # Its client leaves after `wait_s` of silence, which `timeouts` sets anew at the 200, or at the deadline.
         self.wait_s = self.deadline_s = 0.0
+        self.backoff_s = self._patience_s = 0.0
         self.timeouts = _DEFAULT_TIMEOUTS
         self.on_hint: Callable[[SseConnection, str], None] | None = None
         self.on_status: Callable[[], None] | None = None  # Called once, also if no status line comes.
         self._heartbeat_s: float | None = None
+        self._asked_s: float | None = None
         self._parser = HttpResponseParser(self)
         self._transcript = ReplyTranscript()
         self._attempt = Attempt("", 0.0)
@@ -109,7 +112,7 @@ class SseConnection(asyncio.Protocol):
         """Fills in the transcript's last attempt, and calls `then` once, however that ends."""
         self._transcript, self._attempt, self._then = transcript, transcript.attempts[-1], then
         self._unread, self._streaming, self.heard_s = b"", False, monotonic()
-        self._shape = self._heartbeat_s = None
+        self._shape = self._heartbeat_s = self._asked_s = None
         self._transport.writelines((head, body))
 
     @property
@@ -118,6 +121,14 @@ class SseConnection(asyncio.Protocol):
 
     def is_silent_by(self, at_s: float) -> bool:
         return self.heard_s + self.wait_s < at_s or self.deadline_s < at_s
+
+    def is_given_up_by(self, at_s: float, scheduler_heard_s: float) -> bool:
+        """For one that is silent. As in the shipped client, a stream times the silence of its whole scheduler."""
+        if not self._streaming or self.deadline_s < at_s:
+            return True
+        left_s = self.deadline_s - self.heard_s
+        limit_s = with_patience_s(self.wait_s, self._patience_s, left_s)
+        return min(scheduler_heard_s + limit_s, self.heard_s + crowded_out_s(limit_s, left_s)) < at_s
 
     def abort(self) -> None:
         self.open = False
@@ -176,6 +187,8 @@ class SseConnection(asyncio.Protocol):
                 self._attempt.request_id = value.decode()
             case b"x-heartbeat-ms":
                 self._heartbeat_s = int(value) / 1000
+            case b"x-patience-ms":
+                self._asked_s = int(value) / 1000
             case b"x-resume-from" if not self._transcript.last_event_id:
                 self._transcript.last_event_id = value
             case b"x-move-to":
@@ -191,6 +204,7 @@ class SseConnection(asyncio.Protocol):
         if (status := self._parser.get_status_code()) >= 200:  # Anything less is a heartbeat.
             self._attempt.status, self._streaming = status, status == 200
             self.wait_s = self.timeouts.between_bytes_s(self._heartbeat_s)
+            self._patience_s = self.timeouts.patience_s(self._asked_s, self.backoff_s)
             self._report_status()
 
     def _report_status(self) -> None:

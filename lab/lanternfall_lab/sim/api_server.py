@@ -44,6 +44,7 @@ class VirtualClient:
     endpoint: Endpoint | None = None  # Its present scheduler.
     asked_s: float = 0.0  # When it sent its request there.
     timeouts: int = 0  # How often it has waited in vain for a status line.
+    patience_s: float = 0.0  # The extra silence that it bears there.
     was_resumed: bool = False
     move_to: str = ""  # The hint that goes with its refusal, or that it is acting on.
     redirects: int = 0

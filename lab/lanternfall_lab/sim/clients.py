@@ -19,6 +19,7 @@ from lanternfall.client.endpoints import (
     Endpoints,
     Hint,
     is_worth_moving,
+    with_patience_s,
 )
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.events import digest_of
@@ -285,6 +286,7 @@ class VirtualClients:
             self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return
         client.endpoint, client.asked_s = endpoint, now_s
+        client.patience_s = self._probers[home].endpoints.backoff_s(now_s)
         there = api_server.host.me.region
         client.delay_s = self._fleet.delay_s(there, home)
         request = self._request(client, tokens or bytes(client.recipe), api_server.host.skew_s)
@@ -337,8 +339,13 @@ class VirtualClients:
             self._api_servers = [api_server for api_server in self._api_servers if api_server.host.alive]
         for api_server in stopped:
             for request in list(api_server.requests):
-                if not api_server.host.alive or self._leaves_s(api_server, request) <= now_s:
+                if not api_server.host.alive:
                     self._leave(api_server.abandon(request))
+                elif self._leaves_s(api_server, request) <= now_s:
+                    client = api_server.abandon(request)
+                    assert client.endpoint
+                    self._probers[client.call.arrival.region].endpoints.note_timeout(client.endpoint, now_s)
+                    self._leave(client)
         for prober in self._probers.values():
             prober.probe_the_ejected()
 
@@ -347,11 +354,14 @@ class VirtualClients:
         client: VirtualClient = request.client
         if client.stream == NO_STREAM:
             quiet_s, written_s = QUIET_S, client.asked_s - client.delay_s
-            wait_s = self.timeouts.first_byte_s(client.timeouts, client.deadline_s - client.asked_s)
+            left_s = client.deadline_s - client.asked_s
+            wait_s = self.timeouts.first_byte_s(client.timeouts, left_s, client.patience_s)
         else:
             quiet_s = FAST_QUIET_S if request.heartbeat_s == FAST_HEARTBEAT_S else QUIET_S
             written_s = max(self._streams.last_delivery_s(client.stream) - client.delay_s, client.asked_s)
-            wait_s = self.timeouts.between_bytes_s(request.heartbeat_s)
+            left_s = client.deadline_s - api_server.heard_s
+            patience_s = self.timeouts.patience_s(None, client.patience_s)
+            wait_s = with_patience_s(self.timeouts.between_bytes_s(request.heartbeat_s), patience_s, left_s)
         keep_alives = max(api_server.heard_s - written_s, 0.0) // quiet_s
         return min(written_s + keep_alives * quiet_s + client.delay_s + wait_s, client.deadline_s)
 

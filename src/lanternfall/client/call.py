@@ -34,6 +34,7 @@ from lanternfall.client.endpoints import (
     last_try_s,
     turn_wait_s,
     with_delivered_text,
+    with_patience_s,
 )
 from lanternfall.client.events import (
     DEADLINE_ERROR,
@@ -116,7 +117,7 @@ class Journey:
         is_silent_for_long = self._waits_for_reply or self._may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
-        self.silence_s = timeouts.between_bytes_s(None)
+        self.silence_s, self._more_silence_s = timeouts.between_bytes_s(None), 0.0
         self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
         path = request.url.raw_path
         roots = [root for root in map(root_of, endpoints.all) if path.startswith(root + b"/")]
@@ -177,6 +178,10 @@ class Journey:
     def reads_on(self) -> bool:
         """After an ending, the rest of the response is read so that its connection can be used again."""
         return not (self.is_closed or self._sieve.is_spoiled) and (self.over or self.wait_s > 0)
+
+    @property
+    def _backoff_s(self) -> float:
+        return self._endpoints.backoff_s(monotonic())
 
     @property
     def _lacks_ids(self) -> bool:
@@ -281,7 +286,8 @@ class Journey:
         self._sieve.begin_connection(self._call.event_id if self.begun else b"")
         headers = first.headers.copy()
         del headers["host"]
-        wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
+        timeouts_seen, backoff_s = 0 if self._short_tries else self._timeouts_seen, self._backoff_s
+        wait_s = self._timeouts.first_byte_s(timeouts_seen, self.left_s, backoff_s)
         wait_s = max(wait_s, min(self._upload_s, self.left_s / 2))  # It may need as long again to send it.
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if makes_reply(first):
@@ -345,6 +351,7 @@ class Journey:
 
     def waits_for_events(self, limit_s: float) -> Iterator[float]:
         left_s = 0.0 if self.over else min(self.wait_s, self._patience_s)
+        limit_s = with_patience_s(limit_s, self._more_silence_s, left_s)
         for number, wait_s in enumerate(waits_for_events(self._pulse, limit_s, left_s)):
             self._is_overdue = number > 0
             yield wait_s
@@ -486,6 +493,9 @@ class Journey:
         if self._is_batch:  # To leave would only end it.
             silence_s = max(silence_s, self.left_s)
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
+        self._more_silence_s = self._timeouts.patience_s(
+            seconds_in(headers.get("x-patience-ms")), self._backoff_s
+        )
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
 
@@ -547,7 +557,7 @@ class Journey:
             if not is_timeout:
                 self.endpoint.eject(now_s)
             elif not was_paused:
-                self.endpoint.note_timeout(now_s)
+                self._endpoints.note_timeout(self.endpoint, now_s)
         if self.left_s < _NEARLY_DUE_S and not self._has_slot:
             self._has_slot, work_s = True, self._client.work_ahead_s(self._deadline_s)
             self._raise_by_s -= min(work_s, _MAX_WORK_S, _MAX_WORK_SHARE * self._allowed_s)

@@ -11,7 +11,8 @@ running scheduler, however many are frozen.
 These reactions are load, and come when there is least room for it, so each has a budget. A request's timeout
 ejects nobody while other streams are flowing from there, or if the client itself was paused. When most of a tier
 is out, those of it that still answer are used, as with Envoy's panic threshold. Only so many resumes wait for one
-scheduler's answer at a time, and only a few streams at a time leave a scheduler that is merely slow.
+scheduler's answer at a time, and only a few streams at a time leave a scheduler that is merely slow. If one
+scheduler after another falls silent, leaving has not helped, so the client bears longer silences for a while.
 
 A scheduler may also give a hint: the name of a region where a request would be served better, or `*` for any other
 scheduler. A stream is moved only once a scheduler that suits the hint has answered, so a bad hint costs one probe.
@@ -21,6 +22,7 @@ import asyncio
 import json
 import zlib
 from base64 import b64encode
+from bisect import bisect
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -42,6 +44,8 @@ PAUSE_TICK_S = 0.025
 
 _MIN_EJECTION_S, _MAX_EJECTION_S = 1.0, 30.0
 _FORGIVEN_AFTER_S = 60.0
+_SILENCES_KEPT_S, _SAME_SILENCE_S = 30.0, 1.0
+_BACKOFF_S = (0.0, 0.0, 0.5, 1.0, 2.0, 3.0)  # The extra silence that is borne, by the count of recent ones.
 _OVERPROVISIONING = 1.4  # As Envoy assumes.
 _ANSWER_IS_FRESH_S = 0.05  # A scheduler that answered this recently needs no probe.
 _HEARD_IS_FRESH_S = 0.2  # A running scheduler writes to every stream about this often.
@@ -70,6 +74,11 @@ def with_delivered_text(body: bytes, text: str) -> bytes:
 def is_worth_moving(left_s: float) -> bool:
     """A hint is not followed so near the deadline that a slow probe could hide the ending."""
     return left_s > _HURRY_S
+
+
+def with_patience_s(limit_s: float, patience_s: float, left_s: float) -> float:
+    """A limit on a silence that began with that much time left. Near the deadline, a resume needs all of it."""
+    return limit_s + min(patience_s, max(left_s - limit_s - _HURRY_S, 0.0) / 4)
 
 
 def turn_wait_s(left_s: float) -> float:
@@ -101,9 +110,14 @@ class ClientTimeouts:
             return self.silence_s
         return 1.5 if heartbeat_s is None else heartbeat_s + 0.1
 
-    def first_byte_s(self, timeouts: int, left_s: float) -> float:
+    def patience_s(self, asked_s: float | None, backoff_s: float) -> float:
+        """How much more silence a stream bears. `asked_s` is its `X-Patience-Ms`."""
+        return (asked_s or 0.0) + backoff_s if self.silence_s is None else 0.0
+
+    def first_byte_s(self, timeouts: int, left_s: float, backoff_s: float = 0.0) -> float:
         """Half of the time that is left is kept for another scheduler."""
-        return min(self.admission_s * 2.0 ** min(timeouts, 10), max(left_s / 2, _MIN_WAIT_S))
+        wait_s = with_patience_s(self.admission_s * 2.0 ** min(timeouts, 10), backoff_s, left_s)
+        return min(wait_s, max(left_s / 2, _MIN_WAIT_S))
 
     def wave_gap_s(self, left_s: float) -> float:
         return self.stagger_s if left_s > _HURRY_S else 0.0
@@ -164,10 +178,6 @@ class Endpoint:
     def is_flowing(self, now_s: float) -> bool:
         return now_s - self.heard_s <= _HEARD_IS_FRESH_S
 
-    def note_timeout(self, now_s: float) -> None:
-        if not self.is_flowing(now_s):
-            self.eject(now_s)
-
     def eject(self, now_s: float, *, is_only_slow: bool = False) -> None:
         self.is_only_slow = is_only_slow
         if not is_only_slow:
@@ -217,6 +227,7 @@ class Endpoints:
         self.tiers = [list(tier) for tier in tiers if tier]
         self.all = list(dict.fromkeys(chain(*self.tiers)))
         self._rng = rng
+        self._silences_s: list[float] = []  # When schedulers last fell silent. Several at once count as one.
 
     @classmethod
     def of(cls, urls: Sequence[str] | Mapping[str, Sequence[str]], rng: Random) -> "Endpoints":
@@ -252,6 +263,17 @@ class Endpoints:
                     return chosen
                 nearest = nearest or chosen
         return nearest
+
+    def note_timeout(self, endpoint: Endpoint, now_s: float) -> None:
+        if endpoint.is_flowing(now_s):
+            return
+        is_new = not endpoint.ejected or endpoint.is_only_slow
+        if is_new and all(at_s < now_s - _SAME_SILENCE_S for at_s in self._silences_s):
+            self._silences_s = [*self._silences_s, now_s][1 - len(_BACKOFF_S) :]
+        endpoint.eject(now_s)
+
+    def backoff_s(self, now_s: float) -> float:
+        return _BACKOFF_S[len(self._silences_s) - bisect(self._silences_s, now_s - _SILENCES_KEPT_S)]
 
     def last_hope(self, geos: Geos = None) -> Endpoint | None:
         """For when no probe was answered. One that timed out may only have been slow, so the request goes there."""

@@ -25,6 +25,7 @@ from lanternfall.client.endpoints import (
     delivered_text_header,
     is_worth_moving,
     take_turn,
+    with_patience_s,
 )
 from lanternfall.client.events import DRAINING_CODE, SPOILED, ends_whole, fields_of, hint_in
 from lanternfall.client.geos import KEY_HEADERS
@@ -55,7 +56,9 @@ _OWN_HEADERS = _HOP_HEADERS | {
     b"x-request-id",
     b"x-early-heartbeats",
 }
-_RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to", b"x-lanternfall-instance"])
+_RESUME_HEADERS = frozenset(
+    [b"x-resume-from", b"x-heartbeat-ms", b"x-patience-ms", b"x-move-to", b"x-lanternfall-instance"]
+)
 # A client that sends one of these resumes by itself.
 _FOR_RESUMING = (b"x-resumable", b"x-resumable-whole", b"last-event-id")
 _ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
@@ -131,7 +134,7 @@ class Relay:
         self._upstream: Upstream | None = None
         self._turn: asyncio.Semaphore | None = None
         self._sent_s = http.arrived_s
-        self._silence_s = inf
+        self._silence_s, self._patience_s = inf, 0.0
         self._fell_silent = False
         self._status = 0
         self._content_type = b""
@@ -201,6 +204,7 @@ class Relay:
         schedulers = self._schedulers
         self._status, self._body, self._move_to = 0, bytearray(), ""
         self._has_events = self._fell_silent = False
+        self._patience_s = schedulers.endpoints.backoff_s(monotonic())
         self._silence_s = self._schedulers.timeouts.first_byte_s(max(self._failures - 1, 0), self._left_s())
         if self._is_accepted:
             if not await take_turn(schedulers.turns[endpoint], self._left_s()):
@@ -232,9 +236,11 @@ class Relay:
         if not self._is_done:
             self._note_failure(endpoint, is_timeout=self._fell_silent)
 
-    @staticmethod
-    def _note_failure(endpoint: Endpoint, *, is_timeout: bool) -> None:
-        (endpoint.note_timeout if is_timeout else endpoint.eject)(monotonic())
+    def _note_failure(self, endpoint: Endpoint, *, is_timeout: bool) -> None:
+        if is_timeout:
+            self._schedulers.endpoints.note_timeout(endpoint, monotonic())
+        else:
+            endpoint.eject(monotonic())
 
     def _end_turn(self) -> None:
         turn, self._turn = self._turn, None
@@ -336,12 +342,14 @@ class Relay:
                 self._client.transport.abort()
             return
         endpoint, left_s = upstream.endpoint, self._deadline_s - now_s
+        if silent_s <= (limit_s := with_patience_s(self._silence_s, self._patience_s, left_s + silent_s)):
+            return
         is_crowded_out = not self._status and self._schedulers.is_link_full(now_s)
         if is_crowded_out and silent_s < crowded_out_s(self._silence_s, left_s + silent_s, MAX_CROWDED_OUT_S):
             return
         # Behind a balancer, it may be another scheduler that was heard at the same URL.
         heard_s = max(upstream.heard_s, upstream.pulse.heard_s)
-        is_quiet = now_s - heard_s > self._silence_s
+        is_quiet = now_s - heard_s > limit_s
         if self._mode is not Mode.VERBATIM and not (self._mode is Mode.BATCH and self._has_events):
             most_s = (
                 crowded_out_s(self._silence_s, left_s + silent_s) if self._status else 4 * self._silence_s
@@ -372,6 +380,8 @@ class Relay:
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
         silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
         self._silence_s = after_silences_s(silence_s, self._silences, self._left_s())
+        asked_s = _seconds(headers.get(b"x-patience-ms"))
+        self._patience_s = self._schedulers.timeouts.patience_s(asked_s, self._patience_s)
         if self._is_accepted:
             self.on_flow()
             return
