@@ -448,3 +448,8 @@ async def eventually(condition: Callable[[], Any]) -> None:
 
 def _bearer(key: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {key}"}
+
+
+def set_clients_clock(monkeypatch, now_s):
+    for module in ("call", "driver", "sdk_call", "silence", "state", "transports"):
+        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", now_s)

@@ -6,8 +6,8 @@ from random import Random
 import httpx2
 import pytest
 
-from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import ClientTimeouts, Endpoints
+from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.state import ClientState
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
@@ -96,7 +96,7 @@ async def test_a_long_default_deadline_does_not_make_flex_work_wait(rig):
 def test_the_shipped_client_leaves_the_default_to_the_scheduler(headers, left_s):
     endpoints = Endpoints.of(["http://a"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json=LONG, headers=headers)
-    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
-    assert ("x-deadline-ms" in journey.next_request(endpoints.all[0]).headers) == bool(headers)
-    assert journey.takes(httpx2.Response(200, headers={"X-Deadline-Ms": "1600000"}))
-    assert journey.left_s == pytest.approx(left_s, abs=60)
+    sdk_call = SdkCall(request, ClientState(endpoints, ClientTimeouts()))
+    assert ("x-deadline-ms" in sdk_call.next_request(endpoints.all[0]).headers) == bool(headers)
+    assert sdk_call.takes(httpx2.Response(200, headers={"X-Deadline-Ms": "1600000"}))
+    assert sdk_call.left_s == pytest.approx(left_s, abs=60)

@@ -20,9 +20,10 @@ import pytest
 
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import EventSieve, text_of
+from lanternfall.client.requests import Ask
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.front.names import Name
-from lanternfall.front.relay import Mode, Relay
+from lanternfall.front.relay import Relay
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
 from lanternfall.protocol.reply import Refusal
@@ -290,11 +291,11 @@ async def test_a_later_try_may_be_deferred_if_its_first_could(
 def relay_to(schedulers, scheduler=None):
     """One that has sent its request. If the scheduler is named, it has had its `200`."""
     http = Mock(headers={}, arrived_s=time.monotonic())
-    relay = Relay(schedulers, Mock(congested=False), http, Mode.STREAM, Mock())
+    relay = Relay(schedulers, Mock(congested=False), http, Ask.for_reply({}, b"", {"stream": True}), Mock())
     relay.task.cancel()
     upstream = relay._upstream = Upstream(schedulers.endpoints.all[0])
     upstream.transport = Mock(is_closing=lambda: False)
-    relay._silence_s = 0.6
+    relay._call.next_try(upstream.endpoint)
     if scheduler:
         relay.on_head(200, {b"content-type": b"text/event-stream", b"x-lanternfall-instance": scheduler})
     return relay, upstream
@@ -310,7 +311,7 @@ async def test_a_stalled_upload_is_borne_while_slow_ones_show_that_the_link_is_f
         return Mock(acked_bytes=acked_bytes, is_all_acked=False, is_peer_full=False)
 
     schedulers = Schedulers([["http://far"]], httpx2.create_ssl_context(), ClientTimeouts())
-    monkeypatch.setattr(schedulers, "is_outdone", lambda *_: True)
+    monkeypatch.setattr(schedulers.endpoints, "is_outdone", lambda *_: True)
     monkeypatch.setattr("lanternfall.front.upstream.sending_of", sending_of)
     (relay, stalled), (_, slow), after_s = relay_to(schedulers), relay_to(schedulers), 0
     for upstream in (slow, stalled):

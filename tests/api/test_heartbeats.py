@@ -12,13 +12,13 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.state import ClientState
 from lanternfall.client.transports import AsyncResumingTransport, ResumingTransport
 from lanternfall.protocol.reply import Refusal
 from lanternfall.protocol.request import deadline_margin_s
-from tests.api.rig import completion, eventually
+from tests.api.rig import completion, eventually, set_clients_clock
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -128,25 +128,24 @@ async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, rea
 
 def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkeypatch):
     now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
     request.extensions["timeout"] = {"connect": 5, "read": 600}
-    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
+    sdk_call = SdkCall(request, ClientState(endpoints, ClientTimeouts()))
 
     def time_out_after(seconds, kind=httpx2.ReadTimeout):
         nonlocal now_s
-        journey.endpoint = endpoint = endpoints.all[0]
+        sdk_call.endpoint = endpoint = endpoints.all[0]
         endpoint.sends_early_heartbeats = True
-        limit_s = journey.next_request(endpoint).extensions["timeout"]["read"]
+        limit_s = sdk_call.next_request(endpoint).extensions["timeout"]["read"]
         now_s += seconds + limit_s
-        journey.move_on(kind("silence"))
+        sdk_call.move_on(kind("silence"))
 
     for _ in range(5):
         time_out_after(60)
-    journey.endpoint = endpoints.all[0]
-    journey.move_on(httpx2.ConnectTimeout("the first silence in a row"))
+    sdk_call.endpoint = endpoints.all[0]
+    sdk_call.move_on(httpx2.ConnectTimeout("the first silence in a row"))
     with pytest.raises(httpx2.ConnectTimeout):
         for _ in range(6):
             time_out_after(0, httpx2.ConnectTimeout)
@@ -154,26 +153,24 @@ def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkey
 
 def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(monkeypatch):
     now_s, limits_s = time.monotonic(), []
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
-    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
+    sdk_call = SdkCall(request, ClientState(endpoints, ClientTimeouts()))
     for _ in range(4):
-        journey.endpoint = endpoint = endpoints.all[0]
+        sdk_call.endpoint = endpoint = endpoints.all[0]
         endpoint.sends_early_heartbeats = True
-        limits_s.append(journey.next_request(endpoint).extensions["timeout"]["read"])
+        limits_s.append(sdk_call.next_request(endpoint).extensions["timeout"]["read"])
         now_s += 6 + limits_s[-1]
-        journey.move_on(httpx2.ReadTimeout("the kernel is still sending"))
+        sdk_call.move_on(httpx2.ReadTimeout("the kernel is still sending"))
     assert limits_s == [limits_s[0] * 2**timeouts for timeouts in range(4)]
 
 
 @pytest.mark.parametrize("upload_s", [9.9, 100])
 def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
-    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
+    monkeypatch.setattr("lanternfall.client.sdk_call.MAX_BODY_BYTES", 2**27)
     now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
         def handle_request(self, request):
@@ -191,11 +188,11 @@ def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
 
 
 def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monkeypatch):
-    def parse_slowly(request):
+    def parse_slowly(*_):
         time.sleep(0.6)
         return {"stream": True}
 
-    monkeypatch.setattr("lanternfall.client.call.options_of", parse_slowly)
+    monkeypatch.setattr("lanternfall.client.sdk_call.options_of", parse_slowly)
     request = httpx2.Request("POST", "http://a/v1/completions", json={}, headers={"X-Deadline-Ms": "500"})
     scheduler = httpx2.MockTransport(lambda _: httpx2.Response(400))
     assert ResumingTransport(["http://a"], inner=scheduler).handle_request(request).status_code == 504
@@ -204,9 +201,7 @@ def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monk
 @pytest.mark.parametrize("timeout_s", [5, 30, 600])
 def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most(monkeypatch, timeout_s):
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
         def handle_request(self, request):
@@ -226,11 +221,9 @@ def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_mos
 
 
 async def test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress(monkeypatch):
-    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
+    monkeypatch.setattr("lanternfall.client.sdk_call.MAX_BODY_BYTES", 2**27)
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
 
     class Uplink(httpx2.AsyncBaseTransport):
         async def handle_async_request(self, request):
@@ -263,9 +256,7 @@ async def test_its_upload_ends_by_the_deadline_though_a_piece_is_still_on_its_wa
 
 def test_a_long_prompt_does_not_lengthen_the_sdks_timeout_at_a_frozen_scheduler(monkeypatch):
     began_s = now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
 
     class Frozen(httpx2.BaseTransport):
         def handle_request(self, request):
@@ -318,34 +309,33 @@ async def test_a_reply_that_is_not_streamed_outwaits_a_slow_pod_but_not_a_frozen
 
 def test_streams_that_break_just_before_their_deadlines_are_each_given_time_to_raise_in():
     """One process can raise only so many errors a second, and the last must not be late either."""
-    endpoints, client = Endpoints.of(["http://near", "http://far"], Random(0)), ClientState()
+    client = ClientState(Endpoints.of(["http://near", "http://far"], Random(0)), ClientTimeouts())
     request = httpx2.Request(
         "POST", "http://near/v1/completions", json=completion(), headers={"X-Deadline-Ms": "2900"}
     )
     request.read()
     spare_s = []
     for _ in range(200):
-        journey = Journey(request, endpoints, ClientTimeouts(), client)
-        journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
-        left_s = journey.left_s
+        sdk_call = SdkCall(request, client)
+        sdk_call.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+        left_s = sdk_call.left_s
         assert left_s < 2.86
-        journey.move_on()
-        spare_s.append(left_s - journey.left_s)
+        sdk_call.move_on()
+        spare_s.append(left_s - sdk_call.left_s)
     assert all(each >= 0.002 * count for count, each in enumerate(spare_s))
-    assert not journey.may_send(has_turn=False) and not journey.may_try()
+    assert not sdk_call.may_send(has_turn=False) and not sdk_call.may_try()
 
 
 @pytest.mark.parametrize("allowed_s", [2, 2.3, 2.9, 10, 600])
 def test_none_of_them_gives_up_before_a_scheduler_would(monkeypatch, allowed_s):
     now_s = 0.0
-    for module in ("call", "state"):
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
-    shared = Endpoints.of(["http://near", "http://far"], Random(0)), ClientTimeouts(), ClientState()
+    set_clients_clock(monkeypatch, lambda: now_s)
+    shared = ClientState(Endpoints.of(["http://near", "http://far"], Random(0)), ClientTimeouts())
     headers = {"X-Deadline-Ms": str(1000 * allowed_s)}
     request = httpx2.Request("POST", "http://near/v1/completions", json=completion(), headers=headers)
-    journeys = [Journey(request, *shared) for _ in range(1000)]
+    calls = [SdkCall(request, shared) for _ in range(1000)]
     now_s = allowed_s - deadline_margin_s(allowed_s) - 0.001
-    for journey in journeys:
-        journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
-        journey.move_on()
-        assert journey.may_try() and journey.turn_wait_s > 0
+    for sdk_call in calls:
+        sdk_call.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+        sdk_call.move_on()
+        assert sdk_call.may_try() and sdk_call.turn_wait_s > 0

@@ -13,7 +13,7 @@ import openai
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, connect_async
-from lanternfall.front.upstream import Schedulers
+from lanternfall.client.endpoints import Endpoints
 from tests.api.rig import Heard, completion, expected
 from tests.api.test_front import Cutter, post
 from tests.api.test_front import start_front as start_front
@@ -100,7 +100,7 @@ async def test_a_call_outlasts_more_losses_than_it_has_schedulers_if_each_had_it
         if proxy.posts >= 4:
             proxy.answer = proxy.pass_on
 
-    monkeypatch.setattr("lanternfall.client.silence._LONG_TRY_S", 0.04, raising=False)
+    monkeypatch.setattr("lanternfall.client.call._LONG_TRY_S", 0.04)
     proxy.answer = lose
     (reply,) = await caller([proxy.url], BATCH)
     assert [choice.text for choice in reply.choices] == [REPLY, REPLY]
@@ -112,7 +112,7 @@ async def test_a_stream_that_cannot_be_resumed_outlasts_a_silence(proxy, caller,
         await asyncio.sleep(1.5)
         await proxy.pass_on(b"", far, near)
 
-    monkeypatch.setattr(Schedulers, "is_outdone", lambda *_: True)
+    monkeypatch.setattr(Endpoints, "is_outdone", lambda *_: True)
     proxy.answer = pause
     chunks = await caller([proxy.url], BATCH | {"stream": True}, HASTY)
     assert text_of([chunk for chunk in chunks if chunk.choices[0].index]) == REPLY

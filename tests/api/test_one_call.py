@@ -15,12 +15,12 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.state import ClientState
 from lanternfall.protocol.reply import EngineFailure, Refusal
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.rig import TOKENIZER, completion, eventually, expected, set_clients_clock
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -451,8 +451,8 @@ async def test_a_retry_count_that_a_gateway_passes_on_resumes_no_earlier_call(si
 def test_behind_a_proxy_a_stream_that_may_be_deferred_is_given_a_minute(headers):
     body, endpoints = {"stream": True, "service_tier": "flex"}, Endpoints.of(["http://a"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json=body, headers=headers)
-    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
-    assert journey.next_request(*endpoints.all).extensions["timeout"]["read"] == 60
+    sdk_call = SdkCall(request, ClientState(endpoints, ClientTimeouts()))
+    assert sdk_call.next_request(*endpoints.all).extensions["timeout"]["read"] == 60
 
 
 @pytest.mark.parametrize(
@@ -462,25 +462,24 @@ def test_a_whole_reply_is_sent_again_if_its_proxy_is_known_to_pass_on_a_status_a
     monkeypatch, status_s, end_s, waits_s
 ):
     def start(headers=None):
-        return Journey(
-            httpx2.Request("POST", "http://a/v1/completions", json={"prompt": "Hi"}, headers=headers), *shared
+        return SdkCall(
+            httpx2.Request("POST", "http://a/v1/completions", json={"prompt": "Hi"}, headers=headers), shared
         )
 
     now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
-    for module in ("call", "state"):
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
-    shared, (endpoint,) = (endpoints, ClientTimeouts(), ClientState()), endpoints.all
+    set_clients_clock(monkeypatch, lambda: now_s)
+    shared, (endpoint,) = ClientState(endpoints, ClientTimeouts()), endpoints.all
     endpoint.sends_early_heartbeats = False
     earlier = start()
     now_s = status_s
     earlier.takes(httpx2.Response(200, headers={"Content-Type": "text/event-stream"}))
     now_s = end_s
     earlier.sift(b": keep-alive\n")
-    journey = start()
+    sdk_call = start()
     for wait_s in waits_s:
-        assert journey.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(wait_s, abs=0.1)
+        assert sdk_call.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(wait_s, abs=0.1)
         now_s += 10
-        journey.move_on(httpx2.ReadTimeout("silent"))
+        sdk_call.move_on(httpx2.ReadTimeout("silent"))
     hurried = start({"X-Deadline-Ms": "20000"})  # Its upload may be slow, and it has no time to lose.
     assert hurried.next_request(endpoint).extensions["timeout"]["read"] == pytest.approx(20, abs=0.1)
 

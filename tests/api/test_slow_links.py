@@ -13,11 +13,12 @@ import httpx2
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
-from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.silence import Pulse
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
+from tests.api.rig import set_clients_clock
 from tests.api.test_no_worse_than_stock import Path
 from tests.api.test_one_call import ASK, REPLY, call_async, call_sync, text_of
 
@@ -143,11 +144,10 @@ def test_so_it_is_with_the_default_timeouts_and_no_time_for_a_second(monkeypatch
         endpoint.probed_s, endpoint.sends_early_heartbeats = now_s, True
 
     now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
-    for module in ("call", "state", "silence"):
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
-    journey = Journey(post("http://a", deadline_ms=2500), endpoints, ClientTimeouts(), ClientState())
-    limit_s = journey.next_request(*endpoints.all).extensions["timeout"]["read"]
-    for wait_s in journey.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
+    set_clients_clock(monkeypatch, lambda: now_s)
+    sdk_call = SdkCall(post("http://a", deadline_ms=2500), ClientState(endpoints, ClientTimeouts()))
+    limit_s = sdk_call.next_request(*endpoints.all).extensions["timeout"]["read"]
+    for wait_s in sdk_call.wire_to(*endpoints.all, answer_probe).timeouts(limit_s):
         now_s += max(wait_s, 1e-6)
     assert 2.4 < now_s < 2.5
 
@@ -163,7 +163,7 @@ def test_such_an_upload_is_made_once_and_answered_on_a_real_socket(serve, monkey
 @both_clients
 @pytest.mark.parametrize("prompt_bytes", [200_000, 8_000_000])
 def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes, monkeypatch):
-    monkeypatch.setattr("lanternfall.client.call.MAX_BODY_BYTES", 2**27)
+    monkeypatch.setattr("lanternfall.client.sdk_call.MAX_BODY_BYTES", 2**27)
 
     def swallow(connection, length):
         connection.makefile("rb").read(length)
@@ -207,27 +207,24 @@ def test_the_time_taken_to_connect_comes_out_of_the_wait_for_a_whole_reply(serve
 
 
 class Link:
-    """Two journeys of one client in virtual time, of which the second may be uploading."""
+    """Two calls of one client in virtual time, of which the second may be uploading."""
 
     def __init__(self, monkeypatch):
         self.now_s = self.began_s = 1000.0
-        monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: self.now_s)
-        monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: self.now_s)
-        endpoints, client = Endpoints.of(["http://a", "http://b"], Random(0)), ClientState()
-        self.endpoint = endpoints.all[0]
+        set_clients_clock(monkeypatch, lambda: self.now_s)
+        client = ClientState(Endpoints.of(["http://a", "http://b"], Random(0)), ClientTimeouts())
+        self.endpoint = client.endpoints.all[0]
         self.endpoint.sends_early_heartbeats = True
-        self.journey, other = (
-            Journey(post("http://a", deadline_ms=600_000), endpoints, ClientTimeouts(), client) for _ in "ab"
-        )
+        self.sdk_call, other = (SdkCall(post("http://a", deadline_ms=600_000), client) for _ in "ab")
         self.others_upload = self.upload(other, lambda: int(self.now_s * 1000), is_peer_full=False)
 
-    def upload(self, journey, acked_bytes, *, is_peer_full):
+    def upload(self, sdk_call, acked_bytes, *, is_peer_full):
         class Kernel:
             def sending(self):
                 return Sending(acked_bytes(), False, False, is_peer_full, False)
 
-        journey.next_request(self.endpoint)
-        return journey.in_pieces(b"a", Kernel())
+        sdk_call.next_request(self.endpoint)
+        return sdk_call.in_pieces(b"a", Kernel())
 
     def upload_for(self, seconds):
         until_s = self.now_s + seconds
@@ -241,7 +238,7 @@ def test_an_upload_waits_while_others_crowd_it_out_but_not_at_a_frozen_scheduler
 ):
     link = Link(monkeypatch)
     with pytest.raises(httpx2.WriteTimeout):
-        for gap_s in link.upload(link.journey, lambda: 1, is_peer_full=is_peer_full):
+        for gap_s in link.upload(link.sdk_call, lambda: 1, is_peer_full=is_peer_full):
             link.upload_for(gap_s)
     assert least_s <= link.now_s - link.began_s < most_s
 
@@ -250,15 +247,15 @@ def test_an_upload_waits_while_others_crowd_it_out_but_not_at_a_frozen_scheduler
 def test_probes_that_a_full_link_loses_do_not_count_towards_giving_up(monkeypatch, is_accepted, limit_s):
     link = Link(monkeypatch)
     if is_accepted:
-        link.journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
-    link.journey.endpoint = None
+        link.sdk_call.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+    link.sdk_call.endpoint = None
     for _ in range(100):
         link.upload_for(1)
-        link.journey.move_on()
+        link.sdk_call.move_on()
     with pytest.raises(httpx2.ReadError):
         for _ in range(limit_s + 1):
             link.now_s += 1
-            link.journey.move_on()
+            link.sdk_call.move_on()
 
 
 def test_an_upload_works_where_eventlet_has_removed_poll(serve, monkeypatch):
@@ -274,8 +271,8 @@ def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wai
     kernel = SimpleNamespace(
         sending=lambda: Sending(acks[len(sent) * len(acks) // (len(body) + 1)], False, False, False, True)
     )
-    link.journey.next_request(link.endpoint)
-    for step in link.journey.in_pieces(body, kernel):
+    link.sdk_call.next_request(link.endpoint)
+    for step in link.sdk_call.in_pieces(body, kernel):
         if isinstance(step, bytes):
             sent += step
         else:
@@ -288,11 +285,11 @@ def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wai
 def test_an_upload_takes_few_writes_if_its_socket_has_room(monkeypatch):
     """Under asyncio each write costs a turn of the loop, however long other tasks make that."""
     link, body, pieces = Link(monkeypatch), Random(0).randbytes(900_000), []
-    link.journey.next_request(link.endpoint)
+    link.sdk_call.next_request(link.endpoint)
     with socket.create_server(("127.0.0.1", 0)) as far, socket.create_connection(far.getsockname()) as near:
         near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
         near.setblocking(False)
-        pieces += link.journey.in_pieces(body, Wire(lambda: 600, near))
+        pieces += link.sdk_call.in_pieces(body, Wire(lambda: 600, near))
         assert near.send(pieces[0]) == len(pieces[0])
     assert b"".join(pieces) == body
     assert len(pieces) <= 10
@@ -324,8 +321,7 @@ def test_the_only_proxy_is_asked_again_for_the_same_call(
 @pytest.mark.parametrize("why", ["the scheduler's own", "after a long wait", "with no call key"])
 def test_some_504s_are_still_the_answer(monkeypatch, why):
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
-    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
+    set_clients_clock(monkeypatch, lambda: now_s)
 
     def proxy(request):
         nonlocal now_s, tries
@@ -346,13 +342,12 @@ def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind
     monkeypatch, others_scheduler, deadline_ms, borne_s
 ):
     now_s = 0.0
-    for module in ("call", "state", "silence"):
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
-    shared = Endpoints.of(["http://a"], Random(0)), ClientTimeouts(), ClientState()
-    silent, flowing = (Journey(post("http://a", "", deadline_ms=deadline_ms), *shared) for _ in "ab")
-    for journey, scheduler in (silent, others_scheduler and "its own"), (flowing, others_scheduler):
+    set_clients_clock(monkeypatch, lambda: now_s)
+    shared = ClientState(Endpoints.of(["http://a"], Random(0)), ClientTimeouts())
+    silent, flowing = (SdkCall(post("http://a", "", deadline_ms=deadline_ms), shared) for _ in "ab")
+    for sdk_call, scheduler in (silent, others_scheduler and "its own"), (flowing, others_scheduler):
         headers = {"X-Heartbeat-Ms": "400", "X-Resume-From": "a", "X-Lanternfall-Instance": scheduler}
-        journey.takes(httpx2.Response(200, headers=headers))
+        sdk_call.takes(httpx2.Response(200, headers=headers))
     for wait_s in silent.waits_for_events(silent.silence_s):
         now_s += wait_s
         flowing.sift(b": keep-alive\n")
@@ -363,13 +358,13 @@ def test_a_stream_bears_silence_while_its_own_schedulers_others_flow_even_behind
 def test_so_does_a_new_call_on_a_full_link_but_not_behind_an_unseen_balancer(
     monkeypatch, is_link_full, borne_s
 ):
-    now_s, endpoints, client = 0.0, Endpoints.of(["http://a"], Random(0)), ClientState()
-    for module in ("call", "state", "silence"):
-        monkeypatch.setattr(f"lanternfall.client.{module}.monotonic", lambda: now_s)
+    now_s, endpoints = 0.0, Endpoints.of(["http://a"], Random(0))
+    client = ClientState(endpoints, ClientTimeouts())
+    set_clients_clock(monkeypatch, lambda: now_s)
     (endpoint,) = endpoints.all
     endpoint.sends_early_heartbeats = True
-    journey = Journey(post("http://a", "", deadline_ms=600_000), endpoints, ClientTimeouts(), client)
-    for wait_s in journey.wire_to(endpoint, lambda _: None).timeouts(0.6):
+    sdk_call = SdkCall(post("http://a", "", deadline_ms=600_000), client)
+    for wait_s in sdk_call.wire_to(endpoint, lambda _: None).timeouts(0.6):
         endpoint.heard_s = now_s = now_s + max(wait_s, 1e-6)
         if is_link_full:
             client.note_slow_progress()

@@ -136,7 +136,7 @@ async def test_a_client_that_was_itself_paused_blames_no_scheduler(rig, stage):
     site.core.emit(10)
     assert (await reading).endswith(b"data: [DONE]\n\n")
     assert not (site.api_server._metrics.resumes or other.api_server._metrics.resumes)
-    assert transport._endpoints.all[0].failed_s == float("-inf")
+    assert transport.client.endpoints.all[0].failed_s == float("-inf")
 
 
 def test_one_timeout_does_not_eject_a_scheduler_whose_other_streams_are_flowing():

@@ -32,6 +32,7 @@ from lanternfall.client.endpoints import (
     is_worth_moving,
     last_try_s,
     take_turn,
+    turn_wait_s,
     with_delivered_text,
 )
 from lanternfall.config.fleet import Fleet
@@ -147,7 +148,7 @@ class Clients:
 
     async def _try_in_turn(self, client: Client, endpoint: Endpoint) -> None:
         turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = client.accepted and await take_turn(turns, client.deadline_s - queued_s)
+        has_turn = client.accepted and await take_turn(turns, turn_wait_s(client.deadline_s - queued_s))
         if endpoint.failed_s <= queued_s:
             client.turn = turns if has_turn else None
             self._try(client, endpoint)

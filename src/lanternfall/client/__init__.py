@@ -2,8 +2,9 @@
 
     client = lanternfall.client.connect(["http://10.0.0.1:8000", "http://10.0.0.2:8000"], api_key)
 
-`endpoints` and `silence` say where to go and how long to wait, `call` applies them to one request, and
-`transports` does the I/O, with `wire` to see what becomes of it, and `names` for when DNS is slow.
+`endpoints` and `silence` say where to go and how long to wait, `call` applies them to one request, and `driver`
+makes its tries. The front shares those. `sdk_call` and `transports` fit them to the SDK, with `wire` to see what
+becomes of a request, and `names` for when DNS is slow.
 """
 
 from lanternfall.client.endpoints import ClientTimeouts

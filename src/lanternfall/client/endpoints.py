@@ -429,12 +429,8 @@ async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
     return search.found
 
 
-async def take_turn(turns: asyncio.Semaphore, left_s: float) -> bool:
+async def take_turn(turns: asyncio.Semaphore, wait_s: float) -> bool:
     """Whether the resume has a turn to give back. If not, it has no more time to wait."""
-    return await take_turn_within(turns, turn_wait_s(left_s))
-
-
-async def take_turn_within(turns: asyncio.Semaphore, wait_s: float) -> bool:
     try:
         async with asyncio.timeout(wait_s):
             return await turns.acquire()

@@ -4,7 +4,7 @@ import json
 import re
 from typing import Any
 
-import httpx2
+from lanternfall.client.requests import Headers
 
 # The client knows only what it has received. A scheduler may have sent the whole reply.
 DEADLINE_ERROR = {
@@ -12,7 +12,7 @@ DEADLINE_ERROR = {
     "code": "deadline_exceeded",
     "request_status": "unknown",
 }
-_MAX_PROXY_503S = 4
+MAX_EVENTS_KEPT = 1024  # Then only their text is.
 DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {
     "message": "The body is over 16 MiB. If it is text, the prompt is too long.",
@@ -44,8 +44,16 @@ def is_end(fields: dict[bytes, bytes]) -> bool:
     )
 
 
-def ends_whole(fields: dict[bytes, bytes]) -> bool:
-    return b"status" in fields or is_error(fields.get(b"data", b""))
+def has_events(headers: Headers) -> bool:
+    return b"event-stream" in headers.get(b"content-type", b"")
+
+
+def whole_in(events: bytes) -> tuple[int, bytes] | None:
+    """The status and body of a reply that is not streamed. The last event with a status has them."""
+    for fields in map(fields_of, reversed(events.split(b"\n\n"))):
+        if b"status" in fields or is_error(fields.get(b"data", b"")):
+            return int(fields.get(b"status", 504)), fields[b"data"]
+    return None
 
 
 def place_of(event_id: bytes) -> list[bytes]:
@@ -78,20 +86,6 @@ def _text_in(event: dict[str, Any]) -> str:
     )
 
 
-def json_answer(status: int, body: bytes, headers: httpx2.Headers | None = None) -> httpx2.Response:
-    """As a scheduler would have given it. A retry by the SDK would be a second request."""
-    headers = httpx2.Headers(headers)
-    headers.update({"Content-Type": "application/json", "X-Should-Retry": "false"})
-    return httpx2.Response(status, headers=headers, content=body)
-
-
-def sdk_error(error: httpx2.TransportError, request: httpx2.Request) -> Exception:
-    import openai  # It is slow to import, but has made this request.
-
-    is_timeout = isinstance(error, httpx2.TimeoutException)
-    return (openai.APITimeoutError if is_timeout else openai.APIConnectionError)(request=request)
-
-
 def refusal_event(why: str) -> bytes:
     message = f"The stream could not be resumed: {why}"
     return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})
@@ -107,37 +101,13 @@ def _error_event(status: int, error: dict[str, str]) -> bytes:
     return b"event: error\nstatus: %d\ndata: %b\n\n" % (status, error_body(error))
 
 
-def error_event(response: httpx2.Response, body: bytes) -> bytes:
+def error_event(status: int, body: bytes) -> bytes:
     """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
-    if response.status_code == 504:
-        return _error_event(504, DEADLINE_ERROR)
-    return refusal_event(body.decode(errors="replace")[:500])
-
-
-def is_from_scheduler(response: httpx2.Response) -> bool:
-    return "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
-
-
-def is_unavailable(response: httpx2.Response) -> bool:
-    """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
-    status = response.status_code
-    return status == 503 or (status in (502, 504) and not is_from_scheduler(response))
-
-
-def is_draining(response: httpx2.Response) -> bool:
-    body = response.stream
     return (
-        response.status_code == 503
-        and isinstance(body, httpx2.ByteStream)
-        and DRAINING_CODE in b"".join(body)
+        _error_event(504, DEADLINE_ERROR)
+        if status == 504
+        else refusal_event(body.decode(errors="replace")[:500])
     )
-
-
-def has_proxy_lost_it(response: httpx2.Response, failures: int) -> bool:
-    """Envoy says `503` for a dead scheduler, but so does a proxy that sheds load, which more tries would feed."""
-    may_be_shedding = "retry-after" in response.headers or failures > _MAX_PROXY_503S
-    is_proxys = is_unavailable(response) and not is_from_scheduler(response)
-    return is_proxys and not (response.status_code == 503 and may_be_shedding)
 
 
 class EventSieve:
@@ -151,6 +121,7 @@ class EventSieve:
         self.is_over = False
         self.is_spoiled = False
         self._has_finish_reason = False
+        self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
         self.begin_connection(b"")
 
     def begin_connection(self, resumed_from: bytes) -> None:
@@ -164,6 +135,15 @@ class EventSieve:
     @property
     def has_part_of_a_line(self) -> bool:
         return self._partial[-1:] not in b"\n"
+
+    def delivered_text(self) -> str:
+        self._text, self._delivered = self._text + text_of(self._delivered), []
+        return self._text
+
+    def _keep(self, events: bytes) -> None:
+        self._delivered.append(events)
+        if len(self._delivered) > MAX_EVENTS_KEPT:
+            self.delivered_text()
 
     def _events_ended_by(self, data: bytes) -> list[bytes]:
         """Only the last two bytes of an unfinished event are read again, since one may take thousands of reads."""
@@ -202,4 +182,6 @@ class EventSieve:
             if self.is_over or event_id or not self.event_id:  # With no id, nothing will be sent again.
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
                 self.event_id = event_id or self.event_id
+        if confirmed and self.event_id and not self.is_over:
+            self._keep(confirmed)
         return confirmed

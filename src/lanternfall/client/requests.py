@@ -1,63 +1,65 @@
-"""What the client must know of a request that the SDK hands it."""
+"""What must be known of a request in order to carry it from one scheduler to another."""
 
 import gzip
 import json
 import math
 import zlib
+from collections.abc import Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
-import httpx2
 import msgspec
 
 from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
+Headers = Mapping[bytes, bytes]  # By their names in lower case.
 REPLY_PATHS = ("/completions", "/messages", "/responses")
 DEFERRABLE_DEADLINE_S = 900.0
 MAX_BODY_BYTES = 16 * 1024 * 1024  # No scheduler takes more, whatever its models' windows.
 
 
-def makes_reply(request: httpx2.Request) -> bool:
-    return request.url.path.rstrip("/").endswith(REPLY_PATHS)
+class Ask(NamedTuple):
+    """With the defaults, it is for a route that makes no reply, such as a count of tokens."""
+
+    headers: Headers
+    body: bytes
+    allowed_s: float = math.inf
+    makes_reply: bool = False
+    is_streamed: bool = False
+    is_batch: bool = False  # It has several prompts, so it cannot be resumed. It can be repeated.
+    may_be_deferred: bool = False
+    resumes_by_itself: bool = False  # The front's caller does, so its request is passed on as it is.
+
+    @classmethod
+    def for_reply(cls, headers: Headers, body: bytes, options: Mapping[str, object]) -> "Ask":
+        """An invalid deadline sets no limit, since it is for the scheduler to refuse."""
+        deadline_ms, prompt, is_streamed = headers.get(b"x-deadline-ms"), options.get("prompt"), False
+        allowed_s = DEFAULT_DEADLINE_S if deadline_ms is None else seconds_in(deadline_ms) or math.inf
+        with suppress(msgspec.ValidationError):
+            is_streamed = msgspec.convert(options.get("stream", False), bool, strict=False)
+        is_batch = isinstance(prompt, list) and len(prompt) > 1 and isinstance(prompt[0], str | list)
+        may_wait = headers.get(b"x-may-defer") == b"1" or allowed_s >= DEFERRABLE_DEADLINE_S
+        may_be_deferred = may_wait and options.get("service_tier") == "flex"
+        if is_batch and not is_streamed and deadline_ms is None:
+            allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
+        return cls(headers, body, allowed_s, True, is_streamed, is_batch, may_be_deferred)
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it is answered with one JSON reply, which is asked for in events so that it can be resumed."""
+        return self.makes_reply and not (self.is_streamed or self.is_batch or self.resumes_by_itself)
 
 
-def is_streamed(options: dict[str, object]) -> bool:
-    with suppress(msgspec.ValidationError):
-        return msgspec.convert(options.get("stream", False), bool, strict=False)
-    return False
-
-
-def may_be_deferred(request: httpx2.Request, options: dict[str, object]) -> bool:
-    may_wait = request.headers.get("x-may-defer") == "1" or allowed_s_of(request) >= DEFERRABLE_DEADLINE_S
-    return may_wait and options.get("service_tier") == "flex"
-
-
-def options_of(request: httpx2.Request) -> dict[str, object]:
-    if not makes_reply(request):
-        return {}
+def options_of(headers: Headers, body: bytes) -> dict[str, object]:
     with suppress(ValueError, OSError, EOFError, zlib.error):  # A scheduler will say what is wrong with it.
-        is_gzipped = request.headers.get("content-encoding", "").lower() == "gzip"
-        if isinstance(
-            body := json.loads(gzip.decompress(request.content) if is_gzipped else request.content), dict
-        ):
-            return body
+        is_gzipped = headers.get(b"content-encoding", b"").lower() == b"gzip"
+        if isinstance(options := json.loads(gzip.decompress(body) if is_gzipped else body), dict):
+            return options
     return {}
 
 
-def seconds_in(milliseconds: str | None) -> float | None:
-    with suppress(ValueError):
-        if milliseconds and 1 <= float(milliseconds) < math.inf:
-            return float(milliseconds) / 1000
+def seconds_in(milliseconds: bytes | None) -> float | None:
+    if milliseconds:
+        with suppress(ValueError):
+            return float(milliseconds) / 1000 if 1 <= float(milliseconds) < math.inf else None
     return None
-
-
-def allowed_s_of(request: httpx2.Request) -> float:
-    """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
-    if not makes_reply(request):
-        return math.inf
-    header = request.headers.get("x-deadline-ms")
-    return DEFAULT_DEADLINE_S if header is None else seconds_in(header) or math.inf
-
-
-def is_several_prompts(prompt: object) -> bool:
-    """A call with such a `prompt` cannot be resumed. It can be repeated, under its call key."""
-    return isinstance(prompt, list) and len(prompt) > 1 and isinstance(prompt[0], str | list)

@@ -19,7 +19,6 @@ _MAX_STREAM_CROWDED_OUT_S = 5.0
 _MIN_UNASKED_S, _MAX_UNASKED_S = 0.4, 2.0  # The silence after which a scheduler is probed.
 _MIN_LOOK_GAP_S = 0.1
 _MAX_PAUSE_S = 60.0
-_LONG_TRY_S, _MAX_FRESH_STARTS = 2.0, 4
 
 
 @dataclass
@@ -27,18 +26,6 @@ class Pulse:
     """When one scheduler was last heard, on any stream and through whatever proxy."""
 
     heard_s: float = -math.inf
-
-
-@dataclass
-class FreshStarts:
-    """A call with no `200` gets one round of the schedulers, and another if it loses one that had it for long."""
-
-    count: int = 0
-
-    def take(self, sent_s: float) -> bool:
-        is_long = monotonic() - sent_s > _LONG_TRY_S
-        self.count += is_long
-        return is_long and self.count <= _MAX_FRESH_STARTS
 
 
 def crowded_out_s(limit_s: float, left_s: float, more_s: float = _MAX_STREAM_CROWDED_OUT_S) -> float:
@@ -56,14 +43,6 @@ def is_worth_repeating(worked_s: float, silent_s: float, left_s: float) -> bool:
     return left_s > worked_s and silent_s > min(worked_s, _MAX_PAUSE_S, (left_s - worked_s) / 2)
 
 
-def waits_for_events(pulse: Pulse, limit_s: float, left_s: float) -> Iterator[float]:
-    """The waits that make up one read of a stream."""
-    until_s = monotonic() + crowded_out_s(limit_s, left_s)
-    yield limit_s
-    while (wait_s := min(pulse.heard_s + limit_s, until_s) - monotonic()) > 0:
-        yield wait_s
-
-
 @dataclass
 class Unanswered:
     """A try that has had no status line."""
@@ -77,24 +56,25 @@ class Unanswered:
 
     def waits(self, limit_s: float, left_s: float) -> Iterator[float]:
         """The waits that make up one read."""
-        endpoint, began_s = self.endpoint, monotonic()
+        began_s = monotonic()
+        yield min(limit_s, _MIN_UNASKED_S)
+        while (wait_s := self.wait_s(limit_s, began_s, left_s, monotonic())) > 0:
+            yield wait_s
+
+    def wait_s(self, limit_s: float, began_s: float, left_s: float, now_s: float) -> float:
+        """The wait until the next look at a silence, which had `left_s` when it began. At 0 the try is left."""
         if self.is_resume:
             most_s = began_s + crowded_out_s(limit_s, left_s, limit_s)
         else:  # No time is kept for another try, which would be as slow on the same link.
             most_s = began_s + max(limit_s, min(limit_s + MAX_CROWDED_OUT_S, left_s))
-        yield min(limit_s, _MIN_UNASKED_S)
-        while True:
-            now_s, heard_s = monotonic(), max(began_s, endpoint.alive_s)
-            # Behind a balancer, even one that cannot be seen, it may be another scheduler that was heard.
-            until_s = min((heard_s if self.is_link_suspect() else began_s) + limit_s, most_s)
-            if now_s >= until_s:
-                return
-            unasked_s = max(min((now_s - began_s) / 4, limit_s / 4, _MAX_UNASKED_S), _MIN_UNASKED_S)
-            if (silent_s := now_s - heard_s) < unasked_s:
-                yield min(heard_s + unasked_s, until_s) - now_s
-                continue
-            if self.endpoints.is_outdone(endpoint, heard_s, self.probe) and is_worth_repeating(
-                heard_s - self.sent_s, silent_s, began_s + left_s - now_s
-            ):
-                return
-            yield min(max(silent_s / 4, _MIN_LOOK_GAP_S), _MAX_UNASKED_S, until_s - now_s)
+        heard_s = max(began_s, self.endpoint.alive_s)
+        # Behind a balancer, even one that cannot be seen, it may be another scheduler that was heard.
+        until_s = min((heard_s if self.is_link_suspect() else began_s) + limit_s, most_s)
+        unasked_s = max(min((now_s - began_s) / 4, limit_s / 4, _MAX_UNASKED_S), _MIN_UNASKED_S)
+        if now_s >= until_s or now_s < heard_s + unasked_s:
+            return min(heard_s + unasked_s, until_s) - now_s
+        silent_s, worked_s = now_s - heard_s, 0.0 if self.is_resume else heard_s - self.sent_s
+        is_outdone = self.endpoints.is_outdone(self.endpoint, heard_s, self.probe)
+        if is_outdone and is_worth_repeating(worked_s, silent_s, began_s + left_s - now_s):
+            return 0.0
+        return min(max(silent_s / 4, _MIN_LOOK_GAP_S), _MAX_UNASKED_S, until_s - now_s)

@@ -1,4 +1,4 @@
-"""The blocking and the asyncio transport. `Journey` decides everything, and these only wait in their own ways.
+"""The blocking and the asyncio transport. `SdkCall` decides everything, and these only wait in their own ways.
 
 Any exception from the layers below counts as a broken connection. They promise `TransportError`, but a peer that
 dies at the wrong moment gets others through: under uvloop, an `AttributeError` if it is just after connecting.
@@ -9,146 +9,150 @@ import math
 import random
 import socket
 import threading
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping, Sequence
-from concurrent import futures
-from contextlib import aclosing, closing, contextmanager, suppress
-from dataclasses import dataclass
+from abc import abstractmethod
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import aclosing, closing, suppress
+from dataclasses import dataclass, replace
+from functools import partial
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any
 
 import httpx2
 
-from lanternfall.client.call import PIECE_BYTES, Journey
+from lanternfall.client.driver import AsyncioDriver, BlockingDriver, Driver, run_blocking
 from lanternfall.client.endpoints import (
+    ANY_OTHER,
+    HINT_LASTS_S,
     MAX_MOVES_IN_FLIGHT,
-    MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
     ClientTimeouts,
     Endpoint,
     Endpoints,
-    PauseDetector,
-    finish_search,
-    take_turn_within,
+    Hint,
 )
 from lanternfall.client.events import error_event
 from lanternfall.client.names import SlowNames, connect_by_the_deadline, looking_up_first
-from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
+from lanternfall.client.sdk_call import PIECE_BYTES, SdkCall
 from lanternfall.client.state import ClientState
-from lanternfall.client.wire import Wire, tapped, tapped_async, unwatched, watching
+from lanternfall.client.wire import Wire, tapped, tapped_async, watching
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
 
 Urls = Sequence[str] | Mapping[str, Sequence[str]]
+_Read = Callable[[], Awaitable[bytes]]  # Gives a response's next bytes, or none at its end.
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _REQUESTS_PER_POOL = 16
 _SECOND_LOOK_S = 0.02
-_PROBES_WHILE_PAUSED = 3  # One that failed would send all who wait for it round again.
 _TICKING_S = 30.0  # After the last request or probe was sent.
 
 
-class ResumingTransport(httpx2.BaseTransport):
+class _Transport(Driver[Any]):
+    def __init__(self, urls: Urls, timeouts: ClientTimeouts | None, semaphore: Callable[[int], Any]) -> None:
+        super().__init__(
+            ClientState(Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()), semaphore
+        )
+        self.moves = threading.Semaphore(MAX_MOVES_IN_FLIGHT)
+
+    async def _handle(self, request: httpx2.Request) -> httpx2.Response:
+        self.probe_the_ejected()
+        call = SdkCall(request, self.client)
+        with call.forbidding_a_late_retry():
+            response = await self.answer(call)
+            if not call.begun:
+                return response
+            events = _Events(self, call, response)
+            if call.ask.is_streamed:
+                return call.stream_of(events)
+            try:
+                return call.whole_of(await _read_all(events.next))
+            finally:
+                await events.aclose()
+
+    async def answer(self, call: SdkCall) -> httpx2.Response:
+        return await self.reach(call, partial(self._try, call)) or call.no_answer()
+
+    async def _try(self, call: SdkCall, endpoint: Endpoint) -> httpx2.Response | None:
+        request, wire = call.next_request(endpoint), call.wire_to(endpoint, self.probe)
+        if len(request.content) > PIECE_BYTES:
+            request.stream = _Upload(call, request.content, wire)
+        with watching(wire):
+            response = await self._send(call, request)
+        if call.takes(response):
+            return response
+        await self.close_response(response)
+        return None
+
+    @abstractmethod
+    async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
+        """An answer that is not streamed is read as part of its try, so that a break in it leads to another."""
+
+    @abstractmethod
+    def reader(self, call: SdkCall, response: httpx2.Response) -> _Read: ...
+
+    @abstractmethod
+    async def close_response(self, response: httpx2.Response) -> None: ...
+
+
+class ResumingTransport(_Transport, BlockingDriver, httpx2.BaseTransport):
     """For `OpenAI(http_client=httpx2.Client(transport=...))`. `inner` is where TLS settings go."""
 
     def __init__(
         self, urls: Urls, timeouts: ClientTimeouts | None = None, inner: httpx2.BaseTransport | None = None
     ) -> None:
-        self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
+        super().__init__(urls, timeouts, threading.Semaphore)
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._connects_in_time = connect_by_the_deadline(self._inner)
-        self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
-        self.moves, self._state = threading.Semaphore(MAX_MOVES_IN_FLIGHT), ClientState()
-        self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
-        for endpoint in self._endpoints.due_for_probe(monotonic()):
-            self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts, self._state)
-        with journey.forbidding_a_late_retry():
-            response = self.reach(journey)
-            if not journey.begun:
-                return response
-            events = _Events(self, journey, response)
-            if journey.streamed:
-                return journey.stream_of(events)
-            with closing(events):
-                return journey.whole_of(b"".join(events))
-
-    def reach(self, journey: Journey) -> httpx2.Response:
-        while journey.may_try():
-            if journey.endpoint is None:
-                journey.endpoint = self.search(journey)
-                if journey.endpoint is None:
-                    sleep(journey.move_on())
-                continue
-            try:
-                response = self._send(journey, journey.endpoint)
-            except Exception as error:
-                sleep(journey.move_on(error))
-                continue
-            if response is None:
-                journey.endpoint = None
-                continue
-            if journey.takes(response):
-                return response
-            _close(response)
-            if journey.hint:
-                journey.follow_hint(self.search(journey))
-            else:
-                sleep(journey.move_on())
-        return journey.no_answer()
-
-    def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
-        """None if that scheduler failed another request while this one waited for its turn."""
-        turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and turns.acquire(timeout=journey.turn_wait_s)
-        try:
-            if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
-                return None
-            request, wire = tapped(journey.next_request(endpoint)), journey.wire_to(endpoint, self._probe)
-            if not self._connects_in_time:
-                request = looking_up_first(request)
-            if len(request.content) > PIECE_BYTES:
-                request.stream = _Upload(journey, request.content, wire)
-            with watching(wire):
-                return _with_body(self._inner.handle_request(request))
-        finally:
-            if has_turn:
-                turns.release()
+        return run_blocking(self._handle(request))
 
     def close(self) -> None:
-        self._state.is_closed = True
+        self.client.is_closed = True
         self._inner.close()
 
-    def search(self, journey: Journey) -> Endpoint | None:
-        search = journey.search(self._probe)
-        while (wait_s := search.advance(monotonic())) is not None:
-            futures.wait(search.pending, wait_s, futures.FIRST_COMPLETED)
-        return search.found
+    async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
+        tapped(request)
+        response = self._inner.handle_request(
+            request if self._connects_in_time else looking_up_first(request)
+        )
+        if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.SyncByteStream):
+            with closing(body):
+                response.stream = httpx2.ByteStream(b"".join(body))
+        return response
 
-    def _probe(self, endpoint: Endpoint) -> futures.Future[bool]:
-        def ask() -> bool:
-            sent_s = monotonic()
+    async def _fetch(self, endpoint: Endpoint, probe: httpx2.Request) -> httpx2.Response:
+        (response := self._inner.handle_request(tapped(probe))).read()
+        return response
+
+    def reader(self, call: SdkCall, response: httpx2.Response) -> _Read:
+        """A blocking read cannot be shortened once the body has begun, so a timer cuts the last one off."""
+
+        def cut_off() -> None:
+            with suppress(Exception):
+                response.extensions["network_stream"].get_extra_info("socket").shutdown(socket.SHUT_RDWR)
+
+        async def read() -> bytes:
+            if (left_s := call.wait_s) > call.silence_s or call.sieve.is_over:
+                with watching(Wire(lambda: math.inf, waits=call.waits_for_events)):
+                    return next(chunks, b"")
+            (timer := threading.Timer(left_s, cut_off)).start()
             try:
-                response = self._inner.handle_request(tapped(probe_request(endpoint)))
-                response.read()
-            except Exception as error:
-                return note_failed_probe(endpoint, error)
-            return note_probe(endpoint, response, sent_s)
+                return next(chunks, b"")
+            finally:
+                timer.cancel()
 
-        if endpoint not in self._probes or self._probes[endpoint].done():
-            # Not an executor, which takes no more work once the program's main thread has returned.
-            answer = futures.Future[bool]()
-            threading.Thread(
-                target=lambda: answer.set_result(ask()), name="lanternfall-probe", daemon=True
-            ).start()
-            self._probes[endpoint] = answer
-        return self._probes[endpoint]
+        chunks = response.iter_bytes()
+        return read
+
+    async def close_response(self, response: httpx2.Response) -> None:
+        with suppress(Exception):
+            response.close()
 
 
-class AsyncResumingTransport(httpx2.AsyncBaseTransport):
+class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTransport):
     """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`. For TLS settings, give `AsyncPools`."""
 
     def __init__(
@@ -157,79 +161,41 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         timeouts: ClientTimeouts | None = None,
         inner: httpx2.AsyncBaseTransport | None = None,
     ) -> None:
-        self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
-        self.pauses, self.moves = PauseDetector(), threading.Semaphore(MAX_MOVES_IN_FLIGHT)
+        super().__init__(urls, timeouts, asyncio.Semaphore)
         self._inner, self._names = inner or AsyncPools(), SlowNames()
-        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
-        self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
         self._ticking_until_s = 0.0
-        self._state = ClientState()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        for endpoint in self._endpoints.due_for_probe(monotonic()):
-            self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts, self._state)
-        with journey.forbidding_a_late_retry():
-            response = await self.reach(journey)
-            if not journey.begun:
-                return response
-            events = _AsyncEvents(self, journey, response)
-            if journey.streamed:
-                return journey.stream_of(events)
-            async with aclosing(events):
-                return journey.whole_of(b"".join([data async for data in events]))
+        return await self._handle(request)
 
-    async def reach(self, journey: Journey) -> httpx2.Response:
-        while journey.may_try():
-            if journey.endpoint is None:
-                journey.endpoint = await self.search(journey)
-                if journey.endpoint is None:
-                    await asyncio.sleep(journey.move_on())
-                continue
-            try:
-                response = await self._send(journey, journey.endpoint)
-            except Exception as error:
-                await asyncio.sleep(journey.move_on(error, was_paused=self.pauses.was_paused(monotonic())))
-                continue
-            if response is None:
-                journey.endpoint = None
-                continue
-            if journey.takes(response):
-                if journey.begun:
-                    journey.leave_reads_untimed()
-                return response
-            await _aclose(response)
-            if journey.hint:
-                journey.follow_hint(await self.search(journey))
-            else:
-                await asyncio.sleep(journey.move_on())
-        return journey.no_answer()
+    async def aclose(self) -> None:
+        self.client.is_closed = True
+        self._ticking_until_s = 0.0
+        for probe in self._probes.values():
+            probe.cancel()
+        self._names.close()
+        await self._inner.aclose()
 
-    async def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
-        """None if that scheduler failed another request while this one waited for its turn."""
-        turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and await take_turn_within(turns, journey.turn_wait_s)
-        try:
-            if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
-                return None
-            self._watch_for_pauses()
-            request = self._names.spared(tapped_async(journey.next_request(endpoint)))
-            with watching(wire := journey.wire_to(endpoint, self._probe)):
-                if len(request.content) <= PIECE_BYTES:
-                    return await _with_body_async(await self._inner.handle_async_request(request))
-                request.stream = _Upload(journey, request.content, wire)
-                async with asyncio.timeout(journey.left_s if journey.left_s < math.inf else None):
-                    return await _with_body_async(await self._inner.handle_async_request(request))
-        finally:
-            if has_turn:
-                turns.release()
+    async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
+        is_timed = len(request.content) > PIECE_BYTES and call.left_s < math.inf
+        async with asyncio.timeout(call.left_s if is_timed else None):
+            response = await self._exchange(request)
+            if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.AsyncByteStream):
+                async with aclosing(body):
+                    response.stream = httpx2.ByteStream(b"".join([data async for data in body]))
+        return response
 
-    def _watch_for_pauses(self) -> None:
+    async def _fetch(self, endpoint: Endpoint, probe: httpx2.Request) -> httpx2.Response:
+        await (response := await self._exchange(probe)).aread()
+        return response
+
+    async def _exchange(self, request: httpx2.Request) -> httpx2.Response:
         """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""
         is_ticking, self._ticking_until_s = self.pauses.due_s < math.inf, monotonic() + _TICKING_S
         if not is_ticking:
             self._tick()
+        return await self._inner.handle_async_request(self._names.spared(tapped_async(request)))
 
     def _tick(self) -> None:
         self.pauses.tick(monotonic())
@@ -238,38 +204,34 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         else:
             self.pauses.due_s = math.inf
 
-    async def aclose(self) -> None:
-        self._state.is_closed = True
-        self._ticking_until_s = 0.0
-        for probe in self._probes.values():
-            probe.cancel()
-        self._names.close()
-        await self._inner.aclose()
+    def reader(self, call: SdkCall, response: httpx2.Response) -> _Read:
+        """Silence is judged in two steps. If this process was paused, what came meanwhile is read between them."""
 
-    async def search(self, journey: Journey) -> Endpoint | None:
-        return await finish_search(journey.search(self._probe))
+        next_look: asyncio.TimerHandle
 
-    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
-        async def ask() -> bool:
-            for tries in range(_PROBES_WHILE_PAUSED):
-                self._watch_for_pauses()
-                sent_s = monotonic()
+        def look_later(waits: Iterator[float], timeout: asyncio.Timeout) -> None:
+            nonlocal next_look
+            if (wait_s := next(waits, None)) is None:
+                timeout.reschedule(loop.time() + _SECOND_LOOK_S)
+            else:
+                next_look = loop.call_later(wait_s, look_later, waits, timeout)
+
+        async def read() -> bytes:
+            wait_s = call.silence_s if call.sieve.is_over else min(call.silence_s, call.wait_s)
+            async with asyncio.timeout(None) as timeout:
+                look_later(call.waits_for_events(wait_s - _SECOND_LOOK_S), timeout)
                 try:
-                    request = self._names.spared(tapped_async(probe_request(endpoint)))
-                    response = await self._inner.handle_async_request(request)
-                    await response.aread()
-                    return note_probe(endpoint, response, sent_s)
-                except Exception as error:
-                    if not self.pauses.was_paused(monotonic()) or tries == _PROBES_WHILE_PAUSED - 1:
-                        return note_failed_probe(
-                            endpoint, error, was_paused=self.pauses.was_paused(monotonic())
-                        )
-            return False
+                    return await anext(chunks, b"")
+                finally:
+                    next_look.cancel()
 
-        if endpoint not in self._probes or self._probes[endpoint].done():
-            # In a context of its own, or it would be taken for the try that is waiting for it.
-            self._probes[endpoint] = asyncio.create_task(ask(), context=unwatched())
-        return self._probes[endpoint]
+        loop, chunks = asyncio.get_running_loop(), response.aiter_bytes()
+        call.limits_s.pop("read", None)  # The library need not time reads as well.
+        return read
+
+    async def close_response(self, response: httpx2.Response) -> None:
+        with suppress(Exception):
+            await response.aclose()
 
 
 class AsyncPools(httpx2.AsyncBaseTransport):
@@ -321,7 +283,7 @@ class _PooledBody(httpx2.AsyncByteStream):
 
 def connect(urls: Urls, api_key: str, timeouts: ClientTimeouts | None = None, **options: Any) -> "OpenAI":
     """An ordinary SDK client that resumes by itself. `options` go to `OpenAI`."""
-    from openai import OpenAI  # It is slow to import, and the load generators need only `failover`.
+    from openai import OpenAI  # It is slow to import, and the load generators need only `endpoints`.
 
     http = httpx2.Client(transport=ResumingTransport(urls, timeouts))
     return OpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
@@ -338,165 +300,108 @@ def connect_async(
 
 @dataclass
 class _Upload(httpx2.SyncByteStream, httpx2.AsyncByteStream):
-    journey: Journey
+    call: SdkCall
     body: bytes
     wire: Wire
 
     def __iter__(self) -> Iterator[bytes]:
-        for step in self.journey.in_pieces(self.body, self.wire):
+        for step in self.call.in_pieces(self.body, self.wire):
             if isinstance(step, bytes):
                 yield step
             else:
                 sleep(step)
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        for step in self.journey.in_pieces(self.body, self.wire):
+        for step in self.call.in_pieces(self.body, self.wire):
             if isinstance(step, bytes):
                 yield step
             else:
                 await asyncio.sleep(step)
 
 
-@dataclass
-class _Events(httpx2.SyncByteStream):
-    transport: ResumingTransport
-    journey: Journey
-    response: httpx2.Response
+class _Events(httpx2.SyncByteStream, httpx2.AsyncByteStream):
+    """The events of a call that has had its `200`, over however many connections."""
+
+    def __init__(self, transport: _Transport, call: SdkCall, response: httpx2.Response) -> None:
+        self._transport, self._call, self._response = transport, call, response
+        self._read = transport.reader(call, response)
+        self._has_ended = False
 
     def __iter__(self) -> Iterator[bytes]:
-        while self.response.status_code == 200:
-            journey, has_moved = self.journey, False
-            for data in self._until_broken():
-                if events := journey.sift(data):
-                    yield events
-                if journey.may_follow_hint(self.transport.moves) and (
-                    has_moved := journey.follow_hint(self.transport.search(journey))
-                ):
-                    break
-            _close(self.response)
-            if journey.over:
-                return
-            if not has_moved:
-                sleep(journey.move_on())
-            self.response = self.transport.reach(self.journey)
-            journey.end_move()
-        yield error_event(self.response, b"".join(self._until_broken()))
-
-    def close(self) -> None:
-        self.journey.close()
-        _close(self.response)
-
-    def _until_broken(self) -> Iterator[bytes]:
-        """A blocking read cannot be shortened once the body has begun, so a timer cuts the last one off."""
-        journey, chunks = self.journey, self.response.iter_bytes()
-        with _until_it_breaks(journey):
-            while journey.reads_on:
-                left_s = journey.wait_s
-                if left_s > journey.silence_s or journey.over:
-                    with watching(Wire(lambda: math.inf, waits=journey.waits_for_events)):
-                        data = next(chunks)
-                    yield data
-                    continue
-                timer = threading.Timer(left_s, self._cut_off)
-                timer.start()
-                try:
-                    data = next(chunks)
-                finally:
-                    timer.cancel()
-                yield data
-
-    def _cut_off(self) -> None:
-        with suppress(Exception):
-            self.response.extensions["network_stream"].get_extra_info("socket").shutdown(socket.SHUT_RDWR)
-
-
-@dataclass
-class _AsyncEvents(httpx2.AsyncByteStream):
-    transport: AsyncResumingTransport
-    journey: Journey
-    response: httpx2.Response
+        while events := run_blocking(self.next()):
+            yield events
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        while self.response.status_code == 200:
-            journey, has_moved = self.journey, False
-            async with aclosing(self._until_broken()) as chunks:
-                async for data in chunks:
-                    if events := journey.sift(data):
-                        yield events
-                    if journey.may_follow_hint(self.transport.moves) and (
-                        has_moved := journey.follow_hint(await self.transport.search(journey))
-                    ):
-                        break
-            await _aclose(self.response)
-            if journey.over:
-                return
-            if not has_moved:
-                await asyncio.sleep(journey.move_on(was_paused=self.transport.pauses.was_paused(monotonic())))
-            self.response = await self.transport.reach(self.journey)
-            journey.end_move()
-        yield error_event(self.response, b"".join([data async for data in self._until_broken()]))
+        while events := await self.next():
+            yield events
+
+    def close(self) -> None:
+        run_blocking(self.aclose())
 
     async def aclose(self) -> None:
-        self.journey.close()
-        await _aclose(self.response)
+        """The application may close the stream from another thread. Its reader then raises."""
+        self._call.is_closed = True
+        await self._transport.close_response(self._response)
 
-    async def _until_broken(self) -> AsyncGenerator[bytes, None]:
-        """Silence is judged in two steps. If this process was paused, what came meanwhile is read between them."""
-        journey, chunks = self.journey, self.response.aiter_bytes()
-        with _until_it_breaks(journey):
-            while journey.reads_on:
-                wait_s = journey.silence_s if journey.over else min(journey.silence_s, journey.wait_s)
-                async with asyncio.timeout(None) as timeout:
-                    self._look_later(journey.waits_for_events(wait_s - _SECOND_LOOK_S), timeout)
-                    try:
-                        data = await anext(chunks)
-                    finally:
-                        self._next_look.cancel()
-                yield data
+    async def next(self) -> bytes:
+        transport, call = self._transport, self._call
+        while not self._has_ended:
+            if (status := self._response.status_code) != 200:
+                self._has_ended = True
+                return error_event(status, await _read_all(self._until_broken))
+            if call.hint and await self._follows(call.hint):
+                continue
+            if not (data := await self._until_broken()):
+                await transport.close_response(self._response)
+                self._has_ended = call.sieve.is_over
+                if not self._has_ended:
+                    await transport.move_on(call)
+                    await self._resume()
+            elif events := call.sift(data):
+                return events
+        return b""
 
-    def _look_later(self, waits: Iterator[float], timeout: asyncio.Timeout) -> None:
-        loop = asyncio.get_running_loop()
-        if (wait_s := next(waits, None)) is None:
-            timeout.reschedule(loop.time() + _SECOND_LOOK_S)
-        else:
-            self._next_look = loop.call_later(wait_s, self._look_later, waits, timeout)
+    async def _until_broken(self) -> bytes:
+        try:
+            return await self._read() if self._call.reads_on else b""
+        except Exception as error:
+            self._call.fell_silent = isinstance(error, TimeoutError | httpx2.TimeoutException)
+            return b""
+
+    async def _resume(self) -> None:
+        self._response = await self._transport.answer(self._call)
+        self._read = self._transport.reader(self._call, self._response)
+
+    async def _follows(self, hint: Hint) -> bool:
+        """A stream that still flows leaves a slow scheduler in its turn. Meanwhile it reads on."""
+        transport, call, now_s = self._transport, self._call, monotonic()
+        if needs_turn := hint.move_to == ANY_OTHER:
+            if now_s - hint.given_s > HINT_LASTS_S or not transport.client.endpoints.is_worth_leaving(
+                hint.giver
+            ):
+                call.hint = None
+            if not (call.hint and transport.moves.acquire(blocking=False)):
+                return False
+        try:
+            call.hint = replace(hint, given_s=now_s)
+            if has_moved := call.follow_hint(await transport.search(call)):
+                await transport.close_response(self._response)
+                await self._resume()
+            return has_moved
+        finally:
+            if needs_turn:
+                transport.moves.release()
 
 
-@contextmanager
-def _until_it_breaks(journey: Journey) -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:
-        journey.fell_silent = isinstance(error, TimeoutError | httpx2.TimeoutException)
+async def _read_all(read: _Read) -> bytes:
+    parts = []
+    while part := await read():
+        parts.append(part)
+    return b"".join(parts)
 
 
 def _is_whole_answer(response: httpx2.Response) -> bool:
     return response.status_code in (200, 503) and "json" in response.headers.get("content-type", "")
-
-
-def _with_body(response: httpx2.Response) -> httpx2.Response:
-    """An answer that is not streamed is read as part of its try, so that a break in it leads to another."""
-    if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.SyncByteStream):
-        with closing(body):
-            response.stream = httpx2.ByteStream(b"".join(body))
-    return response
-
-
-async def _with_body_async(response: httpx2.Response) -> httpx2.Response:
-    if _is_whole_answer(response) and isinstance(body := response.stream, httpx2.AsyncByteStream):
-        async with aclosing(body):
-            response.stream = httpx2.ByteStream(b"".join([data async for data in body]))
-    return response
-
-
-def _close(response: httpx2.Response) -> None:
-    with suppress(Exception):
-        response.close()
-
-
-async def _aclose(response: httpx2.Response) -> None:
-    with suppress(Exception):
-        await response.aclose()
 
 
 def _base_url(urls: Urls) -> httpx2.URL:

@@ -6,9 +6,8 @@ from collections.abc import Callable
 import msgspec
 
 from lanternfall.api.reply.writer import END_OF_COMMENT, KEEP_ALIVE
-from lanternfall.client.events import EventSieve, fields_of, place_of, text_of
+from lanternfall.client.events import MAX_EVENTS_KEPT, EventSieve, fields_of, place_of, text_of
 
-_MAX_EVENTS_KEPT = 1024  # The text of more would not fit in a header.
 _OWN_LINES = (b"id:", b"status:", b":")
 # One HTTP chunk that is one event, whose id says that the reply goes on. Nearly every read is one.
 _ORDINARY = re.compile(
@@ -21,7 +20,6 @@ class PlainEvents(EventSieve):
         super().__init__(is_batch=is_batch)
         self._count = 0
         self._held = b""  # Written together with the next event, as `EventWriter` does.
-        self._delivered: list[bytes] = []
 
     @property
     def allows_shortcut(self) -> bool:
@@ -34,7 +32,7 @@ class PlainEvents(EventSieve):
         self.event_id, event = ordinary.groups()
         write(b"%x\r\n%b\r\n" % (len(event), event))
         self._count += 1
-        if self._count <= _MAX_EVENTS_KEPT:
+        if self._count <= MAX_EVENTS_KEPT:
             self._delivered.append(event)
         return True
 
@@ -43,18 +41,12 @@ class PlainEvents(EventSieve):
             self._held = END_OF_COMMENT + self._held
         return KEEP_ALIVE
 
-    def plain(self, data: bytes) -> bytes:
+    def plain(self, sifted: bytes) -> bytes:
         """Returns what to send the client."""
-        if data == KEEP_ALIVE and not self.has_part_of_a_line:
-            return self.keep_alive()
-        lines = self.sift(data).splitlines(keepends=True)
-        if self.is_spoiled:  # The front says so in the reply's own dialect.
-            return b""
+        lines = sifted.splitlines(keepends=True)
         if not (events := b"".join([line for line in lines if not line.startswith(_OWN_LINES)])):
             return b""
         self._count += events.count(b"\n\n")
-        if self._count <= _MAX_EVENTS_KEPT:
-            self._delivered.append(events)
         if (
             self._count == 1 and self.event_id and not self.is_over
         ):  # Benchmarks would take the opening for a token.
@@ -78,6 +70,10 @@ class PlainEvents(EventSieve):
         held, self._held = self._held, b""
         return held + events
 
+    def _keep(self, events: bytes) -> None:
+        if self._count <= MAX_EVENTS_KEPT:
+            self._delivered.append(events)
+
     def delivered_text(self) -> str:
         """Returns nothing for a long reply. The text only saves time, if the reply's pod is lost too."""
-        return text_of(self._delivered) if self._count <= _MAX_EVENTS_KEPT else ""
+        return text_of(self._delivered) if self._count <= MAX_EVENTS_KEPT else ""

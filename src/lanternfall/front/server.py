@@ -27,13 +27,14 @@ from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, ResponseStyle, Routed
 from lanternfall.api.server import REUSE_S
 from lanternfall.api.tenants.quotas import Quota, Quotas
-from lanternfall.client.endpoints import PAUSE_TICK_S, ClientTimeouts, PauseDetector
+from lanternfall.client.endpoints import PAUSE_TICK_S, ClientTimeouts
+from lanternfall.client.requests import Ask
 from lanternfall.cluster.handover import PortHandover
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import Tenant
-from lanternfall.front.relay import KEEP_ALIVE_S, Mode, Relay, mode_of
+from lanternfall.front.relay import KEEP_ALIVE_S, Relay, ask_of
 from lanternfall.front.upstream import Schedulers
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.tls import Tls, listen
@@ -116,8 +117,8 @@ class Front:
 
         if http.method == b"HEAD":  # The client's connection leaves the body out.
             http.method = b"GET"
-        mode = mode_of(http) if makes_reply else Mode.VERBATIM
-        relay = Relay(self._schedulers, connection, http, mode, partial(self._note_accepted, caller))
+        ask = ask_of(http) if makes_reply else Ask(http.headers, bytes(http.body))
+        relay = Relay(self._schedulers, connection, http, ask, partial(self._note_accepted, caller))
         held.add(size_bytes)
         self._relays.add(relay)
         relay.task.add_done_callback(forget)
@@ -130,10 +131,12 @@ class Front:
             self._known.popitem(last=False)
 
     async def _keep_sweeping(self) -> None:
-        pauses = PauseDetector()
+        pauses = self._schedulers.pauses
         for tick in count():
             await asyncio.sleep(2 * PAUSE_TICK_S)
             pauses.tick(now_s := monotonic())
+            if self._schedulers.is_link_full(now_s):
+                self._schedulers.client.note_slow_progress()
             if is_due := tick % _TICKS_PER_SWEEP == 0:
                 self._schedulers.sweep(now_s)
                 self._listener.sweep(now_s)

@@ -1,4 +1,4 @@
-"""The front's connections to schedulers, and its choice among them, which follows the shipped client's rules.
+"""The front's connections to schedulers.
 
 A reply is dozens of small reads, so they go from the socket to a callback, with no task in between.
 """
@@ -12,28 +12,19 @@ from ssl import SSLContext
 from time import monotonic
 from typing import Any, Protocol, cast
 from urllib.parse import urlsplit
-from weakref import WeakValueDictionary
 
 import httptools
 import httpx2
 
-from lanternfall.client.endpoints import (
-    MAX_RESUMES_IN_FLIGHT,
-    ClientTimeouts,
-    Endpoint,
-    Endpoints,
-    Geos,
-    Hint,
-    Search,
-    finish_search,
-)
-from lanternfall.client.geos import Bindings
-from lanternfall.client.probes import note_answer, note_failed_probe, note_probe, probe_request
+from lanternfall.client.call import STOCK_TIMEOUTS_S
+from lanternfall.client.driver import AsyncioDriver
+from lanternfall.client.endpoints import ClientTimeouts, Endpoint, Endpoints
+from lanternfall.client.probes import note_answer
 from lanternfall.client.silence import SLOW_UPLOAD_S, Pulse
+from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, sending_of
 from lanternfall.front.names import Name
 
-STOCK_CONNECT_S = 5.0  # The stock SDKs wait this long for a look-up and a connection.
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _FULL_FOR_S = 2.0  # After a slow upload has advanced. Uploads are looked at every second, or more often.
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
@@ -148,14 +139,12 @@ class Upstream(asyncio.Protocol):
             self._end(is_whole=True)
 
 
-class Schedulers:
+class Schedulers(AsyncioDriver):
     def __init__(self, tiers: Sequence[Sequence[str]], ssl: SSLContext, timeouts: ClientTimeouts) -> None:
-        self.timeouts = timeouts
-        self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
-        self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
-        self.bindings = Bindings()
+        known = [[Endpoint(url, "", sends_early_heartbeats=True) for url in tier] for tier in tiers]
+        self.endpoints = Endpoints(known, Random())
+        super().__init__(ClientState(self.endpoints, timeouts), asyncio.Semaphore)
         self.in_use = Counter[Endpoint]()  # Connections.
-        self.pulses = WeakValueDictionary[bytes, Pulse]()  # By scheduler.
         self._ssl = ssl
         self._connect_took_s: dict[Endpoint, float] = {}
         self._names = {each: Name(urlsplit(each.url).hostname or "") for each in self.endpoints.all}
@@ -163,20 +152,11 @@ class Schedulers:
             each: [] for each in self.endpoints.all
         }  # Oldest first.
         self._prober = httpx2.AsyncHTTPTransport(verify=ssl)
-        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
-
-    async def find(self, until_s: float, geos: Geos = None) -> Endpoint | None:
-        """Returns one that has just answered a probe, or else one that may only be slow."""
-        found = await self.search(until_s, None, geos)
-        return found or (self.endpoints.last_hope(geos) if monotonic() < until_s else None)
-
-    async def search(self, until_s: float, hint: Hint | None = None, geos: Geos = None) -> Endpoint | None:
-        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s, hint, geos))
 
     def connect_limit_s(self, endpoint: Endpoint, left_s: float) -> float:
         """A slow path is given twice what its last connection took, if that leaves as long for another."""
-        slow_s = min(2 * self._connect_took_s.get(endpoint, 0.0), STOCK_CONNECT_S, left_s / 2)
-        return max(2 * self.timeouts.admission_s, slow_s)
+        slow_s = min(2 * self._connect_took_s.get(endpoint, 0.0), STOCK_TIMEOUTS_S["connect"], left_s / 2)
+        return max(2 * self.client.timeouts.admission_s, slow_s)
 
     async def connect(self, endpoint: Endpoint, within_s: float) -> Upstream:
         """Raises `OSError`."""
@@ -218,12 +198,8 @@ class Schedulers:
     def is_link_full(self, now_s: float) -> bool:
         return any(now_s - each.acked_s < _FULL_FOR_S for each in self.endpoints.all)
 
-    def is_outdone(self, endpoint: Endpoint, since_s: float) -> bool:
-        return self.endpoints.is_outdone(endpoint, since_s, self._probe)
-
     def sweep(self, now_s: float) -> None:
-        for endpoint in self.endpoints.due_for_probe(now_s):
-            self._probe(endpoint)
+        self.probe_the_ejected()
         for idle in self._idle.values():
             while idle and now_s - idle[0].heard_s > _IDLE_S:
                 idle.pop(0).transport.close()
@@ -235,7 +211,7 @@ class Schedulers:
             while idle:
                 idle.pop().transport.close()
 
-    async def _send_probe(self, endpoint: Endpoint) -> httpx2.Response:
+    async def _fetch(self, endpoint: Endpoint, probe: httpx2.Request) -> httpx2.Response:
         async def use_address(event: str, info: dict[str, Any]) -> None:
             if event.endswith("connect_tcp.started"):
                 info["host"] = addresses[0]
@@ -244,24 +220,13 @@ class Schedulers:
             addresses = await asyncio.wait_for(self._names[endpoint].addresses(), endpoint.probe_timeout_s)
         except TimeoutError:
             raise httpx2.ConnectTimeout("its name is still being looked up") from None
-        request = probe_request(endpoint)
-        request.extensions["trace"] = use_address
+        probe.extensions["trace"] = use_address
         while addresses[1:]:
             with suppress(httpx2.ConnectError):
-                return await self._prober.handle_async_request(request)
+                return await self._read(probe)
             addresses = addresses[1:]
-        return await self._prober.handle_async_request(request)
+        return await self._read(probe)
 
-    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
-        async def ask() -> bool:
-            sent_s = monotonic()
-            try:
-                response = await self._send_probe(endpoint)
-                await response.aread()
-            except (httpx2.HTTPError, OSError) as error:
-                return note_failed_probe(endpoint, error)
-            return note_probe(endpoint, response, sent_s)
-
-        if endpoint not in self._probes or self._probes[endpoint].done():
-            self._probes[endpoint] = asyncio.create_task(ask())
-        return self._probes[endpoint]
+    async def _read(self, probe: httpx2.Request) -> httpx2.Response:
+        await (response := await self._prober.handle_async_request(probe)).aread()
+        return response
