@@ -14,6 +14,8 @@ from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
 from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints
+from lanternfall.client.sdk_call import SdkCall
+from lanternfall.client.state import ClientState
 from lanternfall.runtime.tls import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request
@@ -137,6 +139,36 @@ async def test_a_client_that_was_itself_paused_blames_no_scheduler(rig, stage):
     assert (await reading).endswith(b"data: [DONE]\n\n")
     assert not (site.api_server._metrics.resumes or other.api_server._metrics.resumes)
     assert transport.client.endpoints.all[0].failed_s == float("-inf")
+
+
+@pytest.mark.parametrize(
+    ("silent", "gap_s", "backoff_s"),
+    [("a", 5, 0), ("aaaa", 5, 0), ("abcd", 0.1, 0), ("abcd", 5, 2), ("abcd", 31, 0)],
+)
+def test_a_client_bears_more_silence_only_while_one_scheduler_after_another_falls_silent(
+    silent, gap_s, backoff_s
+):
+    endpoints = Endpoints.of(list("abcd"), Random(0))
+    for number, name in enumerate(silent):
+        endpoint = endpoints.all["abcd".index(name)]
+        endpoint.ejected = False
+        endpoints.note_timeout(endpoint, now_s := number * gap_s)
+    assert (endpoints.backoff_s(now_s), endpoints.backoff_s(now_s + 31)) == (backoff_s, 0)
+
+
+@pytest.mark.parametrize(("deadline_ms", "borne_s"), [(600_000, 1.2), (4550, 1.0), (2500, 0.5)])
+async def test_a_stream_has_the_patience_that_its_scheduler_asks_for_unless_its_deadline_is_near(
+    site, deadline_ms, borne_s
+):
+    site.api_server.streams.set_patience(0.7)
+    headers = (await site.open(completion())).response.headers
+    request = httpx2.Request(
+        "POST", "http://a/v1/completions", json=completion(), headers={"X-Deadline-Ms": str(deadline_ms)}
+    )
+    call = SdkCall(request, ClientState(Endpoints.of(["http://a"], Random(0)), ClientTimeouts()))
+    call.takes(httpx2.Response(200, headers=headers))
+    began_s = call.tries.began_s
+    assert call.leaves_s(call.silence_s, began_s) - began_s == pytest.approx(borne_s)
 
 
 def test_one_timeout_does_not_eject_a_scheduler_whose_other_streams_are_flowing():

@@ -46,6 +46,18 @@ def test_when_the_frames_of_healthy_pods_are_lost_only_some_streams_fail_over():
     assert 0 < counters.failovers < 100
 
 
+def test_a_scheduler_that_has_just_restarted_lets_its_predecessors_attempts_wait_for_their_resumes():
+    rig, clients, _ = busy_rig(20)
+    (scheduler,), pods = rig.schedulers(), [rig.pod(name) for name in {pod_of(client) for client in clients}]
+    for stream in list(scheduler.sequencer.by_request.values()):
+        scheduler.sequencer.remove(stream)
+    scheduler.replies.start()
+    rig.run_for(2)
+    assert sum(pod.jobs_now for pod in pods) == len(clients)
+    rig.run_for(2)
+    assert not any(pod.jobs_now for pod in pods)
+
+
 def test_a_stream_that_resumes_after_its_scheduler_stalled_needs_no_failover():
     rig, clients, _ = busy_rig(20, schedulers=2)
     stutter(rig, ["r0-scheduler-0"], 0.8, stopped_s=0.25)

@@ -12,7 +12,7 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client.endpoints import MIN_DEADLINE_S, ClientTimeouts, last_try_s
+from lanternfall.client.endpoints import MIN_DEADLINE_S, ClientTimeouts, last_try_s, with_patience_s
 from lanternfall.native.events import digest_of
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.interfaces import ANY_OTHER, ApiServerInterface
@@ -228,7 +228,10 @@ class StrictClients:
         if api_server.host.running or not api_server.host.alive:
             return not api_server.host.alive
         if client.accepted:
-            wait_s = _TIMEOUTS.between_bytes_s(request.heartbeat_s)
+            left_s = client.deadline_s - max(api_server.heard_s, client.connected_s)
+            wait_s = with_patience_s(
+                _TIMEOUTS.between_bytes_s(request.heartbeat_s), api_server.patience_s, left_s
+            )
         else:
             wait_s = _TIMEOUTS.first_byte_s(0, client.deadline_s - client.connected_s)
         return self.clock.now_s - max(api_server.heard_s, client.connected_s) >= wait_s
@@ -242,6 +245,10 @@ class StrictApiServer(ApiServerInterface):
         self._clients, self._scheduler = clients, scheduler
         self._slots: dict[Request, int | None] = {}  # Every request that the scheduler holds.
         self._by_slot: dict[int, Request] = {}
+        self.patience_s = 0.0
+
+    def set_patience(self, patience_s: float) -> None:
+        self.patience_s = patience_s
 
     @property
     def answers(self) -> bool:

@@ -44,7 +44,8 @@ class VirtualClient:
     endpoint: Endpoint | None = None  # Its present scheduler.
     asked_s: float = 0.0  # When it sent its request there.
     timeouts: int = 0  # How often it has waited in vain for a status line.
-    patience_s: float = 0.0  # The extra silence that it bears there.
+    backoff_s: float = 0.0  # Its own, when it did.
+    asked_patience_s: float = 0.0  # That scheduler's `X-Patience-Ms`.
     was_resumed: bool = False
     move_to: str = ""  # The hint that goes with its refusal, or that it is acting on.
     redirects: int = 0
@@ -98,7 +99,7 @@ class VirtualApiServer(ApiServerInterface):
         self._counters, self._on_end = counters, on_end
         self.is_degraded, self._on_hint, self._on_broken = False, on_hint, on_broken
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
-        self.is_draining = False
+        self.is_draining, self._patience_s = False, 0.0
         self._busy_until_s = 0.0  # With the resumes that have come.
 
     @property
@@ -152,10 +153,14 @@ class VirtualApiServer(ApiServerInterface):
     def set_degraded(self, is_degraded: bool) -> None:
         self.is_degraded = is_degraded
 
+    def set_patience(self, patience_s: float) -> None:
+        self._patience_s = patience_s
+
     def accepted(self, request: Request, slot: int) -> None:
         client: VirtualClient = request.client
         measured = client.call.arrival.at_s >= self._counters.measure_from_s
         client.accepted, client.slot, client.move_to = True, slot, ""
+        client.asked_patience_s = self._patience_s
         request.tokens = client.recipe  # Only a failover will read it again.
         client.stream = self._streams.open(client.call.reply, client.progress, client.delay_s, measured)
         if slot >= len(self._stream_in_slot):

@@ -286,7 +286,7 @@ class VirtualClients:
             self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return
         client.endpoint, client.asked_s = endpoint, now_s
-        client.patience_s = self._probers[home].endpoints.backoff_s(now_s)
+        client.backoff_s = self._probers[home].endpoints.backoff_s(now_s)
         there = api_server.host.me.region
         client.delay_s = self._fleet.delay_s(there, home)
         request = self._request(client, tokens or bytes(client.recipe), api_server.host.skew_s)
@@ -355,12 +355,12 @@ class VirtualClients:
         if client.stream == NO_STREAM:
             quiet_s, written_s = QUIET_S, client.asked_s - client.delay_s
             left_s = client.deadline_s - client.asked_s
-            wait_s = self.timeouts.first_byte_s(client.timeouts, left_s, client.patience_s)
+            wait_s = self.timeouts.first_byte_s(client.timeouts, left_s, client.backoff_s)
         else:
             quiet_s = FAST_QUIET_S if request.heartbeat_s == FAST_HEARTBEAT_S else QUIET_S
             written_s = max(self._streams.last_delivery_s(client.stream) - client.delay_s, client.asked_s)
             left_s = client.deadline_s - api_server.heard_s
-            patience_s = self.timeouts.patience_s(None, client.patience_s)
+            patience_s = self.timeouts.patience_s(client.asked_patience_s, client.backoff_s)
             wait_s = with_patience_s(self.timeouts.between_bytes_s(request.heartbeat_s), patience_s, left_s)
         keep_alives = max(api_server.heard_s - written_s, 0.0) // quiet_s
         return min(written_s + keep_alives * quiet_s + client.delay_s + wait_s, client.deadline_s)

@@ -227,7 +227,9 @@ class Endpoints:
         self.tiers = [list(tier) for tier in tiers if tier]
         self.all = list(dict.fromkeys(chain(*self.tiers)))
         self._rng = rng
-        self._silences_s: list[float] = []  # When schedulers last fell silent. Several at once count as one.
+        # When schedulers last fell silent. Several at once count as one, and so does one that does it again.
+        self._silences_s: list[float] = []
+        self._last_silent: Endpoint | None = None
 
     @classmethod
     def of(cls, urls: Sequence[str] | Mapping[str, Sequence[str]], rng: Random) -> "Endpoints":
@@ -269,7 +271,12 @@ class Endpoints:
             return
         is_new = not endpoint.ejected or endpoint.is_only_slow
         if is_new and all(at_s < now_s - _SAME_SILENCE_S for at_s in self._silences_s):
-            self._silences_s = [*self._silences_s, now_s][1 - len(_BACKOFF_S) :]
+            earlier = self._silences_s[:-1] if endpoint is self._last_silent else self._silences_s
+            self._silences_s, self._last_silent = [*earlier, now_s][1 - len(_BACKOFF_S) :], endpoint
+        if self.backoff_s(
+            now_s
+        ):  # It is no worse than the others, so it is not kept out for longer each time.
+            endpoint.readmitted_s = float("-inf")
         endpoint.eject(now_s)
 
     def backoff_s(self, now_s: float) -> float:

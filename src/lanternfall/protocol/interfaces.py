@@ -54,6 +54,10 @@ class ApiServerInterface(Protocol):
         """Whether this scheduler is much slower than its neighbours, so that new requests should avoid it."""
         return
 
+    def set_patience(self, patience_s: float) -> None:
+        """How much silence beyond their heartbeat to ask of the clients of the streams that begin from now on."""
+        return
+
     def started(self, request: Request) -> None:
         """The engine has made the first token of a reply that is not streamed."""
         return

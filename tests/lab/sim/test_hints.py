@@ -81,6 +81,27 @@ def test_nobody_is_moved_if_every_scheduler_of_the_region_is_as_slow():
     assert min(counts) > 5 and not made.cluster.hosts[VICTIM].node.health.is_degraded
 
 
+def test_schedulers_that_all_stall_in_turn_do_not_pass_their_streams_around():
+    made, _ = simulation(options=Options(workload="light", warmup_s=0, seconds=40, load=2))
+    hosts = [host for name, host in made.cluster.hosts.items() if "scheduler" in name]
+    for turn in range(120):
+        host, at_s = hosts[turn % len(hosts)], READY_S + 4 + turn / 4
+        made.cluster.clock.call_at(at_s, host.pause)
+        made.cluster.clock.call_at(at_s + 0.7, host.wake)
+    result = made.run()
+    print(result.resumes, result.offered)
+    assert result.completed == result.offered and result.resumes < 0.25 * result.offered
+
+
+def test_a_scheduler_that_was_lately_slow_itself_is_no_reason_to_leave_another():
+    made, _ = simulation(options=Options(workload="light", warmup_s=0, seconds=22, load=2))
+    stutter(made, ["us-east-scheduler-1"], 4, 6)
+    stutter(made, [VICTIM], 16, 21)
+    counts = streams_at(made, VICTIM, [20])
+    made.run()
+    assert counts[0] > 5
+
+
 def test_a_scheduler_that_is_busy_recovering_a_lost_pods_streams_keeps_them():
     made, _ = simulation()
     counters = made.cluster.hosts[VICTIM].node.counters

@@ -64,6 +64,7 @@ class OutputProcessor(SweptStreams):
     ) -> None:
         super().__init__(services.records)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
+        self.patience_header = b""
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits, port_usage)
         self.running = RunningLegs(services.node, self._running_here)
@@ -218,6 +219,9 @@ class OutputProcessor(SweptStreams):
             "this scheduler is %s than its neighbours", "slower" if is_degraded else "no longer slower"
         )
         self.health_headers = b"X-Move-To: %b\r\n" % ANY_OTHER.encode() if is_degraded else b""
+
+    def set_patience(self, patience_s: float) -> None:
+        self.patience_header = b"X-Patience-Ms: %d\r\n" % (1000 * patience_s) if patience_s else b""
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: ResponseStream = request.client

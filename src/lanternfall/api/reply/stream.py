@@ -53,6 +53,7 @@ class StreamOwner(Protocol):
     """What a stream needs of the `OutputProcessor` that holds it."""
 
     health_headers: bytes
+    patience_header: bytes
 
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
@@ -197,6 +198,7 @@ class ResponseStream:
             frame = self._encoder.opening(self.outcome.usage(sent.position), is_first=is_first)
             opening = self._empty_event(frame) if frame or parsed.is_resumable else b""
             headers = self._reply_headers() + self._owner.health_headers
+            headers += self._owner.patience_header if parsed.is_resumable else b""
             self.writer.begin(headers, opening, self._encoder, is_first=is_first)
         else:
             sent.quiet_s, sent.check_s = inf, 0.0

@@ -39,6 +39,10 @@ _CLIENTS_LEAVE_AFTER_S = 0.15  # A shorter stall makes no stream miss its heartb
 _RECOVERY_S = 3.0
 _ROOM_LASTS_S = 1.0
 _FAILOVER_BURST, _BURST_LASTS_S = 50, 5.0
+_AVOIDED_FOR_S = 30.0  # The longest that a client keeps its requests from a scheduler that was slow.
+_SCATTER_S_PER_STREAM, _MAX_SCATTER_S = 0.0005, 0.4
+_MIN_PATIENCE_S, _MAX_STALLS_BORNE_S = 0.05, 2.0
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class SchedulerHealth:
@@ -55,6 +59,8 @@ class SchedulerHealth:
     faster than its neighbours can read their resumes, each of which costs as much as a new request. Busy neighbours
     would then be late in turn, and send the streams on for ever. So the streams that leave are paid for from a
     budget, and while that is spent, only new requests are sent away.
+
+    Its clients' own timers would move streams too, so it tells them how much more silence to bear: see `_patience_s`.
 
     A scheduler that refuses requests for want of room asks its neighbours too. It sends those clients elsewhere
     only while most of the neighbours say that they have room. Otherwise each refusal would cause more.
@@ -115,6 +121,21 @@ class SchedulerHealth:
             self._judge(now_s)
         if self._had_room_s:
             self._look_for_room(now_s)
+        self._sequencer.api_server.set_patience(self._patience_s(now_s))
+
+    def _patience_s(self, now_s: float) -> float:
+        """How much longer than its heartbeat the client of a stream that begins now should wait before it leaves.
+
+        Neighbours can read a crowd's resumes only so fast. So a few streams leave at once, which keeps the neighbours
+        busy, and most a little later, by when a short freeze is over. And if it often stalls but is not degraded, so
+        do its neighbours, and there is nowhere better to go.
+        """
+        draw = now_s / _HEALTH_TICK_S * _GOLDEN_RATIO % 1
+        patience_s = min(_SCATTER_S_PER_STREAM * len(self._sequencer.by_request), _MAX_SCATTER_S) * draw**0.5
+        if self._stalls and not self.is_degraded:
+            stalled_s = sum([stall_s for _, stall_s in self._stalls if stall_s > _CLIENTS_LEAVE_AFTER_S])
+            patience_s += min(stalled_s, _MAX_STALLS_BORNE_S)
+        return patience_s if patience_s > _MIN_PATIENCE_S else 0.0
 
     def _was_full(self, now_s: float) -> bool:
         return now_s - self._no_room_s < _RECOVERY_S
@@ -151,7 +172,8 @@ class SchedulerHealth:
         if self.is_degraded or self._was_full(now_s):  # No stream should be moved here.
             share = 1.0
         has_room = share < _MAX_STALLED_SHARE / _OUTLIER_FACTOR and self._has_pods()
-        self._io.send(sender, TellHealth(share, has_room))
+        # One that was late may be quick now only because its clients have left, and would be late again with more.
+        self._io.send(sender, TellHealth(1.0 if now_s - self._late_s < _AVOIDED_FOR_S else share, has_room))
 
     def on_tell(self, sender: str, tell: TellHealth) -> None:
         now_s = self._io.now_s()

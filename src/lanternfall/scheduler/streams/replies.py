@@ -82,8 +82,7 @@ class Replies:
             # The grant of an attempt that is on offer may be just behind its first token.
             is_offered = stream and stream.pending and stream.pending.attempt == attempt
             # Soon after a restart it may be a predecessor's, whose client is resuming elsewhere.
-            rules = self._rules_of(sender)
-            may_be_inherited = rules.attempts_may_differ and now_s < self._started_s + rules.awaits_resume_s
+            may_be_inherited = now_s < self._started_s + self._rules_of(sender).awaits_resume_s
             if not (is_offered or may_be_inherited or attempt in self._resumes.left_running):
                 self._io.send(sender, Cancel(attempt))
         elif not self._sequencer.take(stream, position, tokens, end, now_s):
