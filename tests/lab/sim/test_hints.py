@@ -56,7 +56,11 @@ def test_a_stuttering_scheduler_is_emptied_within_two_seconds_and_later_let_back
     assert counts[0] > 10 and counts[1:3] == [0, 0] and counts[3] > 5
 
 
-def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other():
+def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other(monkeypatch):
+    monkeypatch.setattr(
+        "lanternfall.scheduler.streams.redirects._AVOIDED_FOR_S", 0
+    )  # As if the turns were longer.
+
     def resumes(*, has_budget):
         made, _ = simulation(options=Options(workload="light", warmup_s=0, seconds=60, load=1))
         for turn in range(4):
@@ -89,7 +93,6 @@ def test_schedulers_that_all_stall_in_turn_do_not_pass_their_streams_around():
         made.cluster.clock.call_at(at_s, host.pause)
         made.cluster.clock.call_at(at_s + 0.7, host.wake)
     result = made.run()
-    print(result.resumes, result.offered)
     assert result.completed == result.offered and result.resumes < 0.25 * result.offered
 
 
