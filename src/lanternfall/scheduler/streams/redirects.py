@@ -60,7 +60,7 @@ class SchedulerHealth:
     would then be late in turn, and send the streams on for ever. So the streams that leave are paid for from a
     budget, and while that is spent, only new requests are sent away.
 
-    Its clients' own timers would move streams too, so it tells them how much more silence to bear: see `_patience_s`.
+    Its clients' own timers would move streams too, so it tells them how much more silence to bear.
 
     A scheduler that refuses requests for want of room asks its neighbours too. It sends those clients elsewhere
     only while most of the neighbours say that they have room. Otherwise each refusal would cause more.
@@ -126,9 +126,9 @@ class SchedulerHealth:
     def _patience_s(self, now_s: float) -> float:
         """How much longer than its heartbeat the client of a stream that begins now should wait before it leaves.
 
-        Neighbours can read a crowd's resumes only so fast. So a few streams leave at once, which keeps the neighbours
-        busy, and most a little later, by when a short freeze is over. And if it often stalls but is not degraded, so
-        do its neighbours, and there is nowhere better to go.
+        Neighbours can read a crowd's resumes only so fast. So a few streams leave at once, which keeps the
+        neighbours busy, and most a little later, by when a short freeze is over. And if it often stalls but is not
+        degraded, so do its neighbours, and there is nowhere better to go.
         """
         draw = now_s / _HEALTH_TICK_S * _GOLDEN_RATIO % 1
         patience_s = min(_SCATTER_S_PER_STREAM * len(self._sequencer.by_request), _MAX_SCATTER_S) * draw**0.5
