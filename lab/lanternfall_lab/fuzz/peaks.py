@@ -1,4 +1,4 @@
-"""Trouble at peak: a surge, while every node is killed, a region is reclaimed, or nodes stutter."""
+"""Trouble at peak: a surge, while every node is killed, a region is reclaimed, nodes stutter, or all hosts stall."""
 
 from random import Random
 
@@ -14,6 +14,7 @@ from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask, words
 
 _FIRST_SEEDS = 17_000_000, 317_000_000  # Most from the second have geographies too.
+_MEDIAN_STALL_S, _LONGEST_STALL_S, _BETWEEN_STALLS_S = 0.04, 0.6, 0.3
 
 
 def has_peaks(seed: int) -> bool:
@@ -47,7 +48,8 @@ class PeaksFaultSchedule(WideFaultSchedule):
 
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         super().__init__(stage, rng, seconds)
-        for fault in rng.sample([self._kill_all, self._reclaim, self._stutter], rng.randint(1, 3)):
+        faults = [self._kill_all, self._reclaim, self._stutter, self._stall_all]
+        for fault in rng.sample(faults, rng.randint(1, 3)):
             stage.clock.call_at(stage.clock.now_s + rng.uniform(0.1, 0.5) * seconds, self._loose, fault)
 
     def _kill_all(self, for_s: float) -> str:
@@ -67,3 +69,17 @@ class PeaksFaultSchedule(WideFaultSchedule):
         while (at_s := at_s + rng.uniform(0.08, 0.14)) < self._ends_s - 0.1:
             stage.clock.call_at(at_s, stage.faults.pause, names, rng.uniform(0.03, 0.07))
         return f"stutters of {' '.join(names)}"
+
+    def _stall_all(self, _: float) -> str:
+        stall_every_node(self._stage, self._rng, self._ends_s - _LONGEST_STALL_S)
+        return "stalls of every node"
+
+
+def stall_every_node(stage: Stage, rng: Random, until_s: float) -> None:
+    """Hosts withhold about a sixth of each node's time, mostly in stalls of tens of milliseconds."""
+    for name in stage.cluster.hosts:
+        at_s = stage.clock.now_s
+        while (at_s := at_s + rng.expovariate(1 / _BETWEEN_STALLS_S)) < until_s:
+            for_s = min(_MEDIAN_STALL_S * rng.lognormvariate(0, 0.9), _LONGEST_STALL_S)
+            stage.clock.call_at(at_s, stage.faults.pause, [name], for_s)
+            at_s += for_s

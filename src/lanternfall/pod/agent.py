@@ -132,6 +132,7 @@ class StatusReporter:
         if due_s != self._due_s:
             return
         self._pod.starvation.note_timer(due_s)
+        self._pod.jitter.note(self._io.now_s() - due_s)
         if self._io.now_s() > due_s + _LATE_S:
             self.rest.note_activity()
         try:

@@ -20,7 +20,6 @@ from lanternfall.pod.moves import ask_for_moves
 from lanternfall.pod.replay import ReplayBuffer, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.attempts import AttemptName
-from lanternfall.protocol.jitter import Jitter
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender
 from lanternfall.protocol.reply import Delta
@@ -82,14 +81,13 @@ class DecodeStreams:
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_name: dict[AttemptName, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
-        pod.prefills.streams_slack_s = self.early_frames.slack_s
+        pod.prefills.streams_slack_s = lambda: self.early_frames.slack_s() - pod.prefills.stall_s
         pod.prefills.streams_would_miss = self._would_miss
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         # When the fabric will have carried the streams that were asked to migrate.
         self._migrations_until_s = 0.0
         self._starved_since_s: dict[int, float] = {}  # By attempt: those that have no memory to grow into.
         self._on_frames_sent = on_frames_sent
-        self._jitter = Jitter()
 
     def start(self, job: Job) -> DeclineReason | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
@@ -184,7 +182,8 @@ class DecodeStreams:
             self._plan_early_frames()
 
     def _tick(self) -> None:
-        self._jitter.note(self._io.now_s() - self._tick_s)
+        self._pod.jitter.note(self._io.now_s() - self._tick_s)
+        self._prefills.allow_for_stalls(round(self._pod.jitter.stall_s + self.owners.stall_s, 2))
         try:
             progress = self._engine.poll()
             self._send_tokens(progress)
@@ -287,7 +286,7 @@ class DecodeStreams:
         # A migrating stream loses the time since its last frame, so a draining pod sends more often.
         if self._pod.winding_down or not self._pod.open:
             return interval_s / 2
-        is_jittery = self._jitter.is_high or self._io.now_s() < self.owners.jittery_until_s
+        is_jittery = self._pod.jitter.is_high or self._io.now_s() < self.owners.jittery_until_s
         return (
             interval_s * _JITTERY_SHARE
             if is_jittery and not self._pod.starvation.is_short_of_cpu

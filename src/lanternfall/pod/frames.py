@@ -14,6 +14,7 @@ from lanternfall.protocol.serving import (
 from lanternfall.protocol.tokens import ROW_BYTES, TOKEN_BYTES
 
 _ASK_EVERY_S = 3.0
+_STALL_WEIGHT = 0.25
 _SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
 FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed quota on any link.
 
@@ -29,6 +30,7 @@ class OwningSchedulers:
         self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
         self._checked_s = pod.io.now_s()
         self.jittery_until_s = -inf  # Until then, one of them is taken to be jittery.
+        self.stall_s = 0.0  # The mean of what they have lately said, so that one cannot hurry every stream.
 
     def number_of(self, scheduler: str) -> int:
         if scheduler not in self._numbers:
@@ -72,6 +74,7 @@ class OwningSchedulers:
     def on_listening(self, scheduler: str, listening: Listening) -> None:
         if listening.is_jittery:
             self.jittery_until_s = self._io.now_s() + 2 * _ASK_EVERY_S
+        self.stall_s += _STALL_WEIGHT * (listening.stall_s - self.stall_s)
         self._heard_s[scheduler] = self._io.now_s()
         self._asked_s.pop(scheduler, None)
 
@@ -135,7 +138,8 @@ class EarlyFrames:
     def take_halfway(self, regular_s: float) -> list[DecodeStream]:
         """The streams that a little jitter would make late, if they waited for the regular frames."""
         # Half of the deliveries are kept for the streams that cannot wait at all.
-        count = min(self._count_due_before(regular_s + _JITTER_S), int(self._deliveries_left / 2))
+        safe_s = regular_s + _JITTER_S + self._pod.prefills.stall_s
+        count = min(self._count_due_before(safe_s), int(self._deliveries_left / 2))
         return self._spend(self._streams[:count])
 
     def _spend(self, streams: list[DecodeStream]) -> list[DecodeStream]:

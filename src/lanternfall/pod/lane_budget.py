@@ -50,6 +50,8 @@ _CHUNK_SHARE_OF_TTFT = 0.1  # Where the SLO is loose, short chunks would only sl
 _MAX_CHUNK_S, _MAX_REPLICATING_CHUNK_S = 1.5, 0.7
 # The lead is kept small, since a stream that joins later did not gain it.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5
+# On stalling hosts a stream gains one stall's length of slack in this long, but steps shorten by this share at most.
+_GAIN_OVER_S, _MAX_GAIN = 1.0, 0.15
 _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02  # For the moving average of how long a stream runs.
 _MAX_OFFSET = 0.9  # Streams that are expected to end first may offset this share of the promised load.
 # Margins for an engine whose speed varies. Decode steps average their errors out, and a batch does not.
@@ -99,6 +101,7 @@ class LaneBudget:
         # Whether one of them would miss its deadline, if it had to go on with steps that long.
         self.streams_would_miss: Callable[[float], bool] = lambda step_s: False
         self.lent_s = 0.0  # What the streams' slack adds to each step's spare time.
+        self.stall_s = 0.0  # How long its agent and a scheduler together may hold up a token.
         self.objectives, self.step_target_s = objectives, objectives.step_target_s
         self._room_s = self._room_for_slo_s = objectives.decode_room_s(self.profile)
         self._promised_steps_s: dict[
@@ -195,6 +198,13 @@ class LaneBudget:
         if self.promised_s < 1e-9:  # Rounding must not leave a trace.
             self.promised_s = self._promised_starts = 0.0
 
+    def allow_for_stalls(self, stall_s: float) -> None:
+        """Makes steps quicker than the SLO needs, so that each stream soon gains the slack to sit out a stall."""
+        if stall_s != self.stall_s:
+            self.settle()
+            self.stall_s = stall_s
+            self._retarget()
+
     def promise_step(self, sequence: Sequence, step_s: float, tenant: str) -> None:
         """Keeps steps that quick until `release_step`, if the SLO would not."""
         if step_s < self.objectives.step_target_s:
@@ -257,7 +267,8 @@ class LaneBudget:
         )
         half_s = (objectives.step_target_s + slowdown * self.profile.step_s(0, 0)) / 2
         steps_s = [max(step_s, half_s * bool(tenant)) for step_s, tenant in self._promised_steps_s.values()]
-        self.step_target_s = min([objectives.step_target_s, *steps_s])
+        gain = min(self.stall_s / _GAIN_OVER_S, _MAX_GAIN)
+        self.step_target_s = min([objectives.step_target_s * (1 - gain), *steps_s])
         self._room_for_slo_s = objectives.decode_room_s(self.profile, slowdown)
         hurry = objectives.step_target_s / self.step_target_s
         self._room_s = objectives.decode_room_s(self.profile, slowdown * hurry)

@@ -21,6 +21,7 @@ from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.starvation import Starvation
 from lanternfall.pod.tenants import TenantShares
+from lanternfall.protocol.jitter import Jitter
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.residency import Residency
@@ -221,6 +222,7 @@ class PodNode(Node):
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.starvation = Starvation(io, self.objectives)
+        self.jitter = Jitter()
         self.tenants = TenantShares()
         self.kept = KeptContexts(self.profile)
         self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)

@@ -1,7 +1,9 @@
 """Tells a node that is often kept off its core from one that had a single hiccup.
 
 Each such wait adds to some client's gap between tokens. So while a pod or one of its schedulers is jittery, the pod
-sends its frames more often. A calm fleet pays nothing for that. See journal/trouble-at-peak.md.
+sends its frames more often. Each wait also uses up a stream's slack, so first tokens are planned sooner and decode
+steps quicker, by as much as the stalls are long. A calm fleet pays nothing for any of that. See
+journal/holding-load-on-stalling-hosts.md.
 """
 
 from dataclasses import dataclass
@@ -9,18 +11,29 @@ from dataclasses import dataclass
 _LATE_S = 0.025  # A busy event loop alone seldom makes a timer this late.
 _WEIGHT = 0.03
 _JITTERY_SHARE = 0.07  # It takes three late timers, close together, to get there.
+# An estimate that rises by one step and falls by a small share of one settles where that share of timers is later.
+_STEP_S, _LATER_SHARE = 0.015, 0.03
+_MAX_STALL_S = 0.15  # Allowing for more would refuse more short prompts than it saves.
 
 
 @dataclass(slots=True)
 class Jitter:
     late_share: float = 0.0  # Of recent timers.
+    _rare_late_s: float = 0.0  # About the 97th percentile of their lateness.
 
     def note(self, late_s: float) -> None:
         self.late_share += _WEIGHT * ((late_s > _LATE_S) - self.late_share)
+        step_s = _STEP_S * ((late_s > max(self._rare_late_s, _LATE_S)) - _LATER_SHARE)
+        self._rare_late_s = min(max(self._rare_late_s + step_s, 0.0), _MAX_STALL_S)
 
     def forget(self) -> None:
         """Call whenever the node turns work away for want of CPU, since more frames would make that worse."""
-        self.late_share = 0.0
+        self.late_share = self._rare_late_s = 0.0
+
+    @property
+    def stall_s(self) -> float:
+        """How long a stall to allow for. It is 0 on a calm node, and after a single pause of any length."""
+        return self._rare_late_s if self._rare_late_s > _LATE_S else 0.0
 
     @property
     def is_high(self) -> bool:

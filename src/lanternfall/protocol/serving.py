@@ -301,6 +301,7 @@ class Listening(Message, tag="Listening"):
 
     allows_rest: bool = False  # It knows of `Load.is_resting`.
     is_jittery: bool = False  # Its timers are often late, so frames should come sooner.
+    stall_s: Seconds = 0.0  # As in `Jitter`.
 
 
 class Attach(Message, tag="Attach"):

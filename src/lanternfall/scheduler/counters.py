@@ -15,6 +15,7 @@ _FIRST_GUESS_TOKENS = 300.0
 _REPLY_WEIGHT = 0.01
 _LAG_DECAY = 0.98  # At each measurement.
 _SATURATED_LAG_S = 0.08
+_BUSY_LAG_S, _LATE_WEIGHT = 0.005, 0.1
 
 
 @dataclass(slots=True)
@@ -65,12 +66,15 @@ class LoopLag:
 
     seconds: float = 0.0
     jitter: Jitter = field(default_factory=Jitter)
+    # Of recent timers. A busy loop makes most of them a little late, and a host's stalls only some.
+    _late_share: float = 0.0
 
     def note(self, late_s: float) -> None:
         self.jitter.note(late_s)
+        self._late_share += _LATE_WEIGHT * ((late_s > _BUSY_LAG_S) - self._late_share)
         self.seconds = max(late_s, self.seconds * _LAG_DECAY)
 
     @property
     def is_saturated(self) -> bool:
         """Whether the event loop is so far behind that it has no time for retries."""
-        return self.seconds > _SATURATED_LAG_S
+        return self.seconds > _SATURATED_LAG_S and self._late_share > 0.5

@@ -325,7 +325,8 @@ class Scheduler(Node):
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
         self.partitions.token_senders.add(sender)
         if frame.wants_answer:
-            self.io.send(sender, Listening(allows_rest=True, is_jittery=self._shared.lag.jitter.is_high))
+            jitter = self._shared.lag.jitter
+            self.io.send(sender, Listening(True, jitter.is_high, jitter.stall_s))
         if frame.cached_tokens is not None and len(frame.rows) == ROW_BYTES:
             self.replies.on_cache_hit(sender, CacheHit(attempt_of(frame.rows, 0), frame.cached_tokens))
         if not len(frame.rows) % ROW_BYTES:

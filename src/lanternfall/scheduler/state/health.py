@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -33,6 +34,7 @@ _USUAL_LATENESS_LASTS_S = 20.0
 _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, but always at least one.
 
 _STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
+_USUAL_STALLS = 3  # A window may hold this many of those as well.
 _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
 
 _MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
@@ -312,12 +314,20 @@ class PodHealth:
             return
         if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S:
             late_pods = sum([self._is_late(each, now_s) for each in self._reporting()])
-            if 2 * late_pods <= len(self._reporting()):
+            is_outlier = record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S + _USUAL_STALLS * self._usual_stall_s(
+                now_s
+            )
+            if is_outlier and 2 * late_pods <= len(self._reporting()):
                 self._eject(name, record, "its reports keep coming late", now_s)
         elif record.stall_s:  # Its stalls are too long for two to fall in the window.
             steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._reporting()])
             if 2 * steady_pods >= len(self._records):
                 self._eject(name, record, "it stands still for longer than it runs", now_s)
+
+    def _usual_stall_s(self, now_s: float) -> float:
+        """The median pod's worst recent lateness. Where all hosts stall, some pod is always having bad luck."""
+        worst = [self._worst_late.get(name, (0.0, now_s)) for name in self._records]
+        return median_low([late_s * (now_s - at_s < _USUAL_LATENESS_LASTS_S) for late_s, at_s in worst])
 
     @staticmethod
     def _is_late(record: HealthRecord, now_s: float) -> bool:

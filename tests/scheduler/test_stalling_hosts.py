@@ -1,0 +1,58 @@
+"""What a fleet does while the hosts of all of its nodes keep withholding CPU time."""
+
+from random import Random
+
+import pytest
+
+from lanternfall.protocol.jitter import Jitter
+from lanternfall.scheduler.counters import LoopLag
+from lanternfall_lab.fuzz.peaks import stall_every_node
+from tests.scheduler.rig import Rig
+from tests.scheduler.test_servers import SERVER
+
+
+def test_streams_are_given_slack_only_while_hosts_stall_and_no_pod_is_ejected():
+    rig = Rig(decode=12, **SERVER)
+    (scheduler,) = [host.node for host in rig.cluster.hosts.values() if host.me.role == "scheduler"]
+
+    def step_target_s():
+        for _ in range(300):
+            rig.ask(1000, 100, ignore_eos=True)
+            rig.run_for(0.15)
+        busiest = max([pod for _, pod in rig.world.pods()], key=lambda pod: len(pod.streams.by_attempt))
+        return busiest.prefills.step_target_s
+
+    calm_s = step_target_s()
+    stall_every_node(rig, Random(1), rig.clock.now_s + 45)
+    assert step_target_s() < 0.9 * calm_s
+    assert scheduler.counters.ejections == 0
+    assert step_target_s() == calm_s
+    rig.finish()
+
+
+def test_one_long_pause_is_not_allowed_for_again():
+    jitter = Jitter()
+    jitter.note(30.0)
+    assert jitter.stall_s == 0
+
+
+@pytest.mark.parametrize(("usual_s", "is_saturated"), [(0.001, False), (0.02, True)])
+def test_a_stalled_scheduler_is_not_taken_for_a_saturated_one(usual_s, is_saturated):
+    lag = LoopLag()
+    for late_s in [usual_s, usual_s, usual_s, 0.1] * 10:
+        lag.note(late_s)
+    assert lag.is_saturated == is_saturated
+
+
+def test_an_engine_steps_on_while_its_agent_misses_the_end_of_a_mixed_prefill():
+    def steps_made(*, stalls):
+        rig = Rig(decode=1, **SERVER)
+        ((host, pod),) = rig.world.pods()
+        lanes = pod.hardware.lanes
+        before = lanes.steps()
+        lanes.run(0.1, 0.0, lambda: None, mixed=True)
+        rig.faults.pause([host.me.name] * stalls, 0.9)
+        rig.run_for(1.0)
+        return lanes.steps() - before
+
+    assert steps_made(stalls=True) == pytest.approx(steps_made(stalls=False))
