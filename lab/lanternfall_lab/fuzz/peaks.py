@@ -48,9 +48,10 @@ class PeaksFaultSchedule(WideFaultSchedule):
 
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         super().__init__(stage, rng, seconds)
-        faults = [self._kill_all, self._reclaim, self._stutter, self._stall_all]
-        for fault in rng.sample(faults, rng.randint(1, 3)):
+        for fault in rng.sample([self._kill_all, self._reclaim, self._stutter], rng.randint(1, 3)):
             stage.clock.call_at(stage.clock.now_s + rng.uniform(0.1, 0.5) * seconds, self._loose, fault)
+        if rng.random() < 0.3:
+            stage.clock.call_at(stage.clock.now_s, self._loose, self._stall_all)
 
     def _kill_all(self, for_s: float) -> str:
         return self._apply(Kill(fraction=1.0, for_s=for_s))

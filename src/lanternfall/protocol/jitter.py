@@ -19,21 +19,18 @@ _MAX_STALL_S = 0.15  # Allowing for more would refuse more short prompts than it
 @dataclass(slots=True)
 class Jitter:
     late_share: float = 0.0  # Of recent timers.
+    stall_s: float = 0.0  # How long a stall to allow for. It is 0 on a calm node, even after one long pause.
     _rare_late_s: float = 0.0  # About the 97th percentile of their lateness.
 
     def note(self, late_s: float) -> None:
         self.late_share += _WEIGHT * ((late_s > _LATE_S) - self.late_share)
         step_s = _STEP_S * ((late_s > max(self._rare_late_s, _LATE_S)) - _LATER_SHARE)
         self._rare_late_s = min(max(self._rare_late_s + step_s, 0.0), _MAX_STALL_S)
+        self.stall_s = self._rare_late_s if self._rare_late_s > _LATE_S else 0.0
 
     def forget(self) -> None:
         """Call whenever the node turns work away for want of CPU, since more frames would make that worse."""
-        self.late_share = self._rare_late_s = 0.0
-
-    @property
-    def stall_s(self) -> float:
-        """How long a stall to allow for. It is 0 on a calm node, and after a single pause of any length."""
-        return self._rare_late_s if self._rare_late_s > _LATE_S else 0.0
+        self.late_share = self.stall_s = self._rare_late_s = 0.0
 
     @property
     def is_high(self) -> bool:

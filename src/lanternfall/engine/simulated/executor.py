@@ -55,16 +55,13 @@ class Lanes:
         now_s = self.io.now_s()
         if self._mixed_s and self._mixed and self._mixed.ends_s < now_s:
             # An engine is a process of its own. Its steps are short again, however late the agent hears of that.
-            self._step_until(self._mixed.ends_s)
-            self._mixed_s = 0.0
+            self._steps += (self._mixed.ends_s - self._steps_at_s) / self.step_s
+            self._steps_at_s, self._mixed_s = self._mixed.ends_s, 0.0
             self._retime()
-        self._step_until(now_s)
+        if now_s > (since_s := max(self._steps_at_s, self._stalled_until_s)):
+            self._steps += (now_s - since_s) / self.step_s
+        self._steps_at_s = now_s
         return self._steps
-
-    def _step_until(self, at_s: float) -> None:
-        if at_s > (since_s := max(self._steps_at_s, self._stalled_until_s)):
-            self._steps += (at_s - since_s) / self.step_s
-        self._steps_at_s = at_s
 
     def step_ending_after(self, earliest_s: float) -> int:
         """The first step that begins after now, and ends no earlier than that."""

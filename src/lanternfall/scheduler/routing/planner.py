@@ -25,7 +25,6 @@ _SHORT_PROMPT_TOKENS = (
 )
 _ALTERNATES, _LAST_RESORTS = 3, 12  # In each region.
 _ROOMY_FILL = 0.8  # A server with less of its memory held has room for any stream.
-_SPARE_IDLE = 0.2  # The share of prefill servers that are idle.
 _PACKED_FILL = 0.95
 _USUAL_STRAYS_SHARE = 0.2  # Of the decode pool. More are left only by a surge, or by a crowd of recoveries.
 
@@ -97,9 +96,7 @@ class JointPlanner(PlanSearch):
         if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
             return False
         if routing.urgency is Urgency.BEST_EFFORT:  # It is left to the pod's own, lower limits.
-            # Those are below the fill at which the pool grows, so it would be refused beside idle servers.
-            may_grow_pool = not routing.request.flex and pod.region.prefill_idle > _SPARE_IDLE
-            return pod.current_role.decodes or (may_grow_pool and pod.current_role is CurrentRole.STANDBY)
+            return pod.current_role.decodes
         # A flood's offers, declined or not, make every pod look full until its next report.
         has_room = routing.is_hopeful or pod.has_room(routing.context_tokens)
         return pod.current_role is not CurrentRole.PREFILL and has_room
