@@ -1,4 +1,4 @@
-"""Trouble at peak: a surge, while every node is killed, a region is reclaimed, nodes stutter, or all hosts stall."""
+"""Trouble at peak: a surge, while every node is killed, a region is reclaimed, or hosts stall."""
 
 from random import Random
 

@@ -50,7 +50,7 @@ _CHUNK_SHARE_OF_TTFT = 0.1  # Where the SLO is loose, short chunks would only sl
 _MAX_CHUNK_S, _MAX_REPLICATING_CHUNK_S = 1.5, 0.7
 # The lead is kept small, since a stream that joins later did not gain it.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5
-# On stalling hosts a stream gains one stall's length of slack in this long, but steps shorten by this share at most.
+# On stalling hosts a stream gains a stall's length of slack in this long. Steps shorten by this share at most.
 _GAIN_OVER_S, _MAX_GAIN = 1.0, 0.15
 _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02  # For the moving average of how long a stream runs.
 _MAX_OFFSET = 0.9  # Streams that are expected to end first may offset this share of the promised load.
