@@ -47,6 +47,7 @@ class ApiServer(kmock.KubernetesEmulator):
     hides_nodes: bool = False
     pod_lists: int = 0
     watch_lags: bool = False
+    allows_watch: bool = True
     shown: dict[str, dict[str, dict]] = attrs.Factory(
         dict
     )  # The pods at each version that can be watched from.
@@ -90,7 +91,7 @@ class ApiServer(kmock.KubernetesEmulator):
                 version = self._show(request)
                 return _list(list(self.shown[version].values()), version)
             case "watch", "pods":
-                return await self._changes(request)
+                return await self._changes(request) if self.allows_watch else _failure(403, "forbidden")
             case "list", "nodes":
                 self.node_lists += 1
                 return _failure(403, "forbidden") if self.hides_nodes else _list(list(self.nodes.values()))

@@ -47,7 +47,7 @@ async def test_a_quiet_round_lists_nothing_and_a_restart_of_the_server_loses_not
             with suppress(ApiFailure):
                 await pool.round(1, (), ())
             await asyncio.sleep(1)
-        await until(lambda: pool.pods.is_watching, 60)
+        await until(lambda: pool.pods.is_following, 60)
         await pool.round(1, (), ())
         assert (pool.endings, len(pool.instances)) == ({"main-pod-7": "preempted"}, PODS - 1)
         packed = plane.get("configmap", "pod-book")["binaryData"]["packed"]

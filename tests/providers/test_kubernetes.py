@@ -49,7 +49,7 @@ class Leader:
         return all(
             pool.pods.objects == {name: kubernetes_api.outline_of(pod) for name, pod in server.pods().items()}
             for pool in self.provider._pools.values()
-            if pool.pods.is_watching and not (server := SERVERS[pool._place.server]).watch_lags
+            if pool.pods.is_following and not (server := SERVERS[pool._place.server]).watch_lags
         )
 
     async def wait_a_while(self) -> None:
@@ -121,15 +121,34 @@ async def test_quiet_rounds_list_nothing_until_the_watch_is_too_old_or_the_serve
 
 async def test_a_pod_that_only_another_leader_has_seen_is_not_taken_for_lost(rig):
     lagging = await rig.lead(1)
-    await eventually(lambda: lagging.provider._pools["us-east"].pods.is_watching)
+    await eventually(lambda: lagging.provider._pools["us-east"].pods.is_following)
     rig.east.watch_lags = True
     other = Leader({n: p._place for n, p in lagging.provider._pools.items()}, 2)
-    other.provider._pools["us-east"].pods.keep_following = lambda: None  # So it lists in every round.
     await other.settle()
     await other.settle(order(0))
     lagging.term = 3
     assert not (await lagging.settle()).endings
     assert lagging.states == {"us-east-pod-0": "booting"}
+
+
+async def test_a_pod_that_is_lost_while_the_watch_lags_is_not_made_again(rig):
+    leader = await rig.lead(1)
+    rig.east.watch_lags = True
+    await leader.settle(order(0))
+    rig.east.remove("us-east-pod-0")
+    await leader.settle()
+    assert not rig.east.pods()
+    rig.east.watch_lags = False
+    assert (await leader.settle()).endings == {"us-east-pod-0": "preempted"}
+
+
+async def test_without_the_right_to_watch_only_a_round_lists_pods(rig):
+    rig.east.allows_watch = False
+    leader = await rig.lead(1)
+    lists = rig.east.pod_lists
+    await leader.settle(order(0))
+    await relisted(rig.east)
+    assert rig.east.pod_lists - lists <= 4 and leader.states == {"us-east-pod-0": "booting"}
 
 
 async def test_a_book_too_large_for_a_config_map_is_compressed_and_plain_again_once_it_fits(rig, monkeypatch):

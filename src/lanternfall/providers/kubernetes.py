@@ -197,6 +197,7 @@ class RegionPool:
         self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_reclaimed, place.notice_taints))
         self.pods = Mirror(api, "pods", {RENTED_LABEL: exists()}, outline_of)
         self._watched: set[str] = set()  # The pods that the watch had shown by the last round.
+        self._ordered: set[str] = set()  # Those that the last round may have made.
         self.reclaimed_at_s: dict[str, float] = {}  # By pod: when its machine will be gone.
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._gone_by_s: dict[str, float] = {}  # And every grace period.
@@ -265,8 +266,11 @@ class RegionPool:
     async def _pods(self) -> dict[str, Object]:
         """Leaves out those whose grace period is over. On a dead machine, one stays listed until its Node goes."""
         # Another leader may have seen a pod that our watch has yet to, and it must not be taken for lost.
-        listed = await self.pods.read(expected=set(self._made) - self._watched)
-        self._watched, now_s = set(self.pods.objects), self._now_s()
+        # Nor may one that we have just made go unseen, or it would be made again if it were lost.
+        listed = await self.pods.read(
+            self._ordered.union(self._made).difference(self._watched, self._refused)
+        )
+        self._watched, self._ordered, now_s = set(listed), set(), self._now_s()
         self._gone_by_s = {
             name: self._gone_by_s.get(name, now_s + pod["metadata"]["deletionGracePeriodSeconds"])
             for name, pod in listed.items()
@@ -357,6 +361,7 @@ class RegionPool:
             log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
             self._refused[order.name] = "boot-failure"
             return
+        self._ordered.add(order.name)
         try:
             await self._api.create("pods", self._pod_for(order, template, budget or template))
         except ApiFailure as failure:

@@ -172,23 +172,27 @@ class Mirror:
     def __init__(
         self, api: Api, kind: str, labels: dict[str, Any], keep: Callable[[Object], Object | None]
     ) -> None:
-        # By name. Empty while it fails, so that nothing acts on old news.
+        # By name. Empty while `keep_following` fails, so that nothing acts on old news.
         self.objects: dict[str, Object] = {}
         self.failure: ApiFailure | None = None
-        self.is_watching = False
         self._api, self._kind, self._labels, self._keep = api, kind, labels, keep
         self._following: asyncio.Task[None] | None = None
 
+    @property
+    def is_following(self) -> bool:
+        return bool(self._following and not self._following.done())
+
     def keep_following(self) -> None:
-        if not self._following or self._following.done():
+        """For a caller that takes `objects` as they are, and never waits for a list."""
+        if not self.is_following:
             self._following = asyncio.create_task(self._follow())
 
     async def read(self, expected: Set[str] = frozenset()) -> dict[str, Object]:
-        """A watch may lag. So this asks the server if an expected name is missing, as it does with no watch."""
-        self.keep_following()
-        if self.is_watching and expected <= self.objects.keys():
-            return dict(self.objects)
-        return self._kept((await self._api.snapshot(self._kind, self._labels))[0])
+        """A watch may lag. So this lists again if an expected name is missing, as it does once a watch fails."""
+        if not (self.is_following and expected <= self.objects.keys()):
+            self.close()
+            self._following = asyncio.create_task(self._watch(await self._list()))
+        return dict(self.objects)
 
     def close(self) -> None:
         if self._following:
@@ -197,18 +201,21 @@ class Mirror:
     async def _follow(self) -> None:
         while True:
             try:
-                found, version = await self._api.snapshot(self._kind, self._labels)
-                self.objects, self.failure, self.is_watching = self._kept(found), None, True
-                await self._api.watch(self._kind, self._labels, version, self._take)
+                await self._api.watch(self._kind, self._labels, await self._list(), self._take)
             except ApiFailure as failure:
                 if failure.status != 410:
                     self.objects, self.failure = {}, failure
-            finally:
-                self.is_watching = False
             await asyncio.sleep(_RELIST_S)
 
-    def _kept(self, found: list[Object]) -> dict[str, Object]:
-        return {each["metadata"]["name"]: kept for each in found if (kept := self._keep(each))}
+    async def _watch(self, version: str) -> None:
+        with suppress(ApiFailure):
+            await self._api.watch(self._kind, self._labels, version, self._take)
+
+    async def _list(self) -> str:
+        found, version = await self._api.snapshot(self._kind, self._labels)
+        self.objects = {each["metadata"]["name"]: kept for each in found if (kept := self._keep(each))}
+        self.failure = None
+        return version
 
     def _take(self, event: str, changed: Object) -> None:
         if event != "DELETED" and (kept := self._keep(changed)):
