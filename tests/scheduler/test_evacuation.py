@@ -2,9 +2,10 @@
 
 import pytest
 
+from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall_lab.emulation.events import Preempt
 from lanternfall_lab.policies import cores_for
-from tests.scheduler.rig import Rig, pod_of, text
+from tests.scheduler.rig import Rig, pod_of, stall_s, text
 from tests.scheduler.test_servers import SERVER, longer
 
 SMALL_KV = SERVER | {"kv_bytes_per_token": 20_000}
@@ -62,3 +63,36 @@ def test_a_long_reply_leaves_well_before_the_end_if_it_may_and_never_for_a_neigh
     rig.faults.apply(Preempt(region="r0", fraction=1.0, notice_s=120))
     rig.run_for(80)
     assert [placement.decode_pod[:2] for placement in client.placements] == regions
+
+
+def a_long_reply(**rig):
+    rig = Rig(gbps=100, **rig, **SMALL_KV)
+    rig.run_for(10)
+    client = rig.ask(20_000, 4000)
+    rig.run_for(10)
+    return rig, client
+
+
+def test_a_reply_stays_in_its_region_when_only_its_cell_is_reclaimed():
+    rig, client = a_long_reply(decode=48, schedulers=4, cell_pods=24, regions=2)
+    cell = rig.cluster.hosts[pod_of(client)].me.cell
+    assert len(rig.faults.apply(Preempt(region="r0", cell=cell, fraction=1.0, notice_s=60))) == 24
+    rig.run_for(20)
+    assert len(client.placements) == 1
+
+
+def test_a_reply_is_handed_to_a_neighbour_whose_notice_ends_much_later():
+    rig, client = a_long_reply(decode=3)
+    for host, pod in rig.world.pods():
+        pod.on_message(CLOUD_NODE, Drain(term=0, within_s=20 if host.me.name == pod_of(client) else 60))
+    rig.run_for(15)
+    assert len(client.placements) == 2 and stall_s(client) < 0.5
+
+
+def test_a_reply_does_not_cross_to_a_region_that_goes_just_after_its_own():
+    rig, client = a_long_reply(decode=3, regions=2)
+    for region in ("r0", "r1"):
+        rig.faults.apply(Preempt(region=region, fraction=1.0, notice_s=75))
+        rig.run_for(5)
+    rig.run_for(20)
+    assert len(client.placements) == 1

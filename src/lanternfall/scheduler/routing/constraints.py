@@ -50,8 +50,9 @@ def routing_for(
         leaving = stream.pool.evacuation.regions_to_leave(routing, request.residency)
         routing.room_tokens |= dict.fromkeys(leaving, _NO_ROOM)
         routing.can_wait &= not leaving
-    if urgency is Urgency.MIGRATE:
-        routing.evacuated = stream.pool.evacuation.closed_regions
+    if urgency is Urgency.MIGRATE and (route := stream.pods or (stream.hedge and stream.hedge.pods)):
+        pod = stream.pool.cluster_state.pods.get(route[0])
+        routing.evacuated = stream.pool.evacuation.closed_to_streams_of(pod)
         routing.room_tokens |= dict.fromkeys(routing.evacuated, _NO_ROOM)
     if request.is_deferrable and not stream.accepted:
         # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.

@@ -7,11 +7,12 @@ Short contexts stay, since they are cheap to lose and have little time to travel
 still run there migrate too. See journal/evacuating-a-region.md.
 """
 
+from math import inf
 from statistics import median_low
 
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, is_warm
-from lanternfall.protocol.sizing import NOTICE_DRAIN_S
+from lanternfall.protocol.sizing import NOTICE_DRAIN_S, NOTICE_MIGRATIONS_S
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.scoring import OverlapScores
@@ -27,26 +28,33 @@ class Evacuation:
         self._cluster_state = cluster_state
         # For each region most of whose pods have a notice: the odds that a turn leaves it.
         self.odds: dict[RegionState, float] = {}
+        self._last_gone_in_s: dict[RegionState, int] = {}  # For each region all of whose pods have one.
         self._seconds = 0
 
     def review(self) -> None:
         """Called each second."""
-        self.odds = {}
+        self.odds, self._last_gone_in_s = {}, {}
         for region in self._cluster_state.regions.values():
-            notices_s = [pod.load.gone_in_s for pod in region.pods if pod.load.gone_in_s]
-            if 2 * len(notices_s) > len(region.pods):
+            if not any(pod.load.gone_in_s for pod in region.pods):
+                continue
+            # The region's own list has only the working set, and another cell may be staying.
+            pods = [pod for pod in self._cluster_state.pods.values() if pod.region is region and pod.usable]
+            notices_s = [pod.load.gone_in_s for pod in pods if pod.load.gone_in_s]
+            if 2 * len(notices_s) > len(pods):
                 left_s = max(median_low(notices_s) - NOTICE_DRAIN_S, _TURNS_S)
-                self.odds[region] = _TURNS_S / left_s * len(notices_s) / len(region.pods)
+                self.odds[region] = _TURNS_S / left_s * len(notices_s) / len(pods)
+                if len(notices_s) == len(pods):
+                    self._last_gone_in_s[region] = max(notices_s)
 
-    @property
-    def closed_regions(self) -> list[RegionState]:
-        """Those that every turn now leaves. No stream migrates to them either."""
-        return [region for region, odds in self.odds.items() if odds >= 1]
+    def closed_to_streams_of(self, pod: PodState | None) -> list[RegionState]:
+        """The regions whose pods will all be gone within about a minute, and hardly later than that one."""
+        limit_s = min((pod and pod.load.gone_in_s) or inf, NOTICE_DRAIN_S + _TURNS_S) + NOTICE_MIGRATIONS_S
+        return [region for region, gone_in_s in self._last_gone_in_s.items() if gone_in_s <= limit_s]
 
     def pods_to_drain(self) -> list[PodState]:
         """Called each second. Long replies have no next turn in time, and must not all move at the last moment."""
         self._seconds += 1
-        regions = [] if self._seconds % _DRAIN_EVERY_S else self.closed_regions
+        regions = [] if self._seconds % _DRAIN_EVERY_S else [r for r, odds in self.odds.items() if odds >= 1]
         return [pod for region in regions for pod in region.pods if pod.load.streams]
 
     def regions_to_leave(self, routing: RoutingRequest, residency: Residency | None) -> list[RegionState]:
