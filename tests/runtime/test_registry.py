@@ -228,3 +228,23 @@ def test_pods_of_a_large_fleet_stay_with_a_registrar_that_loses_the_store_briefl
         large.run(0.1)
         assert large.hosts["a-pod-0"].registry.registrar == before or large.clock.now_s > 40
     assert large.hosts["a-pod-0"].registry.registrar != before
+
+
+def test_a_pod_of_a_large_fleet_learns_what_it_missed_while_its_registrar_lacked_the_store(large):
+    host, poll = large.hosts[large.hosts["a-pod-0"].registry.registrar], large._poll
+    large._poll = lambda each: each is host or poll(each)
+    large.run(2)
+    host.has_store = False
+    large.start("b-link-7", "link", "b")
+    large.run(25)
+    assert "b-link-7" in large.hosts["a-pod-0"].member_list.members
+
+
+def test_a_pod_of_a_large_fleet_that_moves_after_a_long_silence_reads_the_list_at_once(large):
+    (pod := large.hosts["a-pod-0"]).pause()
+    large.kill(pod.registry.registrar)
+    large.start("b-link-7", "link", "b")
+    large.run(40)
+    pod.wake()
+    large.run(15)
+    assert "b-link-7" in pod.member_list.members

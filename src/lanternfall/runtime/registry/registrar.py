@@ -15,13 +15,12 @@ from lanternfall.protocol.members import (
     TellStore,
 )
 from lanternfall.protocol.node import POD_ROLES, Member, StoreEntry
-from lanternfall.runtime.registry.roster import Roster
+from lanternfall.runtime.registry.roster import RECENT_S, Roster
 from lanternfall.runtime.registry.watcher import TICK_S, MemberIO, Watcher
 
 # Silence is counted in ticks, so that a scheduler which was frozen expires nobody as it wakes.
 _SILENT_TICKS = round(10 / TICK_S)
 _MANY_MEMBERS = 200
-_RECENT_TICKS = round(15 / TICK_S)  # Longer than a pod takes to give up one registrar and find another.
 _NEWS_PER_TICK = round(25 * TICK_S)  # Messages about one roster, on average, in a large fleet.
 _LONG_PAGE, _REPEAT_TICKS = 50, round(5 / TICK_S)
 
@@ -38,7 +37,7 @@ class Registrar(Watcher):
         self._waiting: dict[Roster, dict[str, AskMembers]] = {self._registered: {}, self._for_pods: {}}
         self._quiet_until = dict.fromkeys(self._waiting, 0)  # A tick.
         self._long_pages: dict[str, tuple[AskMembers, int]] = {}  # By asker: its question, and the tick.
-        self._recent_ends = deque([self._for_pods.end], _RECENT_TICKS)
+        self._recent_ends = deque([self._for_pods.end], round(RECENT_S / TICK_S))
         self._non_pods: list[Member] = []
         self._has_news_for_pods = False
         self.handlers |= {

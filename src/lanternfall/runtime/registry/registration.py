@@ -18,7 +18,7 @@ from lanternfall.protocol.members import (
 )
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.runtime.member_list import STORE, SUSPECT_S
-from lanternfall.runtime.registry.roster import RosterCopy
+from lanternfall.runtime.registry.roster import RECENT_S, RosterCopy
 from lanternfall.runtime.registry.scope import Distance
 from lanternfall.runtime.registry.watcher import MemberIO
 
@@ -48,7 +48,7 @@ class Registration:
         self._has_store = False
         self._unanswered = self._storeless = 0
         self._renew_s = _RENEW_IN_A_LARGE_FLEET_S if io.scope.is_large else _RENEW_S
-        self._reread_at_s = inf
+        self._reread_at_s, self._told_s = inf, -inf
         self._schedulers: dict[Distance, list[str]] = {}
         self._seen_schedulers: dict[str, Member] = {}
         self._namesake: Member | None = None  # A pod of another cell that is listed under this one's name.
@@ -155,12 +155,8 @@ class Registration:
             present = distance_to(self._registrar), not self._has_store
             if (distance_to(scheduler), not offer.has_store) >= present:
                 return
-        if (
-            scheduler != self._registrar
-            and self._io.scope.is_large
-            and self._copy.has_read_all
-            and offer.epoch
-        ):
+        is_recent = self._copy.has_read_all and self._io.now_s() < self._told_s + RECENT_S
+        if scheduler != self._registrar and self._io.scope.is_large and is_recent and offer.epoch:
             self._copy.move_to(AskMembers(offer.epoch, offer.sequence))
             self._reread_at_s = self._io.now_s() + _REREAD_S * self._io.rng.uniform(0.5, 1.5)
         self._registrar = scheduler
@@ -173,7 +169,7 @@ class Registration:
         if not self._registrar or sender != self._registrar.name:
             return
         self._has_store = page.has_store
-        self._unanswered = 0
+        self._unanswered, self._told_s = 0, io.now_s()
         if not self._copy.take(page, io.now_s()):
             return
         if not page.is_followed:

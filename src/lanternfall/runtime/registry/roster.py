@@ -10,6 +10,8 @@ from lanternfall.runtime.member_list import MemberList
 
 _PAGE = 200  # About 30 KB, which any scheduler may send over any link.
 _MAX_DEPARTURES = 1000
+# A pod that moves is told the changes of so long. It may have spent 20 s with a registrar that had lost the store.
+RECENT_S = 25.0
 
 
 class Roster:
