@@ -536,3 +536,17 @@ A second model read both changes and agrees with these verdicts. It also found `
 |---|---|
 | `test_leaks.py` shrinks the table of recent prompts from 64 to 20, as it does other tables that are bounded by a count | As strict. Since `931fb2a7` the least used engine fills its table only in the last round. Over 14 rounds it stays at 64 from the eighth on. The test still fails if the bound is removed |
 | The test of lending in `test_engine_race.py` bounds the mean of five replays of the same requests, of which the first is the old run | The same limits, but **one replay may now exceed them.** Since `16f1db13` pods rest before the first request, which changes later random choices, and the old run went from 3 misses to 14 in a burst 140 s later. In 170 replays there were 342 misses before and 336 after, though four replays had more than 7, where none had. In 77 further replays it was the other way round: one (8) with resting, and two (8 and 13) with resting turned off. The test still fails without lending |
+
+## Trouble at peak, member lists, the store's cost and Kubernetes, since 9211946e
+
+A model that had written none of them read the changed tests of `baef9551`, `3acac27f`, `3cb09d16`, `58fdabf7`, `47227fd0`, `b0bd46b3`, `b6aec753`, `aa287a6a` and `108b6e2e`.
+Tests that were only added, and changes of imports or signatures, are left out. It made the last change itself.
+
+| Change | Verdict |
+|---|---|
+| Two tests of `test_registry.py` also run as large fleets, which get 110 and 150 s to come right, where others get 10 and 60 s | As strict for small fleets. **Looser for large ones,** which hid a pod's list being wrong for over a minute. Two new tests allow 25 and 15 s |
+| The model of a queue in `test_shedding.py` reports its idle time | As strict. Every assertion stands, and the new rule now acts in each test |
+| `test_up_again.py` loses its test of the digest that an earlier release gave the file | The code went too. It served only a running `up` from before 0.3.1, which is no longer promised |
+| `frozen_state.py` waits for a store that gives its name, where it waited for a greeting | As strict. It is only a wait |
+| `Leader.settle` in `test_kubernetes.py` waits for the watch before each round | The same assertions, but they **cover less,** since no round sees a watch lag unless a test asks. That hid a pod being made twice, which now has a test |
+| The test of a pod that only another leader has seen no longer turns off that leader's watch | As strict. That leader now lists by itself after it makes a pod |

@@ -38,8 +38,19 @@ These are simulated with `+noise` and `--shed 0`, for 240 s after 420 s, one run
 
 Seeds 104 and 105 were not tuned on. Most of the gain is from leaving in time, and crossing gives the rest: without it, the second minute was 92% good.
 
+## Notices that are not all alike
+
+A test by another hand found three faults, each in the simulator.
+
+| Story | What happened | The rule now |
+|---|---|---|
+| One cell of two has a notice | Its schedulers counted only their working set, and sent its streams abroad | They count every pod that they know of in the region |
+| A pod has 20 s, and its neighbours 60 s | The region was closed to migrations, so the stream stayed until its pod was gone | A region is closed to a stream only if its last pod goes within 12 s of the stream's own |
+| A second region has a notice that ends 5 s later | Streams crossed to it, and stalled for up to 2.7 s | The same rule closes it |
+
 ## What is left
 
 - A migrating stream's context is mostly computed again, and its client waits meanwhile. A handover across a link would save that.
 - A notice of 30 s closes a pod at once, so nothing is evacuated then.
-- It has not run live, or in a region of several cells, where other regions see only a sample of the pods.
+- One pod without a notice keeps a region's long replies there until the last 12 s.
+- A scheduler sees one cell of another region, and takes it for the whole.

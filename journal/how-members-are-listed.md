@@ -47,7 +47,7 @@ A fleet is now *large* if a node lists over 500 pods by the fleet file. Only the
 
 | Change | Where |
 |---|---|
-| A pod that moves keeps its list, and takes its new registrar's last 15 s of changes. It reads the whole list once it has stayed for 30 to 90 s | Large |
+| A pod that moves keeps its list, and takes its new registrar's last 25 s of changes. It reads the whole list once it has stayed for 30 to 90 s, or at once if it had heard nothing for 25 s | Large |
 | Pods renew every 2 s, and so move after 4 to 6 s. They keep a registrar that has lost the store for 16 s | Large |
 | A long page is sent once in 5 s, however often it is asked for | Large |
 | A roster's news takes about 25 messages a second, so with 100 watchers it can wait 4 s. A watcher asks four schedulers a second, in turn | Large |
@@ -67,6 +67,9 @@ for up to 6 s about every 13 s, and fails a fifth of its polls. These are single
 
 We measured the changes only together, but for the renewals. Renewing every second with twice the patience gave 6,800 bytes and 70 messages while schedulers were slow.
 The study has no look-ups and no store visits, and a stall there is not caused by load, so it lacks the feedback.
+
+The table was measured with 15 s of changes, which left a hole. A pod that had been paused, or had stayed 16 s with a registrar that lacked the store, missed what came before those.
+Its list was then wrong for up to 108 s, on six seeds of each story, where it now is for up to 19 s.
 
 We rejected comparing checksums of buckets, which would spare even the later read. A page would then depend on the state that the asker had when it asked, which
 a late page can outlive. What is left is that every pod holds its whole region, so a cold start still sends each the whole list.

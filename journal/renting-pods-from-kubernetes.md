@@ -59,6 +59,7 @@ Each round listed every pod, which took 0.82 to 0.99 s of CPU and 15.8 MB. `test
 **We did not split the book,** as had been suggested. One compare-and-set of one object is the whole fence, and several objects would need a protocol of their own.
 
 **A watch may lag, where a list could not.** A new leader could read in the book that a pod was made, miss it in its own copy, and end a healthy pod as preempted. So a round lists whenever
-the book names a made pod that the watch has never shown. It also lists while the watch is down, which covers a Role that lacks the right to watch.
+the watch has never shown a pod that the book calls made. It does the same for one that the last round created, which was otherwise made again if it was lost meanwhile.
+It also lists while the watch is down, which covers a Role that lacks the right to watch. Each list starts the watch anew. At first the watch had lists of its own, which doubled the cost under such a Role.
 
 Seeing a Node's taint and deleting its eight pods took 0.6 s, to which the wait for the next round adds up to 1 s.

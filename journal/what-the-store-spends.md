@@ -90,8 +90,7 @@ The next table is for those five nodes under 140 writes and 70 reads a second. C
   One thread took 3,000 to 4,400, and 3,400 to 3,700. Each had three runs of 1.5 s.
 - **Final answers are hardly later.** On `make bench`'s fleet with no other load, on four cores, the median of 36 came after 1.65 and 1.89 s before.
   With one thread and the slack it was 1.79 and 2.13 s, and with the halt too 1.84 and 2.11 s. The slowest tenth took over 3 s with and without these changes.
-- **A confirmed write now stands for the empty commit before a read,** for 2.5 s. Followers wait 4 s before they elect another leader, so the argument is unchanged.
-  A recorder's last mark thus covers its next check of the log.
+- **A confirmed write now stands for the empty commit before a read.** In the runs below it did so for 2.5 s, which [was unsafe](#how-long-a-commit-proves-leadership).
 - **The keeper checks its files with ISA-L's CRC.** It reads 100 MB/s under load, and went from 0.11 core to 0.09.
 
 Together, on 16 cores that other work shared, in one run each:
@@ -103,6 +102,24 @@ Together, on 16 cores that other work shared, in one run each:
 
 Both fleets were short of CPU, and the second run had other changes too, with 108 appends of facts a second. A quiet machine gave 2.1 ms for the first row's
 code, so **this does not show that the aim of 1 ms is met.** At the same ratio it would be about 1.3.
+
+## How long a commit proves leadership
+
+Followers wait 4 s before they elect another leader, so 2.5 s looked safe, and let a recorder's last mark cover its next check of the log. **It gave stale reads.** A follower that was cut off earlier
+calls for votes at its own time. The other refuses, since it has more of the log, but then stands at once. We cut a leader from one follower, wrote 3.3 or 4.4 s later, and cut it from the other.
+In five live runs, with 106 tables, six reads denied a write that the successor had confirmed. The earliest such write came 1.9 s after the old leader's last.
+
+| The proof lasts | Empty commits a second, idle | Median final answer | Of 36, over 3 s | Kept |
+|---|--:|--:|--:|---|
+| 2.5 s | 1.6 | 2.0 s | 5 | No |
+| 1 s, as before | 12.5 | 2.5 and 2.4 s | 13 and 10 | **Yes** |
+| 0.1 s | 22.1 | 4.5 s | 28 | No |
+
+These are single runs of five nodes at `--scale 0.01`, on four cores that other work shared, and most of all in the last. We saw no successor within 1 s, but **nothing proves that there is none:** only a commit
+that begins after its read would. A stale read cannot raise a mark, which rests on confirmed appends.
+
+**Why some final answers take over 3 s.** A look-up reads the verdicts (0.05 to 1.1 s), builds a view (0.4 to 2.0 s), sleeps, peeks, and reads the verdicts again (0.2 to 0.9 s). Each step is several round trips to a
+leader on another continent, one after another. Watching for the verdict during the view left 16 and 5 of 36 over 3 s in two runs on starved cores, where the verdict itself was late. That showed no gain, and was taken out.
 
 ## What is left
 

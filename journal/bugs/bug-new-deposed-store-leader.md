@@ -9,7 +9,7 @@
 **Cause.** A NATS leader answers reads by itself, and notices that it has lost its majority some seconds after another has been elected.
 
 **Fix.** Before it reads from a leader, a client commits an empty write to that stream, unless it saw one commit within the last second. Followers
-wait four before they elect another. A leader that wakes from a pause could still answer first, in the instant before it hears of its successor; no
+[usually wait four](../what-the-store-spends.md#how-long-a-commit-proves-leadership) before they elect another. A leader that wakes from a pause could still answer first, in the instant before it hears of its successor; no
 final answer rests on such a read, since each is appended and read back.
 
 **Test.** `tests/cluster/store/test_last_copies.py::test_a_leader_that_is_cut_off_denies_no_write_that_its_successor_has_confirmed`, and the audit's

@@ -33,8 +33,9 @@ NO_MESSAGE, NO_STREAM = 10037, 10059
 # NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
 # ensure that it deletes nothing.
 PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
-# After a write was sent that it then committed. Its followers wait four seconds before they elect another.
-_LEADS_FOR_S = 2.5
+# After a write was sent that it then committed. Its followers usually wait four seconds before they elect another,
+# but not if one was cut off earlier: journal/what-the-store-spends.md.
+_LEADS_FOR_S = 1.0
 
 
 _Check = Callable[[Client], Awaitable[bool]]

@@ -12,7 +12,7 @@ import urllib.error
 import zlib
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
-from itertools import chain, product
+from itertools import chain, permutations, product
 from pathlib import Path
 
 import psutil
@@ -23,7 +23,7 @@ from lanternfall.cluster.manifest import read_manifest
 from lanternfall.cluster.store.disk import blocks_in, groups_of
 from lanternfall.runtime.archive import LogReader
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table, open_stream
-from lanternfall_lab.emulation.events import Partition
+from lanternfall_lab.emulation.events import Partition, SetLink
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, small_fleet
 from tests.cluster.store.test_rejoin import greeting, kill, stored_at
@@ -348,6 +348,37 @@ async def test_a_leader_that_is_cut_off_denies_no_write_that_its_successor_has_c
         await patiently(other.put, "key", b"new")
         with pytest.raises(StoreAway):
             await cut_off.get("key")
+
+
+async def test_nor_does_one_that_loses_its_followers_in_turn(start_cluster):
+    """The first one's call for votes makes the second stand at once. Each table's timers give one more try."""
+    cluster = start_cluster(small_fleet())
+    leader, follower, first_lost = cluster.nodes("store")
+
+    def cut_from_leader(store):
+        for source, target in permutations((leader.region, store.region)):
+            cluster.apply(SetLink(source=source, target=target, gbps=0))
+
+    async def read_after_a_write(name):
+        writes = []
+        while not any(write.done() and not write.exception() for write in writes):
+            writes.append(asyncio.create_task(Table(other.connection, name).put("key", b"new")))
+            await asyncio.sleep(0.1)
+        read = Table(cut_off.connection, name).get("key")
+        return (await asyncio.gather(read, *writes, return_exceptions=True))[0]
+
+    async with table_at(cluster, 0) as cut_off, table_at(cluster, 1) as other:
+        tables = [Table(cut_off.connection, f"table-{n}") for n in range(45)]
+        await asyncio.gather(*[patiently(table.put, "key", b"old") for table in tables])
+        led = [table for table in tables if await leader_of(cut_off.connection, table.name) == leader.name]
+        cut_from_leader(first_lost)
+        await asyncio.sleep(4)
+        await asyncio.gather(
+            *[asyncio.wait_for(table.put("key", b"old"), 0.25) for table in led], return_exceptions=True
+        )
+        cut_from_leader(follower)
+        reads = await asyncio.gather(*[read_after_a_write(table.name) for table in led])
+    assert reads and all(isinstance(read, StoreAway) or read.value == b"new" for read in reads)
 
 
 async def test_a_deposed_leader_with_many_unconfirmed_writes_makes_way_for_a_node_that_waits(start_cluster):
