@@ -148,6 +148,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
 - [records-at-full-load](records-at-full-load.md): shipping each fact once, settling plain requests in bulk, and studies that play captured facts.
+- [records-under-overload](records-under-overload.md): what each stage costs on 32 cores, a storm of retries, and why 50,000 requests/s still misses.
 - [settling-from-afar](settling-from-afar.md): why usage stopped at full size, and a settler that overlaps its round trips.
 - [settling-from-the-log](settling-from-the-log.md): verdicts, waivers and usage totals from a settler with no disk and no lease.
 - [saying-unknown](saying-unknown.md): completed replies that were recorded as failed, and why a verdict needs every scheduler.

@@ -34,7 +34,7 @@ trio does not answer within 0.25 s, or 50 ms for a resume, tries other trios and
 Each recorder ships for up to four schedulers, which turn to another if it is overloaded. It sends the other holders a receipt. They ship only what has no receipt after 2 s,
 and not while that recorder says that it is behind. So a backlog is shipped once too, but for the files of a recorder that has restarted.
 
-Recorders run inside other nodes, and the fleet file decides which:
+Recorders run inside other nodes, unless a region has [gates that only record](records-under-overload.md#recorders-of-their-own):
 
 | Fleet | Its recorders |
 |---|---|

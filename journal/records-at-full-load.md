@@ -83,6 +83,8 @@ A large region's records now count as 40 senders for each cell and its store as 
 
 ## What is left
 
+[The next entry](records-under-overload.md) has the runs on 32 cores, which missed, and what was done about them.
+
 - `studies.settling_afar` plays the whole path, but has been run only at up to 3,000 requests/s, which fills four hyperthreads. At 2,000, with the store frozen
   for 75 s, totals were exact, the log took 1,160 bytes a request, and usage had caught up 105 s after the thaw, which was 60 s after the load.
   Appends that time out are sent again, so a backlog's shipments now halve with each failure. That was not measured.

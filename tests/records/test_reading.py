@@ -1,8 +1,12 @@
 import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
 
 from lanternfall.records.log import Kind
 from lanternfall.records.memory import MemoryLog, MemoryStore
-from lanternfall.records.reading import PageCache
+from lanternfall.records.reading import MarkReader, PageCache
+from lanternfall.runtime.store import StoreAway
 
 PAGE = 4
 
@@ -36,6 +40,15 @@ async def test_resumes_of_one_page_fetch_each_entry_once_even_if_they_give_up():
     for entries in await asyncio.gather(*(pages.peek(Kind.FACTS, PAGE) for _ in range(50))):
         assert [each.sequence for each in entries] == [1, *range(3, 12)]
     assert log.peeked_entries == 10
+
+
+async def test_a_reader_of_marks_fetches_the_checkpoint_once_while_the_log_is_slow():
+    table = AsyncMock(**{"get.return_value.revision": 0})
+    marks = MarkReader(AsyncMock(**{"read_page.side_effect": StoreAway}), table)
+    for _ in range(5):
+        with pytest.raises(StoreAway):
+            await marks.coverage(0)
+    assert table.get.await_count == 1
 
 
 async def test_a_gap_in_what_was_peeked_at_never_reaches_a_read():

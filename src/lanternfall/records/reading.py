@@ -216,12 +216,17 @@ class MarkReader:
 
         async def read_on() -> None:
             now_s = asyncio.get_running_loop().time()
-            state, through = marks.coverage.state(), marks.through
-            if now_s > marks.read_s + _KEEP_S:
+            if (
+                now_s > marks.read_s + _KEEP_S
+            ):  # A checkpoint is large, so it is kept even if the next read fails.
                 checkpoint, _ = await read_checkpoint(self._table, partition)
-                if checkpoint.through > through:
-                    state, through = checkpoint.coverage, checkpoint.through
-            coverage = Coverage.from_state(state)
+                if checkpoint.through > marks.through:
+                    marks.coverage, marks.through = (
+                        Coverage.from_state(checkpoint.coverage),
+                        checkpoint.through,
+                    )
+                marks.read_s = now_s
+            coverage, through = Coverage.from_state(marks.coverage.state()), marks.through
             for entry in (await self._log.read_page(Kind.MARKS, partition, through)).entries:
                 if entry.kind is Kind.GAP:
                     coverage.void()

@@ -40,6 +40,7 @@ _LEAVE_S = (
 _STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
 _RETRY_S = 0.25
+_RETRYING_AT_ONCE = 24
 
 
 class Records:
@@ -215,6 +216,9 @@ class Records:
                     return
 
     async def _watch_marks(self) -> None:
+        # A store that is only slow must not get more calls for it, so a large fleet's schedulers retry seldom.
+        schedulers = sum(region.schedulers for region in self._node.config.fleet.regions)
+        retry_s = _RETRY_S * max(schedulers / _RETRYING_AT_ONCE, 1)
         while True:
             self.withdrawals.take_over()  # A run that overlaps this one, such as an interim's, may die later.
             try:
@@ -228,7 +232,7 @@ class Records:
                 if self.is_store_writable:  # The recorders ship them.
                     copies.owed.clear()
                 copies.send()
-            wait_s = MARK_EVERY_S if self.is_store_writable else _RETRY_S
+            wait_s = MARK_EVERY_S if self.is_store_writable else retry_s
             await asyncio.sleep(wait_s * (1 + self._node.io.rng.random()))
 
     async def _ensure_fresh_marks(self) -> bool:
