@@ -48,6 +48,9 @@ A test by another hand found three faults, each in the simulator.
 | A pod has 20 s, and its neighbours 60 s | The region was closed to migrations, so the stream stayed until its pod was gone | A region is closed to a stream only if its last pod goes within 12 s of the stream's own |
 | A second region has a notice that ends 5 s later | Streams crossed to it, and stalled for up to 2.7 s | The same rule closes it |
 
+One live run had three regions of four servers in two geographies, one cell in each, and 30 conversations of 12,000 tokens, half of them bound. All 386 replies were exact, and no plan of a bound one
+left its geography. Turns had all left 40 s into the notice. The eight long replies that began there moved once each, and their longest gap was 1.05 s.
+
 ## What is left
 
 - A migrating stream's context is mostly computed again, and its client waits meanwhile. A handover across a link would save that.

@@ -60,6 +60,7 @@ Each round listed every pod, which took 0.82 to 0.99 s of CPU and 15.8 MB. `test
 
 **A watch may lag, where a list could not.** A new leader could read in the book that a pod was made, miss it in its own copy, and end a healthy pod as preempted. So a round lists whenever
 the watch has never shown a pod that the book calls made. It does the same for one that the last round created, which was otherwise made again if it was lost meanwhile.
+That slows a large order: with no pause between rounds, on crowded cores, 1,440 pods took 12.5 and 14.3 s, against 8.3 s without it.
 It also lists while the watch is down, which covers a Role that lacks the right to watch. Each list starts the watch anew. At first the watch had lists of its own, which doubled the cost under such a Role.
 
 Seeing a Node's taint and deleting its eight pods took 0.6 s, to which the wait for the next round adds up to 1 s.

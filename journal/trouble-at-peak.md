@@ -86,7 +86,7 @@ Every node of 36 servers is killed for 10 s, at load 0.85 of `peak`. Times count
 | Without that, but vacating several at once, holding prefills back, and letting go beside idle lanes | 24% | 99% | 99% |
 | All | 41% | 100% | 100% |
 
-Seed 3 was 98% good at 35 s, and from 93 to 97% after that. In one live run of the same fleet, on three cores, requests were 88% good from 40 s after the kill, and 99% from 45 s.
+Seed 3 was 98% good at 35 s, and from 93 to 97% after that. In one live run of the same fleet, on three cores, requests were 88% good from 40 s after the kill, and 99% from 45 s. In a second, by another hand, they were 97% good from 40 s.
 `target` has more context to compute, and in one run of an earlier version it was 90% good only after 50 s.
 
 These lost:
