@@ -23,7 +23,9 @@ from lanternfall.controller.telemetry import Telemetry
 from lanternfall.controller.turns import Candidates, Claims, left_out, pooled, unpooled, with_room_inside
 from lanternfall.protocol.sizing import PodRole
 
-_SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
+# How far a rise is projected, for the present and for later. The first covers seeing it and making a quick change.
+# Pods that are moved sooner often have to move again, since most rises are short.
+_SOON_S, _LATER_S = 20.0, 90.0
 _OPENING_S = 220.0  # The same for choosing a model's regions, since a new pool serves only after 130 s.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, unless it must take turns.
 _TURN_S = 40.0  # After its pod has loaded, so that the requests which waited for it can start.
@@ -166,9 +168,9 @@ class Dealer:
     def changes(self) -> list[Change]:
         """Returns the pods that should change model now."""
         later = replace(self._later, movable=pooled(self._later.movable, self._left_out))
-        # A region takes so long to open that the whole of a rise counts, whether or not pods are spare yet.
+        weights = replace(self._weights, sure_rise=1.0)  # Each search looks only as far as its changes take.
         ahead = replace(later, rise_pods=later.rise_pods * _OPENING_S / _LATER_S)
-        planned = share_out(Objective(ahead, replace(self._weights, sure_rise=1.0)))
+        planned = share_out(Objective(ahead, weights))
         movable, first = later.movable.copy(), np.zeros_like(planned)
         for row, column in np.argwhere((planned > 0) & (later.movable + later.fixed == 0)):
             first[row, column] = 1
@@ -181,7 +183,7 @@ class Dealer:
             may_grow=later.may_grow * (movable > 0),
             kept=np.minimum(planned, movable).clip(max=1),
         )
-        return self._name(share_out(Objective(now, self._weights), self._budget(movable)) + first)
+        return self._name(share_out(Objective(now, weights), self._budget(movable)) + first)
 
     def _budget(self, movable: Vector) -> float:
         """Returns how many more pods may go out of service. Those of models that are left out are not missed."""
@@ -232,7 +234,7 @@ class Dealer:
         pods = later.movable + later.fixed
         added = np.multiply([growth.get(r, 0) for r in self._regions], self._telemetry.popularity.pod_sizes)
         steps = added / later.pod_capacity
-        free = replace(self._weights, change=0.0, first_change=0.0, resize=0.0, gap=0.0)
+        free = replace(self._weights, change=0.0, churn=0.0, first_change=0.0, resize=0.0, gap=0.0)
         objective = Objective(
             replace(later, movable=pods.copy(), fixed=np.zeros_like(pods), growth_pods=added.sum()),
             free,

@@ -30,21 +30,16 @@ class Weights:
     spare_lanes: float = 1.5  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
     lumpiness: float = 4.0  # Below a lane or so it swings more, since one long prompt is much of its work.
-    alone: float = (
-        3.0  # A model's only server misses this many times more, since it must prefill as it decodes.
-    )
-    drift: float = (
-        0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
-    )
+    alone: float = 3.0  # A model's only server misses this many times more, since it prefills as it decodes.
+    drift: float = 0.015  # Its load drifts by this share before pods follow, which matters in a large fleet.
     sure_rise: float = 0.5  # The part of a projected rise that even a full fleet provides for.
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.12  # The extra work of the last request, if a region forwards all of its own.
     travel: float = 6.0  # Times a round trip's square, which is about the share that it makes late.
     # Of a model's demand, if it has one region. It could lose that, and in a surge could grow nowhere else in time.
     one_region: float = 0.8
-    change: float = (
-        0.12  # The time and the KV cache that a pod loses, spread over the time that it will stay.
-    )
+    change: float = 0.12  # The time and KV cache that a pod loses, spread over the time that it will stay.
+    churn: float = 0.5  # What a large fleet adds. Its pods follow every burst, and stay for about a minute.
     first_change: float = 0.8  # The same, for loading a model that no pod of the region has.
     closing: float = 1.0  # Of the region's demand: its conversations start again elsewhere, from no cache.
     resize: float = 0.22  # For each pod that a model gains or loses, so that noise in its demand moves none.
@@ -77,6 +72,7 @@ _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
 _LEAST_VARIANCE = 0.1
 _SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
 _DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
+_LARGE_FLEET = 300, 1000  # In pods: where `churn` begins to count, and where all of it does.
 
 
 class Objective:
@@ -84,6 +80,7 @@ class Objective:
         self.table = table
         self._weights = weights
         pods = table.movable + table.fixed
+        self._change = weights.change + weights.churn * np.interp(pods.sum(), _LARGE_FLEET, (0, 1))
         demand = table.demand_pods.sum(axis=1)
         set_aside = demand.clip(max=weights.spare_lanes / table.lanes)
         capacity = self._capacity(pods).sum() + table.growth_pods - set_aside.sum()
@@ -132,7 +129,7 @@ class Objective:
             + weights.pool_cache_lanes / table.lanes * (has_pool.sum(axis=1) - 1).clip(min=0)
             + self._forwarding(local, self._capacity(pods))
             + weights.one_region * local.sum() * (has_pool.sum(axis=1) < 2)
-            + weights.change * (pods - meanwhile).sum(axis=1)
+            + self._change * (pods - meanwhile).sum(axis=1)
             + weights.first_change * (has_pool & (start == 0)).sum(axis=1)
             + weights.closing * (~has_pool & (start > 0)) @ local
             + weights.resize * abs(pods.sum(axis=1) - start.sum())
