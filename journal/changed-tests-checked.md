@@ -550,3 +550,12 @@ Tests that were only added, and changes of imports or signatures, are left out. 
 | `frozen_state.py` waits for a store that gives its name, where it waited for a greeting | As strict. It is only a wait |
 | `Leader.settle` in `test_kubernetes.py` waits for the watch before each round | The same assertions, but they **cover less,** since no round sees a watch lag unless a test asks. That hid a pod being made twice, which now has a test |
 | The test of a pod that only another leader has seen no longer turns off that leader's watch | As strict. That leader now lists by itself after it makes a pod |
+
+## The dealer's tests of turns and rises
+
+A second model read `3917cb91`, `f88f4c41`, `0fb1353f` and `2cca7e2b`, and wrote none of them. One test was changed, and the rest are new.
+
+| Change | Verdict |
+|---|---|
+| The test of bound models that take turns is no longer expected to fail | Stricter. It tries 4, 6 and 8 models where it tried 4, and a pod that is draining no longer counts as a turn. It does not bound the wait, beyond its 900 s |
+| The head start for short prompts came with no test | Its only evidence is one simulated run on 108 servers |

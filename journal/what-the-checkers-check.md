@@ -37,6 +37,7 @@ Policies with a planted bug show that each check can fail: `dropped-layer-unveri
 | 5,000,000 | Regions of several cells, and faults that strike whole cells |
 | 9,000,000 | Long conversations |
 | 11,000,000 | More models than pods, so that rare ones take turns |
+| 21,000,000 | The same, with every rare model's requests bound to one region |
 | 6,000,000, with `--api` | Floods of two to ten times what schedulers can read |
 | 8,000,000, with `--api` | Calls to Responses and Messages |
 | 12,000,000, with `--api` | Streams that move off draining real engines |

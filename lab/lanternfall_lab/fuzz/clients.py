@@ -124,6 +124,8 @@ class StrictClients:
         if not client.outcome:
             client.outcome, client.ended_s = outcome, self.clock.now_s
             self.seen[outcome] += 1
+            if client.ask.inference_geo and outcome == client.ask.finish_reason:
+                self.seen["served in a named geo"] += 1
             del self.open[client]
             self._hang_up(client)
 

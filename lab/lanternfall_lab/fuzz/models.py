@@ -9,10 +9,12 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Model
 from lanternfall_lab.fuzz.fault_schedule import Fault, WideFaultSchedule
 from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
+from lanternfall_lab.fuzz.geos import HOME_GEO
 from lanternfall_lab.fuzz.traffic import Ask, draw_traffic, draw_wide_traffic
 
 FIRST_MODELS_SEED = 100_000_000
 SEEDS_OF_RARE_MODELS = range(11_000_000, 12_000_000)
+SEEDS_OF_BOUND_MODELS = range(21_000_000, 22_000_000)
 _RARE_MODELS_REQUESTS = 300
 
 
@@ -79,4 +81,20 @@ def draw_rare_models_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[
         if rng.random() < 0.05
         else replace(ask, model=usual)
         for ask in asks
+    ]
+
+
+def draw_bound_models_fleet(rng: Random) -> Fleet:
+    """The same, with its first region alone in a geography."""
+    while len((fleet := draw_rare_models_fleet(rng)).regions) < 2:
+        pass
+    home, other = fleet.regions
+    return msgspec.structs.replace(fleet, regions=(msgspec.structs.replace(home, geo=HOME_GEO), other))
+
+
+def draw_bound_models_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
+    """Every request for a rare model is bound to that region, which has fewer pods than there are such models."""
+    return [
+        ask if ask.model is fleet.default_model else replace(ask, inference_geo=HOME_GEO)
+        for ask in draw_rare_models_traffic(rng, fleet, seconds)
     ]

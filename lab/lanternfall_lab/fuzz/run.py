@@ -32,8 +32,11 @@ from lanternfall_lab.fuzz.geos import draw_geos_fleet, draw_geos_traffic, has_ge
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.models import (
+    SEEDS_OF_BOUND_MODELS,
     SEEDS_OF_RARE_MODELS,
     ModelsFaultSchedule,
+    draw_bound_models_fleet,
+    draw_bound_models_traffic,
     draw_models_fleet,
     draw_models_traffic,
     draw_rare_models_fleet,
@@ -83,6 +86,7 @@ _MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, Dr
 _RARE_MODELS = _Scope(
     draw_rare_models_fleet, draw_rare_models_traffic, WideFaultSchedule, DriftingHost, 240.0
 )
+_BOUND_MODELS = replace(_RARE_MODELS, fleet=draw_bound_models_fleet, traffic=draw_bound_models_traffic)
 
 
 @dataclass
@@ -102,6 +106,8 @@ def _scope_of(seed: int) -> _Scope:
         return _AGENTS
     if seed in SEEDS_OF_RARE_MODELS:
         return _RARE_MODELS
+    if seed in SEEDS_OF_BOUND_MODELS:
+        return _BOUND_MODELS
     if has_several_models(seed):
         return _MODELS
     return _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW

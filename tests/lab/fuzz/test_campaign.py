@@ -8,7 +8,12 @@ from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
-from lanternfall_lab.fuzz.models import FIRST_MODELS_SEED, SEEDS_OF_RARE_MODELS, has_several_models
+from lanternfall_lab.fuzz.models import (
+    FIRST_MODELS_SEED,
+    SEEDS_OF_BOUND_MODELS,
+    SEEDS_OF_RARE_MODELS,
+    has_several_models,
+)
 from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, SEEDS_OF_WATCHERS, run_seed
 
 RARE_PATHS = (
@@ -65,6 +70,13 @@ def test_requests_for_models_that_take_turns_are_answered_or_refused():
     reports = [run_seed(seed) for seed in SEEDS_OF_RARE_MODELS[:2]]
     assert failures(reports) == {}
     assert sum(report.seen["ChangeModel"] for report in reports)
+
+
+def test_bound_models_take_turns_during_faults_and_stay_inside_their_geography():
+    reports = [run_seed(seed) for seed in SEEDS_OF_BOUND_MODELS[1:4:2]]
+    assert failures(reports) == {}
+    for report in reports:  # About a third of the requests cannot wait for a turn.
+        assert report.seen["served in a named geo"] > report.seen["bound requests"] / 2
 
 
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])
