@@ -559,3 +559,18 @@ A second model read `3917cb91`, `f88f4c41`, `0fb1353f` and `2cca7e2b`, and wrote
 |---|---|
 | The test of bound models that take turns is no longer expected to fail | Stricter. It tries 4, 6 and 8 models where it tried 4, and a pod that is draining no longer counts as a turn. It does not bound the wait, beyond its 900 s |
 | The head start for short prompts came with no test | Its only evidence is one simulated run on 108 servers |
+
+## The shelf's changes to tests
+
+A second model read these, and wrote none of them. It made the changes in the last column, and nobody else has read those.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `tests/plugin/test_plugin.py` let three modules import vLLM, PyTorch and NumPy | **Looser than it had to be.** Each could import all three, and `from lanternfall_vllm.shelf import worker` in any other module would have passed | Each has its exact list. An interpreter with no packages must register the plugin on an untested vLLM. The plugin must still have no dependencies |
+| Its fixture blanked the shelf's hooks | **Covered less:** nothing showed that they stay off with the rest | The shelf's own hook is installed on the stand-in. No hook may remain on another version, or if either ability misses an internal. With no size, it must add no connector |
+| The virtual collapse in `test_shelves.py` fell 100-fold, where a draft fell 25-fold | **Looser, and no longer needed.** Falls of 25 to 1,000 all end in a recompute, with a first token at 4.2 s. After falls of 4 and 10 the transfer ends, at 2.5 and 4.9 s | 25-fold |
+| `tests/real/test_shelf.py` no longer waits for a probe to find a slow link, and sends one more prompt first | **Looser, as the design is:** a collapse now costs one transfer, and the manual says so. That prompt's plan was not checked | It must lose exactly one plan, and load nothing |
+| `test_shelf_files.py` reads runs of pages | Stricter: it reads all three blocks, and checks their places | |
+| `test_geos_campaign.py` lists `RemoteBlocks` as judged | As strict: `Borders` has a case for it | |
+
+Their other changes only add tests.

@@ -54,6 +54,16 @@ Against that count the ratio was 1.07 to 1.08 in six runs. In another process, a
 
 The first study reported 1.21 on a slow link. Its own long prefill had made the pod examine its engine again, which took 2 s.
 
+## What a second model tried
+
+All of it was on real vLLM, once, and gave no wrong token and no second over a link's share.
+
+- **Through a cluster:** prompts on a block's border and a token to either side, several choices, seeds, and 24 overlapping requests with two salts, of which 8 hung up. Also a link that changed every 1.5 s, a paused sender,
+  and a killed receiving pod and sending engine.
+- **Straight to engines:** another precision, block size or adapter, and a file that was cut short, empty or gone. Each load failed and left nothing cached. 160 loads, of which 69 were cancelled, left no block held, even beside `OffloadingConnector`.
+- **A full file system found a bug.** A failed save makes the pod examine its engine, and the trial of the shelf then failed too. Nothing examined the engine again, so the shelf stayed off, and a prefill pod stayed closed for good.
+  Such a trial now expires after 30 s. A request that finds its sender's shelf full still waits 4 s for the save before it is computed again.
+
 ## Left out
 
 - **Tensor parallelism,** which most large models need. Each worker would have to append its own records. Sliding windows and Mamba layers are refused too.

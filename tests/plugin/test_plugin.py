@@ -2,6 +2,8 @@
 
 import ast
 import asyncio
+import os
+import subprocess
 import sys
 import tomllib
 from pathlib import Path
@@ -18,12 +20,21 @@ FOLDER = Path(lanternfall_vllm.__file__).parent
 
 
 class Engine:
+    kv_transfer_config = None
+
     def step(self, tokens):
         return tokens
+
+    def configure(self):
+        self.is_configured = True
 
 
 def doubled(original, engine, tokens):
     return 2 * original(engine, tokens)
+
+
+def hooked():
+    return [name for name, method in vars(Engine).items() if hasattr(method, "lanternfall_hook")]
 
 
 @pytest.fixture
@@ -33,7 +44,8 @@ def vllm(monkeypatch):
     monkeypatch.setattr(hooks, "resolve_name", lambda name: _attribute(module, name.partition(":")[2]))
     monkeypatch.setattr(Engine, "step", Engine.step)
     monkeypatch.setattr(continuation, "HOOKS", {"vllm:Engine.step": doubled})
-    monkeypatch.setattr(shelf, "HOOKS", {})
+    monkeypatch.setattr(Engine, "configure", Engine.configure)
+    monkeypatch.setattr(shelf, "HOOKS", dict.fromkeys(["vllm:Engine.configure"], *shelf.HOOKS.values()))
     return module
 
 
@@ -47,35 +59,52 @@ def test_it_is_on_for_a_tested_version_and_only_once(vllm, build):
     vllm.__version__ += build
     lanternfall_vllm.register()
     lanternfall_vllm.register()
-    assert Engine().step(1) == 2
+    assert Engine().step(1) == 2 and hooked() == ["step", "configure"]
 
 
 @pytest.mark.parametrize("version", ["0.31.0", "0.32.1", "0.32.0rc1", "0.32.0.dev7+g1a2b", "dev"])
 def test_it_stays_off_on_any_other_and_says_why(vllm, version, caplog):
     vllm.__version__ = version
     lanternfall_vllm.register()
-    assert Engine().step(1) == 1 and f"and this is {version}" in caplog.text
+    assert not hooked() and f"and this is {version}" in caplog.text
 
 
-def test_it_changes_nothing_if_one_of_the_internals_is_missing(vllm, caplog):
-    continuation.HOOKS["vllm:Engine.gone"] = doubled
+@pytest.mark.parametrize("ability", [continuation, shelf])
+def test_it_changes_nothing_if_one_of_the_internals_is_missing(vllm, ability, caplog):
+    ability.HOOKS["vllm:Engine.gone"] = doubled
     lanternfall_vllm.register()
-    assert Engine().step(1) == 1 and "is off" in caplog.text
+    assert not hooked() and "is off" in caplog.text
 
 
-def test_it_needs_nothing_but_python_until_vllm_makes_its_connector():
-    """The connector's three modules may also use what vLLM itself cannot run without."""
-    connectors = {FOLDER / "shelf" / f"{name}.py" for name in ("connector", "pages", "worker")}
+@pytest.mark.parametrize("size", ["", "0"])
+def test_an_engine_that_was_given_no_shelf_gets_no_connector(vllm, monkeypatch, size):
+    monkeypatch.setenv("LANTERNFALL_SHELF_GB", size)
+    lanternfall_vllm.register()
+    (engine := Engine()).configure()
+    assert vars(engine) == {"is_configured": True}
+
+
+# What each module may import beyond Python. vLLM cannot run without any of these, and loads the modules by itself.
+LIBRARIES = {"connector": {"vllm"}, "worker": {"vllm", "torch"}, "pages": {"numpy"}}
+
+
+def test_it_installs_nothing_and_only_its_connector_imports_what_vllm_has():
     for path in FOLDER.rglob("*.py"):
         nodes = list(ast.walk(ast.parse(path.read_text())))
         names = [node.module for node in nodes if isinstance(node, ast.ImportFrom)]
         names += [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
-        allowed = {"lanternfall_vllm", *(("vllm", "torch", "numpy") if path in connectors else ())}
-        assert {name.partition(".")[0] for name in names} - sys.stdlib_module_names <= allowed, path
-        assert path in connectors or not {f"lanternfall_vllm.shelf.{each.stem}" for each in connectors} & set(
-            names
-        )
+        imported = {name.partition(".")[0] for name in names} - sys.stdlib_module_names - {"lanternfall_vllm"}
+        assert imported == (LIBRARIES.get(path.stem, set()) if path.parent.name == "shelf" else set()), path
     assert tomllib.loads((FOLDER.parent / "pyproject.toml").read_text())["project"]["dependencies"] == []
+
+
+def test_on_an_untested_vllm_it_needs_nothing_but_python_and_that_version(tmp_path):
+    """The interpreter has no installed packages, and this vLLM has nothing but its version."""
+    (tmp_path / "vllm.py").write_text("__version__ = '0.33.0'")
+    settings = {"PYTHONPATH": f"{tmp_path}:{FOLDER.parent}", "LANTERNFALL_SHELF_GB": "1"}
+    command = [sys.executable, "-BSc", "import lanternfall_vllm; lanternfall_vllm.register()"]
+    ran = subprocess.run(command, env=os.environ | settings, capture_output=True, text=True, check=True)
+    assert "and this is 0.33.0" in ran.stderr
 
 
 def params(delivered):

@@ -116,7 +116,8 @@ def test_each_transport_is_used_where_it_is_cheapest(regions):
     assert record["usage"]["prompt_tokens_details"]["cached_tokens"] >= WHOLE_BLOCKS_TOKENS - 128
 
     regions.cluster.apply(SetLink(source=FAR, target=NEAR, gbps=GBPS / 50))
-    regions.serve(regions.new_prompt())  # Its transfer shows the gate that the link is slow.
+    record, loaded = regions.serve(regions.new_prompt())  # Its transfer shows that the link is slow.
+    assert (len(record["earlier_plans"]), record["prefill_pod"], loaded) == (1, f"{NEAR}-pod-0", 0)
     record, loaded = regions.serve(regions.new_prompt())
     assert not record["earlier_plans"]
     assert (record["transport"], record["prefill_pod"], loaded) == ("recompute", f"{NEAR}-pod-0", 0)

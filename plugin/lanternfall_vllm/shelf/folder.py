@@ -21,6 +21,6 @@ def private_folder() -> Path:
     folder = Path(os.environ.get(FOLDER_VARIABLE) or f"/dev/shm/lanternfall-shelf-{os.getuid()}").absolute()
     folder.mkdir(mode=0o700, exist_ok=True)
     found = folder.lstat()
-    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.getuid() or found.st_mode & 0o007:
+    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.getuid() or found.st_mode & 0o077:
         raise ValueError(f"{folder} must be a folder of the engine's user, and closed to others")
     return folder

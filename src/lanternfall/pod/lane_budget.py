@@ -45,8 +45,8 @@ _MAX_FILL_FOR_TURNS = 0.5  # Streams that need more of each step regain their sl
 # With many servers, an urgent request can always find one whose chunk is about to end.
 _ONE_LANE_BATCH_S, _CHUNK_S_PER_SERVER = 0.7, 0.03
 MANY_SERVERS = int(_ONE_LANE_BATCH_S / _CHUNK_S_PER_SERVER) + 1  # More in a region make no chunk longer.
-# A running chunk cannot be aborted, and the streams of a lost pod stall at their replica holder until it ends.
 _CHUNK_SHARE_OF_TTFT = 0.1  # Where the SLO is loose, short chunks would only slow a long prompt.
+# A running chunk cannot be aborted, and the streams of a lost pod stall at their replica holder until it ends.
 _MAX_CHUNK_S, _MAX_REPLICATING_CHUNK_S = 1.5, 0.7
 # The lead is kept small, since a stream that joins later did not gain it.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5

@@ -122,9 +122,10 @@ def test_a_sweep_takes_only_what_a_dead_pod_left(spec, incoming, tmp_path):
     assert set(tmp_path.iterdir()) == in_use
 
 
-def test_a_folder_that_others_can_open_is_refused(tmp_path, monkeypatch):
+@pytest.mark.parametrize("mode", [0o705, 0o750, 0o770], ids=oct)
+def test_a_folder_that_others_can_open_is_refused(tmp_path, monkeypatch, mode):
     monkeypatch.setenv(folder.FOLDER_VARIABLE, str(tmp_path / "shelf"))
-    os.chmod(folder.private_folder(), 0o777)
+    os.chmod(folder.private_folder(), mode)
     with pytest.raises(ValueError, match="closed to others"):
         folder.private_folder()
 

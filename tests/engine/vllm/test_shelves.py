@@ -35,11 +35,13 @@ def world(tmp_path):
     return world
 
 
-def serve(world, body=BODY, meanwhile=None):
+def serve(world, body=BODY, meanwhile=None, before=None):
     """Checks the reply. Returns its record, and the time to its first token."""
 
     async def story(_):
         await asyncio.sleep(20)  # Until the gate has measured its link.
+        if before:
+            await before()
         began_s, reader = world.witness.now_s(), Reader(world, body, scheduler=1)
         if meanwhile:
             await asyncio.sleep(1)
@@ -83,9 +85,7 @@ async def flip_bits(world):
 
 
 async def collapse(world):
-    world.cluster.network.set_capacity(
-        FAR, NEAR, GBPS / 100
-    )  # After a smaller fall, waiting is still quicker.
+    world.cluster.network.set_capacity(FAR, NEAR, GBPS / 25)
 
 
 async def kill_the_sender(world):
@@ -118,6 +118,19 @@ def test_nothing_is_computed_or_sent_for_an_end_that_is_unable(world, spoil, end
     spoil(world.engines[end])
     record, _ = serve(world)
     assert (record["transport"], world.engines[0].prefilled_tokens) == ("recompute", 0)
+
+
+@pytest.mark.parametrize("end", [0, 1], ids=["sender", "receiver"])
+def test_a_shelf_that_was_full_when_it_was_tried_is_used_once_it_has_room(world, end):
+    shelf = world.engines[end].shelf
+    shelf.save = lambda *_: None
+
+    async def make_room():
+        del shelf.save
+        await asyncio.sleep(40)
+
+    record, _ = serve(world, before=make_room)
+    assert (record["transport"], record["prefill_pod"]) == ("stream", FAR_POD)
 
 
 def test_a_bound_request_is_not_prefilled_abroad(world):

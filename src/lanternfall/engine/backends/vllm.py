@@ -96,11 +96,7 @@ class VllmBackend(Backend):
 
     async def try_out(self) -> Trial:
         trial = await plugin.try_out(self.client, self._alphabet)
-        return (
-            trial._replace(shelf=await shelf_trial.try_out(self.client, self._alphabet))
-            if self._wants_shelf
-            else trial
-        )
+        return await shelf_trial.try_out(self.client, self._alphabet, trial) if self._wants_shelf else trial
 
     async def follow_cache(self) -> None:
         await self._events.keep_receiving()

@@ -111,6 +111,7 @@ class Trial(NamedTuple):
     follows_seeds: bool = False  # It then draws the numbers that the seed would have given next.
     ignores_other_fields: bool = False  # As in `ServedModel`.
     shelf: ShelfSpec | None = None  # If KV cache has gone out through one, and come back.
+    expires_s: float = inf  # The engine is then examined again, since its shelf may only have been full.
 
 
 class PrefillResult(NamedTuple):

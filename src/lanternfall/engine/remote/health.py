@@ -324,7 +324,7 @@ class EngineHealth:
         except TimeoutError:
             raise EngineAway("it answers new calls, but not one that was made before them") from None
         self._answered_s = time.monotonic()
-        is_examined = self._is_examined
+        is_examined = self._is_examined and self._answered_s < self._client.trial.expires_s
         if not is_examined or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             await self._scrape(is_new=not is_examined)
         if not is_examined:

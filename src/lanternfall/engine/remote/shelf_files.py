@@ -61,7 +61,7 @@ class ShelfFile:
         self.size_bytes = self._pages_bytes + self._export_bytes
         self._spec, self._domain = spec, domain.hex()
         self._path = Path(spec.folder, f"{os.urandom(16).hex()}.kv")
-        self._file = open(self._path, "x+b", 0, opener=lambda path, flags: os.open(path, flags, 0o660))  # noqa: SIM115
+        self._file = open(self._path, "x+b", 0, opener=lambda path, flags: os.open(path, flags, 0o600))  # noqa: SIM115
         fcntl.flock(self._file, fcntl.LOCK_EX)
         self.is_closed = False
 

@@ -2,13 +2,14 @@
 
 import logging
 import os
+import time
 from contextlib import closing
 from random import Random
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Raw, Struct, field
 
-from lanternfall.engine.remote.client import PROBE_SALT
+from lanternfall.engine.remote.client import PROBE_SALT, Trial
 from lanternfall.engine.remote.errors import EngineFailed
 from lanternfall.engine.remote.leases import Export
 from lanternfall.engine.remote.shelf_files import FIELD, IncomingFile, OutgoingFile, ShelfSpec, sweep
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 _ROUNDING = 0.1  # Of a logprob. In half precision, another batch moves it by less.
-_TRIES = 3
+_TRIES, _RETRY_S = 3, 30.0
 
 
 class _Logprobs(Struct):
@@ -41,21 +42,25 @@ class _Answer(Struct):
     kv_transfer_params: _Params | None = None
 
 
-async def try_out(client: "VllmClient", alphabet: Tokens) -> ShelfSpec | None:
+async def try_out(client: "VllmClient", alphabet: Tokens, trial: Trial) -> Trial:
+    """Returns that trial, with what was seen of the shelf."""
     params = (await _ask(client, [0], PROBE_SALT, {FIELD: {}})).kv_transfer_params
     if not (params and (spec := params.shelf)):
-        return None
+        return trial
     try:
         sweep(spec)
         for number in range(_TRIES):
             prompt = [int(token) for token in Random(number).choices(alphabet, k=spec.block_tokens + 1)]
             if await _comes_back(client, spec, prompt):
-                return spec
+                return trial._replace(shelf=spec)
         why = "a block that was loaded from it gives other logprobs"
-    except (OSError, ValueError, EngineFailed) as error:
+    except (FileNotFoundError, PermissionError) as error:
         why = f"{error}. The pod must share {spec.folder} with its engine, as the same user"
+    except (OSError, ValueError, EngineFailed) as error:
+        why = f"{error}. {spec.folder} may be full, and will be tried again"
+        trial = trial._replace(expires_s=time.monotonic() + _RETRY_S)
     log.warning("the shelf of %s is not used: %s", client.url, why)
-    return None
+    return trial
 
 
 async def _comes_back(client: "VllmClient", spec: ShelfSpec, prompt: list[int]) -> bool:
