@@ -131,6 +131,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [naming-a-flood-of-long-replies](naming-a-flood-of-long-replies.md): charging streams for what they will grow to, with twelve models.
 - [giving-way-to-resumes](giving-way-to-resumes.md): which new requests a waiting resume may hold back.
 - [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
+- [leaving-in-a-crowd](leaving-in-a-crowd.md): patience that stops stampedes of resumes, and what still makes a crowd's pause long.
 - [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.
 - [a request on cold caches](a-request-on-cold-caches.md): why a request's CPU did not halve, and remembering a conversation's tokens.
 - [trimming-without-changing-behaviour](trimming-without-changing-behaviour.md): small gains in the simulator, pods and passthrough, and how to time them on a busy machine.
@@ -187,6 +188,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [fitting-a-profile](fitting-a-profile.md): from timings to the cost model's six coefficients.
 - [handing-over-a-port](handing-over-a-port.md): long drains, and an interim scheduler, so that no name runs twice.
 - [rolling-upgrades](rolling-upgrades.md): what neighbouring releases must keep, and how `up` gets new code.
+- [one-call-for-client-and-front](one-call-for-client-and-front.md): one machine that resumes, and why it saved 300 lines and not 900.
 - [a-front-that-resumes](a-front-that-resumes.md): stock streams through a crash, at 2.1 ms a reply.
 
 ## Measuring and checking

@@ -40,7 +40,7 @@ clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md) have entries of t
 - A silent connection is borne for up to 5 s more, or 10 s before its `200`, while its scheduler is heard on others, since the link may be full.
   Event ids about double the bytes of a stream, so allow for that on a narrow link.
 - A call with no heartbeats, such as a count of tokens, leaves once another scheduler answers a probe that its own has missed.
-- A stream leaves a silent scheduler 0.1 s after a heartbeat is due. A new one waits 0.6 s for a first sign of life, and twice
+- A stream leaves a silent scheduler 0.1 s after a heartbeat is due, or [later in a crowd](leaving-in-a-crowd.md). A new one waits 0.6 s for a first sign of life, and twice
   as long at each further try. Behind a proxy, a request that waits at admission gives no such sign, so each try queues anew.
   There an unstreamed call is sent once more after 10 s, and only if it has about a minute or more, and an earlier one has shown that the proxy does not hold answers back.
 - A scheduler that fails is ejected for 1 to 30 s, and until it answers `/health`. Retries and moves have budgets, so that

@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 import httpx2
 import pytest
 
+from lanternfall.api.errors import invalid
 from lanternfall.client.endpoints import ClientTimeouts, Endpoint
 from lanternfall.client.events import EventSieve, text_of
 from lanternfall.client.requests import Ask
@@ -223,6 +224,23 @@ async def test_all_else_is_passed_on_as_it_is(site, start_front):
         (await site.http.get(front.url + path)).status_code for path in ("/health", "/live", "/admin/drain")
     ]
     assert statuses == [200, 200, 404]
+
+
+async def test_a_stream_that_the_front_cannot_read_the_request_of_is_passed_on_once(
+    site, start_front, monkeypatch
+):
+    """A scheduler of a later release may take a body that the front does not."""
+    monkeypatch.setattr("lanternfall.front.relay.read_fields", Mock(side_effect=invalid("body", "is new")))
+    heard = await Heard(await post(await start_front(site.url), completion(20))).until()
+    assert (heard.tokens, heard.ending) == (expected([1, 2, 3], 20), "length")
+
+
+async def test_a_refusal_that_names_a_region_is_sent_on_there(rig, start_front):
+    full, far = await rig.start("a"), await rig.start("b")
+    far.api_server._region_header = b"X-Lanternfall-Region: far\r\n"
+    submit, full.core.refusal = full.core.submit, Refusal.BUSY
+    full.core.submit = lambda request: (full.api_server.streams.hint(request, "far"), submit(request))
+    assert (await post(await start_front(full.url, far.url), completion())).status_code == 200
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

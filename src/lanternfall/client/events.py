@@ -24,12 +24,15 @@ _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 def hint_in(data: bytes) -> str:
     """Where a scheduler says to take its stream, if it does."""
-    return hint[1].decode() if (hint := _HINT.search(data)) else ""
+    return hint[1].decode() if b"move-to" in data and (hint := _HINT.search(data)) else ""
 
 
 def fields_of(event: bytes) -> dict[bytes, bytes]:
-    lines = [line.partition(b":") for line in event.split(b"\n")]
-    return {name: value.removeprefix(b" ") for name, _, value in lines}
+    fields = {}
+    for line in event.split(b"\n"):
+        name, _, value = line.partition(b":")
+        fields[name] = value.removeprefix(b" ")
+    return fields
 
 
 def is_error(data: bytes) -> bool:
@@ -67,7 +70,7 @@ def is_last(event_id: bytes) -> bool:
 
 
 def finishes(data: bytes) -> bool:
-    choices = json.loads(data).get("choices", ()) if data.startswith(b"{") else ()
+    choices = json.loads(data.decode()).get("choices", ()) if data.startswith(b"{") else ()
     return any(choice.get("finish_reason") for choice in choices)
 
 

@@ -15,6 +15,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from time import monotonic
 from typing import Any
 
@@ -199,6 +200,7 @@ def _half_green_library() -> Any:
     return sys.modules[name] if is_half_green else None
 
 
+@lru_cache(1024)
 def is_address(host: str) -> bool:
     with suppress(ValueError):
         ipaddress.ip_address(host)

@@ -33,10 +33,16 @@ class Ask(NamedTuple):
     @classmethod
     def for_reply(cls, headers: Headers, body: bytes, options: Mapping[str, object]) -> "Ask":
         """An invalid deadline sets no limit, since it is for the scheduler to refuse."""
-        deadline_ms, prompt, is_streamed = headers.get(b"x-deadline-ms"), options.get("prompt"), False
+        deadline_ms, prompt, stream = (
+            headers.get(b"x-deadline-ms"),
+            options.get("prompt"),
+            options.get("stream", False),
+        )
         allowed_s = DEFAULT_DEADLINE_S if deadline_ms is None else seconds_in(deadline_ms) or math.inf
-        with suppress(msgspec.ValidationError):
-            is_streamed = msgspec.convert(options.get("stream", False), bool, strict=False)
+        try:
+            is_streamed = msgspec.convert(stream, bool, strict=False)
+        except msgspec.ValidationError:
+            is_streamed = False
         is_batch = isinstance(prompt, list) and len(prompt) > 1 and isinstance(prompt[0], str | list)
         may_wait = headers.get(b"x-may-defer") == b"1" or allowed_s >= DEFERRABLE_DEADLINE_S
         may_be_deferred = may_wait and options.get("service_tier") == "flex"
@@ -59,7 +65,7 @@ def options_of(headers: Headers, body: bytes) -> dict[str, object]:
 
 
 def seconds_in(milliseconds: bytes | None) -> float | None:
-    if milliseconds:
-        with suppress(ValueError):
-            return float(milliseconds) / 1000 if 1 <= float(milliseconds) < math.inf else None
-    return None
+    try:
+        return number / 1000 if milliseconds and 1 <= (number := float(milliseconds)) < math.inf else None
+    except ValueError:
+        return None

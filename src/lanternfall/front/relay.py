@@ -54,7 +54,7 @@ KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of 
 def ask_of(http: HttpRequest) -> Ask:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
     try:
-        inflate_body(inflated := replace(http))
+        inflate_body(inflated := replace(http) if b"content-encoding" in http.headers else http)
         ask = Ask.for_reply(http.headers, bytes(http.body), read_fields(inflated.body, http.window_tokens))
     except ApiError:
         return Ask(http.headers, bytes(http.body))
@@ -76,6 +76,7 @@ class Relay:
         self._events = PlainEvents(is_batch=ask.is_batch)
         self._call = Call(ask, schedulers.client, Tries(http.arrived_s, tries_before(http)), self._events)
         self._shortcut = partial(self._events.shortcut, client.transport.write) if http.chunked else None
+        self._is_resumed = ask.is_streamed or ask.is_whole  # Any other events are passed on as they are.
         self._is_done = False
         self._may_be_billed = False  # Under a call key that the client's own retry would lack.
         self._request_id, self._headers = "", b""  # For the client.
@@ -132,8 +133,8 @@ class Relay:
 
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""
-        call, ask = self._call, self._call.ask
-        if self._has_events and ask.resumes_by_itself:
+        call, ask, is_resume = self._call, self._call.ask, self._call.begun
+        if self._has_events and not self._is_resumed:
             self._is_done = True
             if is_whole:
                 self._client.end_events(b":\n")  # A comment, since a chunk cannot be empty.
@@ -148,7 +149,7 @@ class Relay:
                 raise (httpx2.ReadTimeout if self._fell_silent else httpx2.ReadError)("")
             self._fail(_NO_SCHEDULER)  # It counts its own tries.
         elif call.is_answered_by(*self._head, bytes(self._body)):
-            if call.begun:
+            if is_resume:
                 self._refuse_resume(self._body[:500].decode(errors="replace"))
             else:
                 status, headers = self._head
@@ -156,7 +157,7 @@ class Relay:
                 self._answer(status, bytes(self._body), headers.get(b"content-type", b"text/plain"))
 
     def _keep_headers(self, headers: dict[bytes, bytes]) -> None:
-        dropped = _OWN_HEADERS if self._call.ask.resumes_by_itself else _OWN_OR_RESUME_HEADERS
+        dropped = _OWN_OR_RESUME_HEADERS if self._is_resumed else _OWN_HEADERS
         self._headers = b"".join(
             [b"%b: %b\r\n" % field for field in headers.items() if field[0] not in dropped]
         )
@@ -190,9 +191,9 @@ class Relay:
 
     def keep_client_alive(self, now_s: float) -> None:
         """Sends the keep-alive that no scheduler has sent."""
-        is_flowing = self._upstream and self._has_events and self._upstream.silent_s(now_s) < KEEP_ALIVE_S
-        is_streaming = self._call.ask.is_streamed and self._call.begun and not self._is_done
-        if is_streaming and not (is_flowing or self._client.congested):
+        if self._has_events and self._upstream and now_s - self._upstream.heard_s < KEEP_ALIVE_S:
+            return
+        if self._call.ask.is_streamed and self._call.begun and not (self._is_done or self._client.congested):
             self._client.send(self._events.keep_alive())
 
     def check_silence(self, now_s: float) -> None:
@@ -206,7 +207,7 @@ class Relay:
             return
         since_s, left_s = upstream.heard_s, call.left_s + silent_s
         limit_s = inf if self._has_events else call.limits_s.get("read", inf)
-        if self._has_events and not call.ask.resumes_by_itself:
+        if self._has_events and self._is_resumed:
             is_lost = now_s > call.leaves_s(call.silence_s, since_s)
         elif not self._head and self._schedulers.is_link_full(now_s):
             is_lost = silent_s >= crowded_out_s(limit_s, left_s, MAX_CROWDED_OUT_S)

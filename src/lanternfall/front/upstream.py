@@ -53,7 +53,7 @@ class Upstream(asyncio.Protocol):
         self._parser = httptools.HttpResponseParser(self)
         self._receiver: Receiver | None = None
         self._headers: dict[bytes, bytes] = {}
-        self._ended = asyncio.Future[bool]()
+        self._ended: asyncio.Future[bool] = asyncio.Future()
 
     def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
@@ -61,7 +61,7 @@ class Upstream(asyncio.Protocol):
         self._last_look = self._sending()
         self.is_reusable = False
         self._receiver = receiver
-        self._ended = asyncio.Future[bool]()
+        self._ended = asyncio.Future()
         if self.transport.is_closing():
             self._end(is_whole=False)
         else:
