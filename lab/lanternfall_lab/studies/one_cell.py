@@ -44,7 +44,8 @@ from lanternfall_lab.studies.node_census import fleet_of, kind_of
 
 _GENERATOR, _SUPERVISOR = "load generator", "supervisor and study"
 _LAB_KINDS = ("world", _GENERATOR, _SUPERVISOR)
-_SETTLE_S = 8.0  # After the tenants have been added.
+_SETTLE_S, _MAX_SETTLE_ROUNDS = 4.0, 15
+_SETTLED_STORE_MS = 100  # A second, for each node. An idle one takes about 30, and a busy one 250.
 _SCORES = ("offered", "good", "refused", "errors", "wrong", "lost", "ttft_p99_ms", "gap_p99_ms")
 
 Figures = dict[str, Any]
@@ -156,6 +157,17 @@ async def _watch(cluster: Cluster, seconds: float) -> tuple[KernelTotals, Kernel
     return first, last, round(1e6 * fmean(sorted(times_s)[: len(times_s) * 9 // 10 + 1]))
 
 
+async def _settle(cluster: Cluster) -> None:
+    """Release 0.3.1 stores each new tenant a second time, which takes 13 s for a workload's."""
+    await asyncio.sleep(_SETTLE_S)
+    for _ in range(_MAX_SETTLE_ROUNDS):
+        first, last, _ = await _watch(cluster, _SETTLE_S)
+        store_ms = figures_between(first, last)["kinds"]["store"]["cpu_ms"]
+        if store_ms < _SETTLED_STORE_MS * cluster.fleet.stores:
+            return
+    print("The store has not settled, so the idle figures are too high.", file=sys.stderr)
+
+
 async def _watch_under_load(
     run: LiveRun, seconds: float
 ) -> tuple[Part, tuple[KernelTotals, KernelTotals, int]]:
@@ -191,7 +203,7 @@ def measure(args: argparse.Namespace) -> tuple[Figures, Figures, bool]:
         schedulers = len(cluster.nodes("scheduler"))
         scenario = prepare(options, cluster.fleet)
         keys = asyncio.run(keys_for(scenario.tenants, cluster.path))
-        time.sleep(_SETTLE_S)
+        asyncio.run(_settle(cluster))
         first, last, _ = asyncio.run(_watch(cluster, args.idle))
         idle = figures_between(first, last)
         run = LiveRun(options, Target(cluster, cluster.fleet, scenario, keys), processes=2, ramp=True)

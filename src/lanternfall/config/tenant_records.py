@@ -74,8 +74,8 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     others_settings: dict[str, dict[str, str]] = {}  # By generation. A rollback may bring such a tenant back.
 
     def encode(self) -> bytes:
-        """Returns the same bytes for equal records."""
-        return _ENCODER.encode(self)
+        """Returns the same bytes for equal records. `omit_defaults` would keep only a merge's empty sets."""
+        return _ENCODER.encode(self.merged_with(self))
 
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
         revoked = self.revoked | other.revoked

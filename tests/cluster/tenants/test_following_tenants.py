@@ -12,6 +12,7 @@ from lanternfall.cluster.handover import interim_name
 from lanternfall.cluster.tenants.client import NotDone
 from lanternfall.cluster.tenants.copy import DiskCopy
 from lanternfall.config.errors import InputError
+from lanternfall.config.tenant_records import decode_record
 from lanternfall.protocol.tenants import AskTenants
 from lanternfall_lab.fuzz.api.world import STORE
 from tests.cluster.tenants.rig import TenantWorld, edit
@@ -42,7 +43,17 @@ def test_schedulers_that_the_command_cannot_reach_hear_of_a_revocation_within_th
         assert [await world.takers(key) for key in ("ada", "bob", "new")] == [ALL, NONE, NONE]
         world.is_store_away = False
         await asyncio.sleep(3)
-        assert b"revoked" in world.stored.entries["acme"].value
+        assert decode_record(world.stored.entries["acme"].value).revoked
+
+    TenantWorld(tmp_path).run(story)
+
+
+def test_a_new_tenant_is_stored_once(tmp_path):
+    async def story(world):
+        await world.make(*crowd(5))
+        await asyncio.sleep(10)
+        revisions = sorted(entry.revision for entry in world.stored.entries.values())
+        assert revisions == [1, 2, 3, 4, 5]
 
     TenantWorld(tmp_path).run(story)
 
