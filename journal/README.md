@@ -756,6 +756,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Migrated answers that were dropped became unknown](bugs/bug-dropped-migrated-answers-become-unknown.md)
 - [After a stall, a stream that was left before its first token could not be resumed](bugs/bug-early-hang-up-after-a-stall-dooms-a-resume.md)
 - [A resume from before the first token reported no cache hit](bugs/bug-early-resume-reports-a-null-hit.md)
+- [A client was told one cache hit, and billed another](bugs/bug-a-told-hit-is-not-the-one-billed.md)
 - [A truncated prompt of ids was echoed in part](bugs/bug-echo-differs-from-the-engines.md)
 - [With `pod_doors`, every edit waited for pods that never ran](bugs/bug-edits-wait-for-pod-doors-that-never-ran.md)
 - [An emptied bucket was never filled again (R11)](bugs/bug-emptied-bucket-is-never-filled-again.md)

@@ -574,3 +574,17 @@ A second model read these, and wrote none of them. It made the changes in the la
 | `test_geos_campaign.py` lists `RemoteBlocks` as judged | As strict: `Borders` has a case for it | |
 
 Their other changes only add tests.
+
+## The reply path and watchers
+
+A second model read every change that these made to an existing test, and wrote none of them. It made the last two rows' changes itself, and nobody else has read those.
+
+| Change | Verdict |
+|---|---|
+| 27 transcripts lose 42 lines (`db5dfa47`) | Each line was a completion with `is_unsent`, and no byte that a client gets has changed. They **cover less:** no transcript now shows that fact's fields. A gap in the steps still shows that it was made, and `test_record_safety.py` still demands that it is saved first |
+| `test_nginx.py`, `test_quotas.py`, `test_resume.py`, `test_slow_callers.py`, `test_server.py` and `test_several_cells.py` follow names that moved | As strict, with the same values |
+| `test_record_safety.py` loses an expected failure, `test_events.py` gains closing transports and due streams, and `test_request_cost.py` lowers its bounds | Stricter |
+| `test_cells.py` expects 18 to 24 usage reports a second for 36, and under 120 statuses for 198 | As strict, for the new design |
+| `test_watchers.py` lets a pause be 0.08 s longer than without the relay, for 0.02, when a pod is cut off from the follower alone (`f995854a`) | **Looser, and its commit does not say so.** It also compares only the longest pauses of four seeds. Of twelve seeds, the longest differ by 0.16 s, so the relay does not keep even the new limit in general |
+| `test_cache_hits.py` expects `null` for a resume from before the first token whose scheduler was killed | **Looser about what the client is told,** and the same about the bill. [The old figure could be wrong](bugs/bug-a-told-hit-is-not-the-one-billed.md) |
+| The drill's ledger allows any cache hit for a call with a try that got no answer | **Looser,** since that try may be the one billed. Its other columns are as strict |

@@ -58,12 +58,13 @@ These are simulated under `target` at load 0.8, with the relay and lazy ranking 
 A first version made 1.2% more offers, since a relayed status wiped out the work that its follower had sent meanwhile. The estimates now keep that.
 
 When the busiest of 144 servers vanishes, its streams' median pause was 0.83 s with the relay and 0.78 s without, and their p99 1.53 s and 1.57 s (means of six seeds, whose medians range over 0.14 s). If the watcher freezes at the same moment, the relay adds 0.10 s to the median (three seeds).
+If only the path from a pod to a follower is cut, the relay adds 0.2 s in 8 seeds of 12, and the longest pause is 0.55 s for 0.39. The follower believes one more relayed status, since a frame came before it.
 
 ## Live
 
 One cell of 144 servers ran on four cores at load 0.35, once on 0.3.1 and once with this and all other work since (`lanternfall_lab.studies.one_cell --load 0.35 --stores 1 --warmup 25 --seconds 15`).
 A scheduler took 8.2 and then 7.5 ms a request, the product 18.2 and 15.7, and the load generator 1.65 and 1.84. Internal packets fell from 90 to 56. **None of that is the halving that was wanted.**
-Idle, the cell took 1.05 cores on 0.3.1 and 0.43 now, of which four schedulers take 0.18. The study's own idle figure was 1.38, since the store and the schedulers are now still busy for about 13 s after its tenants have been added, and it waits 8.
+Idle, the cell took 1.05 cores on 0.3.1 and 0.43 now, of which four schedulers take 0.18. The study's own idle figure was 1.38, since every scheduler tried to store each new tenant again for 13 s: a merged record's bytes had an empty set that a new one's lacked. That is fixed, so 10,002 tenants take 10,002 writes and not 31,800. The study also waits for the store to settle.
 
 Two regions with three cells of three schedulers rolled from 0.3.1 and back under 28 requests/s. All 11,254 requests were good.
 

@@ -160,12 +160,13 @@ async def test_a_plan_that_has_made_a_token_does(rig, streamed):
     assert await final_hit(site, body, first.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2
 
 
-async def test_so_does_the_plan_of_a_scheduler_that_was_killed(rig):
+async def test_the_plan_of_a_scheduler_that_was_killed_gives_its_hit_only_to_the_bill(rig):
+    """To its resume, that scheduler looks like one that will yet plan again and complete."""
     first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     body = completion(5, stream_options={"include_usage": True})
     heard = await (await first.open(body)).until(lambda heard: heard.marks)
     rig.kill(first)
-    assert await final_hit(second, body, heard.marks[0][0]) == (PLACEMENT.cached_tokens,) * 2
+    assert await final_hit(second, body, heard.marks[0][0]) == (None, PLACEMENT.cached_tokens)
 
 
 @pytest.mark.parametrize("is_planned_again", [False, True])
@@ -181,6 +182,26 @@ async def test_a_resume_tells_no_hit_that_a_connection_which_is_still_open_goes_
     first.core.emit(1)
     await hang_up_on(first, heard)
     assert told in (None, hit_of(await rig.final(second, heard.id)))
+
+
+@pytest.mark.parametrize("is_measured", [False, True])
+async def test_nor_one_that_such_a_connection_changes_before_it_completes_and_is_billed(rig, is_measured):
+    """A proxy may go on reading a connection that its client has left."""
+    first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body = completion(5, stream=False)
+    left = await (await first.open(body, x_resumable_whole="1")).until(lambda heard: heard.marks)
+    reading = asyncio.create_task(left.until())
+    if is_measured:
+        first.core.api_server.measured(first.core.last, 1)
+        await asyncio.sleep(0.1)
+    heard = await second.open(body, last_event_id=left.marks[-1][0], x_resumable_whole="1")
+    second.core.emit(1)
+    await asyncio.sleep(2)
+    first.core.api_server.placed(first.core.last, COLD)
+    first.core.emit(7)
+    billed = hit_of(await rig.final(first, (await reading).id))
+    second.core.emit(7)
+    assert hit_of((await heard.until()).events[-2]) in (None, billed)
 
 
 async def test_a_resume_learns_its_hit_though_the_stores_leader_is_far_away(rig, monkeypatch):

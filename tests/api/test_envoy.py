@@ -188,7 +188,7 @@ async def test_only_a_stream_is_tried_again_at_a_silent_scheduler(rig, tmp_path,
 async def test_a_short_stream_that_it_may_hedge_does_not_complete_before_its_start_is_acknowledged(
     site, monkeypatch
 ):
-    monkeypatch.setattr("lanternfall.api.reply.writer._RETRANSMITTED_BY_S", 60, raising=False)
+    monkeypatch.setattr("lanternfall.api.reply.stream._RETRANSMITTED_BY_S", 60)
     with monkeypatch.context() as lost:
         lost.setattr("lanternfall.api.http.sockets.unacked_bytes", lambda _: 100)
         assert (await site.run(completion())).ending == "length"

@@ -70,8 +70,10 @@ def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) 
         len(call.reply),
         len(attempts) == 1 and attempts[0].status == 200 and attempts[0].error,
     )
+    # A try that it gave up unanswered may have completed first. That one is then billed, with its own hit.
+    has_twin = any(attempt.status is None and attempt.resumed_after is None for attempt in attempts)
     if verdict in COMPLETED:
-        kind, cached_tokens = _RECEIVED, client.transcript.cached_tokens or 0
+        kind, cached_tokens = _RECEIVED, 0 if has_twin else client.transcript.cached_tokens or 0
     elif has_failed:  # It read all that was written, and is billed for just that.
         tokens = len(attempts[0].tokens)
         kind, cached_tokens = _RECEIVED if tokens else _UNFINISHED, 0
@@ -84,7 +86,8 @@ def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) 
     add_counts(counters.receipts, zip(keys, amounts, strict=True))
     # A resume or a failure may not learn a hit that is billed.
     was_resumed = any(attempt.resumed_after is not None for attempt in attempts)
-    if has_failed or (kind == _RECEIVED and was_resumed and client.transcript.cached_tokens is None):
+    is_hit_unknown = has_twin or (was_resumed and client.transcript.cached_tokens is None)
+    if has_failed or (kind == _RECEIVED and is_hit_unknown):
         key = f"{_UNFINISHED}/cached_tokens/{PREFIX}{arrival.tenant}/{model}"
         add_counts(counters.receipts, [(key, call.prompt_tokens)])
 

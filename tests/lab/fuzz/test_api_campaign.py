@@ -5,9 +5,11 @@ from collections import Counter
 import pytest
 from typer.testing import CliRunner
 
+from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.cli.main import app
 from lanternfall.engine.remote import shelf_files
+from lanternfall.protocol.reply import Usage
 from lanternfall.records import lookups, settler, settling
 from lanternfall.records.answers import answer_of
 from lanternfall.records.courier import Courier
@@ -26,6 +28,7 @@ from lanternfall_lab.fuzz.api.run import (
     FIRST_MIXED_SEED,
     SEEDS_OF_BACKLOGS,
     SEEDS_OF_HANDOVERS,
+    SEEDS_OF_HITS,
     SEEDS_OF_MOVES,
     SEEDS_OF_ODD_ENGINES,
     SEEDS_OF_OVERLOAD,
@@ -56,6 +59,12 @@ def test_records_stay_true_in_regions_of_several_cells(seed):
 
 def test_every_promise_is_kept_with_backlogs_on_disk_and_a_lone_recorder():
     assert [breach for seed in SEEDS_OF_BACKLOGS[:3] for breach in run_api_seed(seed).breaches] == []
+
+
+def test_a_hit_that_a_client_is_told_is_the_one_billed(monkeypatch):
+    assert [breach for seed in SEEDS_OF_HITS[:3] for breach in run_api_seed(seed).breaches] == []
+    monkeypatch.setattr(Outcome, "usage", lambda outcome, *counts: Usage(outcome.prompt_tokens, 0, *counts))
+    assert any("a hit of 0" in breach for breach in run_api_seed(SEEDS_OF_HITS[0]).breaches)
 
 
 def test_gates_that_only_record_keep_every_promise():

@@ -93,6 +93,20 @@ def test_only_a_resume_may_be_billed_for_a_hit_that_it_was_not_told(resumed_afte
     assert compare_usage(counters.receipts, [row])["cached_tokens"].accounts_that_differ == differing
 
 
+@pytest.mark.parametrize(("first_status", "differing"), [(None, 0), (503, 1)])
+def test_a_call_may_be_billed_with_the_hit_of_a_try_that_got_no_answer(first_status, differing):
+    attempts = [Attempt("", 0, None, status) for status in (first_status, 200)]
+    client = SimpleNamespace(
+        call=SimpleNamespace(
+            arrival=SimpleNamespace(at_s=0, region="r", tenant="a"), prompt_tokens=100, reply=[1]
+        ),
+        transcript=ReplyTranscript(attempts, cached_tokens=64),
+    )
+    note(counters := ScoreCounters(0), client, "good", "m")
+    row = Row("1", f"{PREFIX}a", "m", 1, 0, 0, 0, 0, 0, 0)
+    assert compare_usage(counters.receipts, [row])["cached_tokens"].accounts_that_differ == differing
+
+
 @pytest.mark.parametrize(("billed", "differing"), [(1, 1), (2, 0), (3, 1)])
 def test_a_stream_that_was_read_to_its_error_is_billed_for_just_what_it_had(billed, differing):
     arrival = SimpleNamespace(at_s=0, region="us-east", tenant="a")

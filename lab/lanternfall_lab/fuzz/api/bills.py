@@ -66,6 +66,11 @@ def has_ending(response: bytes, index: int = 0) -> bool:
     )
 
 
+def hit_in(usage: Answer | None) -> int | None:
+    hit: int | None = usage["prompt_tokens_details"]["cached_tokens"] if usage else None
+    return hit
+
+
 def is_disputed(final: Answer) -> bool:
     """Whether one connection completed the reply, and another that may have been the last got an error."""
     steps = {step["event"] for step in final["timeline"]}
@@ -83,7 +88,7 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
         counts = {"waived_requests": 1}
         if not final.get("waived"):
             counts = {name: final["usage"][name] for name in ("prompt_tokens", "completion_tokens")}
-            hit = final["usage"]["prompt_tokens_details"]["cached_tokens"]
+            hit = hit_in(final["usage"])
             counts["cached_tokens"] = hit or 0
             counts["prompt_tokens_with_unknown_hit"] = counts["prompt_tokens"] if hit is None else 0
             counts |= {"requests": 1, "requests_in_doubt": bool(final.get("usage_in_doubt"))}

@@ -8,7 +8,7 @@ from functools import partial
 
 from lanternfall.protocol import reference
 from lanternfall_lab.fuzz.api import excuses
-from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, is_disputed, tokens_in
+from lanternfall_lab.fuzz.api.bills import Delivery, Purchase, has_ending, hit_in, is_disputed, tokens_in
 from lanternfall_lab.fuzz.api.clients import SILENCE_S, Client
 from lanternfall_lab.fuzz.api.excuses import may_differ
 from lanternfall_lab.fuzz.api.loop import EPOCH_S
@@ -180,6 +180,11 @@ def _final(client: Client) -> Iterator[str]:
         yield "untrue: an error is on record as completed"
     if is_in_doubt and excuses.may_have_rival(client):
         return
+    if client.ending == "completed" and "prompt_tokens_details" in (client.usage or {}):
+        told_hit, billed_hit = hit_in(client.usage), hit_in(final["usage"])
+        may_be_untold = any(each.is_resume for each in client.connections)
+        if told_hit != billed_hit and not (told_hit is None and may_be_untold):
+            yield f"untrue: it was told of a hit of {told_hit}, and is billed with one of {billed_hit}"
     if status == "completed" and billed not in map(len, _replies_received(client)):
         yield "untrue: the reply on record is not the one that was being received"
     if client.ending == "completed" and billed != len(client.tokens):

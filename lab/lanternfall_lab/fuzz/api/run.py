@@ -60,6 +60,9 @@ SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
 # Their recorders' memory holds only a few batches, so outages leave files. Every fourth fleet has a lone recorder.
 SEEDS_OF_BACKLOGS = range(280_000_000, 281_000_000)
 SEEDS_OF_RECORDING_GATES = range(290_000_000, 291_000_000)  # Most regions have gates that only record.
+# One pod has most of each prompt, so attempts have different hits. Prefill is slow enough for clients to leave.
+SEEDS_OF_HITS = range(380_000_000, 381_000_000)
+_MORE_TOKENS_FOR_HITS, _SLOW_PREFILL_MS = 400, 4
 _SMALL_SPOOL = SpoolLimits(segment_bytes=2000, memory_bytes=12_000)
 _HOLES_SHOW_WITHIN_S = 70
 _CALLERS = 3
@@ -125,6 +128,7 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
     has_moves = world.fleet.regions[0].engines_hand_off
     length = number + 1 + _SHORT_OF_A_BLOCK * has_moves
     length += shelves.MORE_PROMPT_TOKENS * world.fleet.kv_crosses_regions
+    length += _MORE_TOKENS_FOR_HITS * (world.seed in SEEDS_OF_HITS)
     body = {"prompt": [int(world.alphabet[number])] * length, "max_tokens": _MAX_TOKENS}
     habit = rng.choice([*Habit, Habit.OURS, Habit.OURS, Habit.OURS])
     if habit is Habit.LIES and not is_calm:  # A tenant cannot cause a fault, so it cannot count on one.
@@ -204,7 +208,7 @@ def run_api_seed(seed: int) -> SeedReport:
     needs_engines = any(
         seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES, SEEDS_OF_SHELVES)
     )
-    engines = ENGINES[max(seed % len(ENGINES), needs_engines)]
+    engines = ENGINES[0 if seed in SEEDS_OF_HITS else max(seed % len(ENGINES), needs_engines)]
     draw = partial(draw_fleet, has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS)
     rng = Random(f"fleet {seed}")
     fleet = with_visitors(draw_geos_fleet(draw, rng), rng) if has_geos(seed) else draw(rng)
@@ -222,6 +226,9 @@ def run_api_seed(seed: int) -> SeedReport:
             fleet = draw(rng)
         regions = tuple(replace(each, gates=rng.choice((2, 5, 5, 8))) for each in fleet.regions)
         fleet = replace(fleet, regions=regions)
+    if seed in SEEDS_OF_HITS:
+        profile = replace(fleet.default_profile, prefill_b_ms=_SLOW_PREFILL_MS)
+        fleet = replace(fleet, profiles={DEFAULT_PROFILE: profile})
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
@@ -262,6 +269,10 @@ async def _story(report: SeedReport, world: World) -> None:
         give_dialect(client)
     is_mixed = report.seed >= FIRST_MIXED_SEED
     callers = mix(world, rng, clients, pace) if is_mixed else []
+    for client in clients if report.seed in SEEDS_OF_HITS else ():
+        start = {"prompt": client.body["prompt"][:_MORE_TOKENS_FOR_HITS], "max_tokens": 1}
+        body = start | {"model": client.body.get("model", world.fleet.default_model.name)}
+        await world.call(world.schedulers[0], "POST /v1/completions", {}, body, client.tenant).json()
     faults = Faults(world, clients, Random(f"faults {report.seed}"))
     faults.log = report.faults
     loop = asyncio.get_running_loop()

@@ -119,7 +119,7 @@ class World:
         self.disks = defaultdict[str, Platter](Platter)
         self.slots: dict[str, MemorySlots] = {}
         self.spool_limits = SpoolLimits()
-        self._seed = seed
+        self.seed = seed
         self._skipped_s = 0.0
         self._calls: list[Exchange] = []
         self._calls_at = defaultdict[str, list[Exchange]](list)  # Since that scheduler last stopped.
@@ -180,7 +180,7 @@ class World:
 
         gc.collect()  # A task of an earlier run logs its exception when it is collected.
         with ExitStack() as stack:
-            stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
+            stack.enter_context(virtual_machine(self.seed, self.outside, self._dial_engine))
             logging.root.addHandler(handler := _ExceptionLog(self.errors))
             stack.callback(self._close, handler)
             self.emulation = _Emulation(self.cluster, lambda role: partial(self._build, role), _AUDIT_S)

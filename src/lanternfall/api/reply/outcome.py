@@ -7,7 +7,6 @@ what its event id says.
 import random
 import time
 from collections.abc import Callable
-from enum import Enum, auto
 from typing import cast
 
 from msgspec.structs import replace
@@ -28,14 +27,6 @@ _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
 PROGRESS_EVERY_MS = 10_000  # A stream that dies with its scheduler goes unbilled for about this long at most.
 _STUCK_S = 0.5  # While facts cannot be saved, progress is tried again this often.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
-
-
-class Hit(Enum):
-    """Where `cached_tokens` comes from."""
-
-    PLANNED = auto()  # A grant whose attempt has made no token, and may never. Event ids leave it out.
-    MEASURED = auto()  # The pod's word on the attempt that makes, or made, the first token.
-    FIXED = auto()  # An earlier attempt or connection. A later attempt would hit the cache that it computed.
 
 
 class Outcome:
@@ -62,7 +53,8 @@ class Outcome:
         self.is_recorded = False
         self.has_recorded_tokens = False
         self.must_record_failure = False  # Even one that comes before its open.
-        self._hit = Hit.FIXED if token else Hit.MEASURED
+        # The hit is an earlier attempt's or connection's. A later attempt would hit the cache that it computed.
+        self._is_hit_fixed = token is not None
         self._inherited = self._stored_plans = self._outline_plans() if token else ()
         self._first_token_ms = 0
         self.dating = Dating.WAITING
@@ -102,10 +94,10 @@ class Outcome:
         return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
 
     def stem(self) -> Stem:
-        cached_tokens = None if self._hit is Hit.PLANNED else self.cached_tokens
+        """It leaves out the hit of an attempt that has made no token, since another may take its place."""
         return Stem(
             self.leg.rank,
-            cached_tokens,
+            self.cached_tokens if self._is_hit_fixed or self.first_token_s else None,
             self._request.identity,
             self.attempt,
             self.dating,
@@ -133,10 +125,10 @@ class Outcome:
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:
         if self.first_token_s or placement.cached_tokens >= self.prompt_tokens:
-            self._hit = Hit.FIXED
+            self._is_hit_fixed = True
         elif not self.leg.leg:
             self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
-            self._hit = Hit.PLANNED if placement.is_hit_known else Hit.MEASURED
+            self._is_hit_fixed = False
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
         transport = "unknown" if is_guess else placement.transport
         number = self._plan_number(len(self.plans))
@@ -152,9 +144,9 @@ class Outcome:
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """Takes the engine's own figure. After a failover it may include some of the reply, which is left out."""
-        if not self.leg.leg and (self._hit is not Hit.FIXED or self.cached_tokens is None):
+        if not self.leg.leg and (not self._is_hit_fixed or self.cached_tokens is None):
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
-            self._hit = Hit.MEASURED
+            self._is_hit_fixed = False
         if self.plans:
             self._correct_plan(self.plans[-1][1].with_cache_hit(cached_tokens))
 
@@ -164,8 +156,6 @@ class Outcome:
 
     def note_first_token(self, now_s: float) -> None:
         self.first_token_s, self._first_token_ms = now_s, self._ms(now_s)
-        if self._hit is Hit.PLANNED:
-            self._hit = Hit.MEASURED
 
     def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
         """Goes on with another leg's attempt."""

@@ -95,9 +95,9 @@ def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> At
 
 
 def settled_hit(facts: list[Fact], own: Fact) -> int | None:
-    """Returns the cache hit that will be billed if this resume completes, unless another might complete too."""
+    """Returns the cache hit that will be billed if this resume completes, unless another leg may do so first."""
     others = [leg for leg in legs_of(facts) if leg.leg != own.leg]
-    if any(leg.leg and not leg.ending for leg in others):
+    if not all(leg.ending for leg in others):
         return None
     return outcome([*others, replace(own, ending="completed")]).cached_tokens
 
