@@ -13,7 +13,7 @@ from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
 from lanternfall.protocol.records import FactsShipped
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.log import Kind
-from lanternfall.records.memory import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import STORE, TENANTS, World
 

@@ -4,7 +4,8 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.native.mixing import compute, state_from, sum_of_terms, write_steps
+from lanternfall.native.mixing import compute, state_from, sum_of_terms
+from lanternfall_lab.native.stepping import write_steps
 from tests.native.fallbacks import fallback_of
 
 slow_compute, slow_state_from, slow_sum = map(fallback_of, (compute, state_from, sum_of_terms))

@@ -125,7 +125,7 @@ def test_settlers_that_die_while_they_are_behind_count_each_request_once(far):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its verdicts lie behind the whole backlog.")
 def test_a_settler_that_is_slower_than_its_load_counts_a_final_answer_within_two_minutes(far, monkeypatch):
-    monkeypatch.setattr("lanternfall.records.memory._BATCH", 20)
+    monkeypatch.setattr("lanternfall_lab.emulation.memory_log._BATCH", 20)
     far.start_settler()
     far.serve(range(140))
     final = len(far.verdicts())

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from lanternfall.records.facts import Plan, Resumes
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Expired, PartlyKnown
-from lanternfall.records.memory import MemoryLog
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.verdicts import Verdict, append_verdicts
 from lanternfall.runtime.store import StoreAway
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from tests.records.rig import NOON_MS, PLAN, Rig, View, ended, opened, request
 
 REF = request()

@@ -11,11 +11,11 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
 from lanternfall.records.log import Kind
 from lanternfall.records.marking import MARK_FILE
-from lanternfall.records.memory import MemoryLog
 from lanternfall.records.reach import Reach
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.writer import packed_fact
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from tests.records.recorders import FIRST, STORE, one_region, running
 
 DOZEN = one_region(12, 1)

@@ -15,8 +15,6 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model, starting_nodes
 from lanternfall.protocol.sizing import (
-    COLD_CHANGE_S,
-    WARM_CHANGE_S,
     AskListing,
     ChangeModel,
     Ending,
@@ -33,6 +31,8 @@ from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailur
 
 _REMEMBERED_ENDINGS = 4096  # An order that is repeated after this many others have ended is taken for new.
 _LISTED_ENDINGS_S = 30.0
+# How long a drained pod takes to change model: if another pod of its region runs that model, and if none does.
+WARM_CHANGE_S, COLD_CHANGE_S = 5.0, 120.0
 _PAGE = 250  # Changes. A page must fit the burst that its sender is allowed on a link.
 _MAX_CHANGES = 500_000  # Then a new epoch begins, and readers start again.
 

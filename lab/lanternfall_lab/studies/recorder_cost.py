@@ -29,10 +29,11 @@ from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_node
 from lanternfall.records.disk import FolderDisk
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Kind
-from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
+from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from lanternfall_lab.studies.captured import Traffic, captured_stories, scheduler_names, write
 
 _WARM_UP_S, _MEASURED_S = 30.0, 10.0

@@ -8,8 +8,9 @@ from collections.abc import Generator, Sequence
 
 import numpy as np
 
-from lanternfall.native.mixing import position_words, write_steps
+from lanternfall.native.mixing import position_words
 from lanternfall.protocol.reference import Tokens
+from lanternfall_lab.native.stepping import write_steps
 from lanternfall_lab.workloads.scenario import PastReply
 
 _STEPS_BETWEEN_PAUSES = 8

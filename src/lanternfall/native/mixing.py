@@ -90,30 +90,6 @@ def state_from(rows: bytes) -> int:
     return state if in_place else mix(state ^ MASK)
 
 
-@compiled
-def write_steps(
-    states: Words,
-    words: Words,
-    cursors: Words,
-    alphabet: NDArray[np.uint32],
-    out: NDArray[np.uint32],
-    counts: list[int],
-) -> None:
-    """For each count, that many leading replies write a token at their cursors in `out`, and move on.
-
-    `words` are the `position_words` of their next tokens.
-    """
-    size = np.array(len(alphabet), np.uint64)
-    for count in counts:
-        state, word, cursor = states[:count], words[:count], cursors[:count]
-        draws = mix_words(state)
-        draws -= draws // size * size  # Several times faster than numpy's `%`.
-        out[cursor.view(np.int64)] = tokens = alphabet.take(draws.view(np.int64))
-        state += mix_words(word + tokens)
-        word += np.uint64(POSITION_STEP)
-        cursor += np.uint64(1)
-
-
 def _terms(tokens: bytes, position: int) -> Words:
     return mix_words(
         position_words(np.arange(position, position + len(tokens) // 4)) + np.frombuffer(tokens, np.uint32)

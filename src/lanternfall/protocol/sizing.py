@@ -10,8 +10,6 @@ FRESH_S = 4.0  # A node whose last report is older counts as silent.
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
 NOTICE_MIGRATIONS_S = 12.0  # With this much left, it migrates the streams that are still running.
 _NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
-# How long a drained pod takes to change model: if another pod of its region runs that model, and if none does.
-WARM_CHANGE_S, COLD_CHANGE_S = 5.0, 120.0
 
 PodRole = Literal["prefill", "decode"]
 

@@ -1,25 +1,22 @@
-"""The record log, its table and a node's slots in memory, for tests and for runs in virtual time."""
+"""The store's contents and a node's slots in memory, for recounts of usage and for runs in virtual time."""
 
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from itertools import count
-from operator import attrgetter
 
 from lanternfall.protocol.node import StoreEntry
-from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
+from lanternfall.records.log import PARTITIONS, Entry, Kind
 
 # Awaited on the way to the store and again on the way back. It may sleep, or raise `StoreAway`.
 Trip = Callable[[], Awaitable[None]]
-_BATCH = 256
 
 
-async def _at_once() -> None:
+async def at_once() -> None:
     pass
 
 
 class MemoryStore:
-    """What the store holds. Each node reaches it through a `MemoryLog` and a `MemoryTable` of its own."""
+    """What the store holds. Each node reaches it through a `MemoryTable`, and the lab's `MemoryLog`."""
 
     def __init__(self) -> None:
         self.partitions: list[list[Entry]] = [[] for _ in range(PARTITIONS)]
@@ -36,55 +33,8 @@ class MemoryStore:
         return entries[-1].sequence if entries else 0
 
 
-class MemoryLog:
-    def __init__(self, store: MemoryStore, trip: Trip = _at_once) -> None:
-        self._store = store
-        self._trip = trip
-
-    async def append(self, kind: Kind, page: int, body: bytes) -> int:
-        await self._trip()
-        entry = Entry(self._store.end(partition_of(page)) + 1, kind, page, body)
-        self._store.partitions[partition_of(page)].append(entry)
-        self._store.pages[kind, page].append(entry)
-        await self._trip()
-        return entry.sequence
-
-    async def read(self, partition: int, after: int, through: int | None = None) -> Stretch:
-        await self._trip()
-        entries = self._store.partitions[partition]
-        first = bisect_right(entries, after, key=attrgetter("sequence"))
-        batch = [
-            each for each in entries[first : first + _BATCH] if each.sequence <= (through or each.sequence)
-        ]
-        await self._trip()
-        return Stretch(batch, has_more=len(batch) == _BATCH, is_full=len(batch) == _BATCH)
-
-    async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
-        await self._trip()
-        last = self._store.end(partition_of(page)) if through is None else through
-        entries = [each for each in self._store.pages.get((kind, page), ()) if after < each.sequence <= last]
-        await self._trip()
-        return History(
-            entries,
-            self._store.whole_since_ms,
-            self._store.lost,
-            self._store.dropped_through[partition_of(page)],
-        )
-
-    async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
-        return (await self.read_page(kind, page, after)).entries
-
-    async def release(self, partition: int, before: int) -> None:
-        await self._trip()
-        self._store.released[partition] = before
-
-    async def wanted_through(self, partition: int) -> int:
-        await self._trip()
-        return self._store.wanted_through[partition]
-
-
 class MemoryTable:
-    def __init__(self, store: MemoryStore, trip: Trip = _at_once) -> None:
+    def __init__(self, store: MemoryStore, trip: Trip = at_once) -> None:
         self._entries = store.table
         self._trip = trip
 

@@ -42,6 +42,7 @@ from lanternfall_lab.emulation.fake_vllm import (
     reply_to,
 )
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from lanternfall_lab.emulation.memory_store import MemoryStore
 from tests.api.rig import TENANTS, TOKENIZER, Clock, Heard, Site, completion, eventually, ignore_saturation
 from tests.engine.vllm.rig import wrapping
@@ -142,7 +143,7 @@ class Rig:
                 raise StoreAway
 
         me, disk = node.io.me, MemoryDisk(Platter(sync_s=0), lambda: True)
-        log, table = memory.MemoryLog(self.log, trip), memory.MemoryTable(self.log, trip)
+        log, table = MemoryLog(self.log, trip), memory.MemoryTable(self.log, trip)
         with patch(
             "lanternfall.records.service.planned_trios", return_value=[Trio(me.region, (RECORDER,), ())]
         ):

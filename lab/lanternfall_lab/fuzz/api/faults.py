@@ -11,12 +11,12 @@ from lanternfall.cluster.handover import interim_name
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import scheduler_names
 from lanternfall.records.marks import removal_mark
-from lanternfall.records.memory import MemoryLog
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.emulation.fake_vllm import UNBOUNDED
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from lanternfall_lab.fuzz.api.clients import Client
 from lanternfall_lab.fuzz.api.world import STORE, World
 from lanternfall_lab.sim.network import Mischief

@@ -3,8 +3,8 @@
 import pytest
 
 from lanternfall.records.lookups import Expired
-from lanternfall.records.memory import MemoryLog
 from lanternfall.runtime.store import StoreAway
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from tests.records.rig import NOON_MS, Rig, View, request
 
 
