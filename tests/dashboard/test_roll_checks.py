@@ -9,9 +9,8 @@ import pytest
 
 from lanternfall.cluster.local import reload
 from lanternfall.cluster.manifest import NodeEntry
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard import roll
-from lanternfall.dashboard.poller import NoAnswer
 
 STORES = [f"store-{number}" for number in range(3)]
 
@@ -43,7 +42,7 @@ def stores(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("force", "error", "restarted"), [(False, InputError, []), (True, NoAnswer, ["store-2"])]
+    ("force", "error", "restarted"), [(False, InputError, []), (True, NotDone, ["store-2"])]
 )
 async def test_no_other_store_node_is_restarted_beside_a_hung_one(stores, force, error, restarted):
     stores.hung = "store-2"
@@ -62,6 +61,6 @@ async def test_a_roll_is_refused_unless_the_one_before_it_has_stopped(stores, mo
     monkeypatch.setattr(reload, "ROLL_LEASE_S", -1 if is_killed else 3600)
     monkeypatch.setattr(roll, "ROLL_LEASE_S", 0.1)
     stores.lease.claim("another")
-    with nullcontext() if is_killed else pytest.raises(NoAnswer, match="under way"):
+    with nullcontext() if is_killed else pytest.raises(NotDone, match="under way"):
         await stores.roll()
     assert stores.restarted == STORES * is_killed

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lanternfall.cluster import manifest
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard import poller
 
 WAITING = SimpleNamespace(server_name="", explanation="waits for its peers")
@@ -14,7 +14,7 @@ WAITING = SimpleNamespace(server_name="", explanation="waits for its peers")
 
 @pytest.mark.parametrize(
     ("status", "error", "words"),
-    [(WAITING, poller.NoAnswer, ":1 waits for its peers$"), (None, InputError, "this secret")],
+    [(WAITING, NotDone, ":1 waits for its peers$"), (None, InputError, "this secret")],
 )
 async def test_a_store_that_waits_is_not_taken_for_one_with_another_secret(status, error, words, monkeypatch):
     monkeypatch.setattr(poller, "ask_status", AsyncMock(side_effect=[status, None]))

@@ -11,10 +11,10 @@ from pathlib import Path
 from time import monotonic
 
 from lanternfall.cluster.manifest import read_users_manifest
-from lanternfall.cluster.tenants.client import NotDone, open_tenants
+from lanternfall.cluster.tenants.client import open_tenants
 from lanternfall.cluster.tenants.edits import Action, Edit
 from lanternfall.cluster.tenants.service import PAGE_TENANTS
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.tenants import key_digest
 from lanternfall_lab.options import CACHE_DOMAIN
 

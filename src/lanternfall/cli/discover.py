@@ -7,9 +7,9 @@ from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.options import DEFAULT_STATE, State, Stores, failure
+from lanternfall.cli.options import DEFAULT_STATE, State, Stores
 from lanternfall.cli.serve import SecretFile
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 
 
 def discover(
@@ -55,7 +55,7 @@ def discover(
     try:
         asyncio.run(follow(engines, peers, Launcher(name, engine, state, [*options, "--log-to-stdout"])))
     except ApiFailure as error:
-        raise failure(f"cannot list pods at {place.server}: {error}") from None
+        raise NotDone(f"cannot list pods at {place.server}: {error}") from None
 
 
 def _labels_in(option: str, text: str) -> dict[str, str]:

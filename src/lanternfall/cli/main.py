@@ -1,4 +1,4 @@
-"""The `lanternfall` command: the list of subcommands, the lab's among them, and how an input error is shown."""
+"""The `lanternfall` command: the list of subcommands, the lab's among them, and how an error is shown."""
 
 import os
 import sys
@@ -11,7 +11,7 @@ from typer.core import TyperGroup
 
 from lanternfall.cli import discover, front, operate, prices, recorders, serve, stored, tenants
 from lanternfall.config import plugins
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 
 
 class _Commands(TyperGroup):
@@ -106,6 +106,6 @@ def main() -> None:
         os.environ.setdefault(pool, "1")  # Each process is one core's worth of work. Pools would only spin.
     try:
         app(prog_name="lanternfall")
-    except InputError as error:
+    except (InputError, NotDone) as error:
         print(f"lanternfall: {error}", file=sys.stderr)
-        sys.exit(2)
+        sys.exit(2 if isinstance(error, InputError) else 1)

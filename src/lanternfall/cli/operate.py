@@ -19,13 +19,12 @@ from lanternfall.cli.options import (
     Models,
     RunningState,
     checked_drain_s,
-    failure,
     on_a_cluster,
     print_json,
     with_poller,
     write_utf8,
 )
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.poller import Poller
@@ -52,7 +51,7 @@ def status(
     snapshot = with_poller(cluster.find(), look_twice)
     (print_json if as_json else print_status)(snapshot)
     if not any(region.schedulers for region in snapshot.regions):
-        raise failure("no scheduler answers")
+        raise NotDone("no scheduler answers")
 
 
 @on_a_cluster
@@ -147,7 +146,7 @@ def drain(
         print(f"{name} drained and {done['outcome']} in {done['took_s']} s.")
     if done["streams_cut"]:
         fate = "were lost" if done["role"] == "scheduler" else "had to be made again, which may fail"
-        raise failure(f"{done['streams_cut']} of its streams did not end in time and {fate}; raise --within")
+        raise NotDone(f"{done['streams_cut']} of its streams did not end in time and {fate}; raise --within")
 
 
 def roll(
@@ -176,7 +175,7 @@ def roll(
     if as_json:
         print_json(steps)
     if streams_cut := sum(step.streams_cut for step in steps):
-        raise failure(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and may have been lost")
+        raise NotDone(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and may have been lost")
 
 
 @on_a_cluster
@@ -229,7 +228,7 @@ async def _print_reply(ask: "ChatRequest", as_json: bool, poller: "Poller") -> s
                 first = f"the first after {1000 * part.first_token_s:.0f} ms"
                 print(f"[{part.tokens} tokens, {first}: lanternfall explain {request_id}]", file=sys.stderr)
             case Failed():
-                raise failure(part.error)
+                raise NotDone(part.error)
     return text
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import msgspec
-from typer import BadParameter, Exit, Option
+from typer import BadParameter, Option
 
 from lanternfall.config.errors import InputError
 
@@ -170,21 +170,13 @@ def on_a_cluster(command: Callable[..., None]) -> Callable[..., None]:
 def with_poller(where: "Where", act: Callable[["Poller"], Awaitable[T]]) -> T:
     import asyncio
 
-    from lanternfall.dashboard.poller import NoAnswer, open_poller
+    from lanternfall.dashboard.poller import open_poller
 
     async def run() -> T:
         async with open_poller(where) as poller:
             return await act(poller)
 
-    try:
-        return asyncio.run(run())
-    except NoAnswer as error:
-        raise failure(str(error)) from None
-
-
-def failure(why: str) -> Exit:
-    print(f"lanternfall: {why}", file=sys.stderr)
-    return Exit(1)
+    return asyncio.run(run())
 
 
 def checked_drain_s(seconds: float | None) -> float | None:

@@ -4,8 +4,8 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from lanternfall.cli.options import ClusterOptions, failure, on_a_cluster
-from lanternfall.config.errors import InputError
+from lanternfall.cli.options import ClusterOptions, on_a_cluster
+from lanternfall.config.errors import InputError, NotDone
 
 app = Typer(help="Tell the controller what its pods cost now.", no_args_is_help=True)
 
@@ -74,4 +74,4 @@ def _write(cluster: ClusterOptions, region: str, pool: str, usd: float | None, h
         return await table.put(PRICES_KEY, msgspec.json.encode(prices), revision=entry.revision)
 
     if not asyncio.run(retry_in_store(cluster.find_store().connection(), write, _AWAIT_STORE_S)):
-        raise failure("the store did not answer, so the price may or may not have changed")
+        raise NotDone("the store did not answer, so the price may or may not have changed")

@@ -4,7 +4,8 @@ from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.options import ClusterOptions, Json, failure, on_a_cluster, print_json
+from lanternfall.cli.options import ClusterOptions, Json, on_a_cluster, print_json
+from lanternfall.config.errors import NotDone
 
 _AWAIT_STORE_S = 15.0
 
@@ -56,7 +57,7 @@ def recorders(
         return await marks.coverages() if gone or leaving else before
 
     if not (coverages := asyncio.run(retry_in_store(connection, run, _AWAIT_STORE_S))):
-        raise failure("the store did not answer")
+        raise NotDone("the store did not answer")
     trios = listed_trios(*coverages)
     if as_json:
         print_json(trios)

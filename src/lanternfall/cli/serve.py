@@ -24,13 +24,12 @@ from lanternfall.cli.options import (
     Stores,
     TlsDirectory,
     checked_drain_s,
-    failure,
     on_a_cluster,
     store_access,
     store_addresses,
 )
 from lanternfall.cluster.stopping import DRAIN_S
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -444,10 +443,7 @@ def publish(
         chosen = replace(chosen, stores=3)
     if not is_under_up:
         _warn_of_placement(chosen)
-    try:
-        done = publishing.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
-    except publishing.MayBePublishedError as error:
-        raise failure(str(error)) from None
+    done = publishing.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
     print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
     if not done.is_stored:
@@ -489,17 +485,17 @@ def publish(
         print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
     if done.refusals:
         why = next(iter(done.refusals.values()))
-        raise failure(f"{in_runs(sorted(done.refusals))} kept the old settings: {why}")
+        raise NotDone(f"{in_runs(sorted(done.refusals))} kept the old settings: {why}")
     if done.overtaken:
-        raise failure(
+        raise NotDone(
             f"another publication has taken the place of this one at {in_runs(sorted(done.overtaken))}"
         )
     if done.behind:
-        raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
+        raise NotDone(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
     if (silent := sorted(done.unconfirmed + done.out_of_touch)) and not (check or force or allow_silent):
-        raise failure(f"it is published, but not confirmed by {in_runs(silent)}")
+        raise NotDone(f"it is published, but not confirmed by {in_runs(silent)}")
     if done.removes_keys and done.silent_key_checkers and not (check or force):
-        raise failure(
+        raise NotDone(
             f"it is published, but {in_runs(done.silent_key_checkers)} may still take a removed key"
         )
 
@@ -521,15 +517,10 @@ def dashboard(
 ) -> None:
     """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
     from lanternfall.cluster.local.layout import make_state_directory
-    from lanternfall.dashboard.poller import NoAnswer
     from lanternfall.dashboard.server import run_alone
 
     def announce(link: str) -> None:
         """The key stays out of log files."""
         print(f"The dashboard is at {link if sys.stdout.isatty() else link.partition('#')[0]}", flush=True)
 
-    access = store_access(store, secret_file, tls)
-    try:
-        run_alone(access, host, port, make_state_directory(state), announce)
-    except NoAnswer as error:
-        raise failure(str(error)) from None
+    run_alone(store_access(store, secret_file, tls), host, port, make_state_directory(state), announce)

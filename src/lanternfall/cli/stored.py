@@ -13,10 +13,9 @@ from lanternfall.cli.options import (
     ClusterSecret,
     Store,
     TlsDirectory,
-    failure,
     on_a_cluster,
 )
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 
 if TYPE_CHECKING:
     from lanternfall.cluster.store.backup import Backup
@@ -47,7 +46,7 @@ def backup(
     try:
         done = asyncio.run(run())
     except (Incomplete, OSError) as error:
-        raise failure(f"the backup to {url} is not complete: {error}") from None
+        raise NotDone(f"the backup to {url} is not complete: {error}") from None
     print(f"Backed up store {done.store_id} to {url}: {done.files} new files, {done.size_bytes:,} bytes.")
     if done.folder != done.store_id:
         print(
@@ -109,13 +108,13 @@ def restore(
             max_bytes=ArchiveOptions.checked(None, archive_gib).max_bytes,
         )
     except OSError as error:
-        raise failure(f"nothing was restored: {error}") from None
+        raise NotDone(f"nothing was restored: {error}") from None
     for each in streams:
         print(*_lines_about(each), sep="\n  ")
     if any(each.left for each in streams):
         print("Keep the sources for what was left in them. A larger disk, or --archive-gib, restores more.")
     if any(isinstance(error, Unanswered) for each in streams for error in each.unfetched):
-        raise failure(
+        raise NotDone(
             f"all else was restored to {state}, but a bucket did not answer for some needed files. "
             "Run this again to fetch them, or start the store to go on without them"
         )
@@ -182,7 +181,7 @@ def migrate(
     try:
         report = entry.run(access.connection(), access.secret, state, without or ())
     except StoreAway:
-        raise failure("the store did not answer, or lacks a node; run this again once all are up") from None
+        raise NotDone("the store did not answer, or lacks a node; run this again once all are up") from None
     print(entry.summary(report), *entry.caveats(report), sep="\n")
     if report.awaited:
-        raise failure(entry.what_is_awaited(report))
+        raise NotDone(entry.what_is_awaited(report))

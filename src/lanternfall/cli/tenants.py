@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Argument, Option, Typer
 
-from lanternfall.cli.options import ClusterOptions, Json, failure, on_a_cluster, print_json
-from lanternfall.config.errors import InputError
+from lanternfall.cli.options import ClusterOptions, Json, on_a_cluster, print_json
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.fields import Name
 from lanternfall.config.tenants import KeyDigest, key_digest
 
@@ -249,9 +249,9 @@ def _make(
         notes.append(f"Not saved on the disk of {in_runs(sorted(done.unsaved))}.")
     print("\n".join(notes), file=sys.stderr)
     if not done.is_stored and len(done.unconfirmed | done.unsaved) == count:
-        raise failure("no disk has this yet, so a restart could undo it; run it again")
+        raise NotDone("no disk has this yet, so a restart could undo it; run it again")
     if done.unconfirmed:
-        raise failure(
+        raise NotDone(
             f"not confirmed by {in_runs(sorted(done.unconfirmed))}. If one is running, it keeps the old keys and "
             "settings until it reaches the store or another scheduler"
         )
@@ -260,13 +260,10 @@ def _make(
 def _with_client(where: "Where", act: Callable[["TenantClient"], Awaitable[T]], scheduler: str = "") -> T:
     import asyncio
 
-    from lanternfall.cluster.tenants.client import NotDone, open_tenants
+    from lanternfall.cluster.tenants.client import open_tenants
 
     async def run() -> T:
         async with open_tenants(where, scheduler.rstrip("/").removesuffix("/v1")) as client:
             return await act(client)
 
-    try:
-        return asyncio.run(run())
-    except NotDone as error:
-        raise failure(str(error)) from None
+    return asyncio.run(run())

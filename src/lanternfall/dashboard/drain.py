@@ -12,9 +12,9 @@ from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.supervisor import Fault, Progress
 from lanternfall.cluster.manifest import NodeEntry
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.fleet import Fleet
-from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.dashboard.poller import Poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES
@@ -81,7 +81,7 @@ async def _snapshot_listing(poller: Poller, name: str) -> ClusterSnapshot:
         if is_known or poller.manifest.is_supervised or not down:
             return snapshot
         if time.monotonic() > give_up_s:
-            raise NoAnswer(f"no scheduler lists {name}, but {down[0]} is down, so such a pod may be running")
+            raise NotDone(f"no scheduler lists {name}, but {down[0]} is down, so such a pod may be running")
         await asyncio.sleep(_POLL_S)
 
 
@@ -176,16 +176,16 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
         try:
             await _begin_drain(poller, node, within_s)
             break
-        except (Unreachable, NoAnswer) as error:
+        except (Unreachable, NotDone) as error:
             if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
-                raise NoAnswer(
-                    error if isinstance(error, NoAnswer) else f"{node.name} does not answer"
+                raise NotDone(
+                    error if isinstance(error, NotDone) else f"{node.name} does not answer"
                 ) from None
             await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
     while not (outcome := await _outcome(poller, node)):
         if time.monotonic() > give_up_s:
             must_return = poller.manifest.is_supervised and not is_pod
-            raise NoAnswer(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
+            raise NotDone(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
         await count_streams()
         await asyncio.sleep(_POLL_S)
     return Drained(outcome, streams_cut)
@@ -201,7 +201,7 @@ async def _drain_scheduler(poller: Poller, node: NodeEntry, within_s: float | No
             break
         except Unreachable:
             if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
-                raise NoAnswer(f"{node.name} does not answer") from None
+                raise NotDone(f"{node.name} does not answer") from None
             await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
     try:
         takes_s = float(await call(node.url, "drain_s", None, float)) if within_s is None else within_s
@@ -210,11 +210,11 @@ async def _drain_scheduler(poller: Poller, node: NodeEntry, within_s: float | No
         while not (outcome := await _outcome(poller, node)):
             if time.monotonic() > give_up_s:
                 problem = "has not come back" if poller.manifest.is_supervised else "is still listed"
-                raise NoAnswer(f"{node.name} {problem}")
+                raise NotDone(f"{node.name} {problem}")
             await asyncio.sleep(_POLL_S)
         return Drained(outcome, max(streams_cut, await _await_interim(poller, node)))
     except Unreachable:
-        raise NoAnswer(f"{node.name} stopped answering, so its streams may have been lost") from None
+        raise NotDone(f"{node.name} stopped answering, so its streams may have been lost") from None
 
 
 async def progress_of(poller: Poller, node: NodeEntry) -> Progress | None:
@@ -236,7 +236,7 @@ async def _await_interim(poller: Poller, node: NodeEntry) -> int:
         if progress.is_ready:
             ready_s = time.monotonic()
         elif time.monotonic() > ready_s + _START_S:
-            raise NoAnswer(f"{node.name} has not come back, and an interim serves its port; see its log")
+            raise NotDone(f"{node.name} has not come back, and an interim serves its port; see its log")
         await asyncio.sleep(_POLL_S)
     return progress.streams_cut if progress else 0
 
@@ -278,7 +278,7 @@ async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
         )
     if node.role in POD_ROLES:
         if now and not now.running:
-            with suppress(InputError, NoAnswer):  # It may have been ended already.
+            with suppress(InputError, NotDone):  # It may have been ended already.
                 await _give_notice(poller, node, 0)
         return None if now else "ended"
     # A restart is done only once the node answers, so that the next of a rolling restart is safe.

@@ -27,7 +27,7 @@ from lanternfall.cluster.manifest import (
     read_users_manifest,
 )
 from lanternfall.cluster.store.peers import ask_status
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.settings import SettingsStatus, startup_digest
 from lanternfall.controller.policy import Snapshot
 from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBuilder
@@ -44,10 +44,6 @@ _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for
 
 
 Where = Path | StoreAccess  # A cluster is found through its `cluster.json`, or through its store.
-
-
-class NoAnswer(Exception):
-    """Its text is for the operator."""
 
 
 class Poller:
@@ -137,7 +133,7 @@ class Poller:
                         return dict(await response.json())
             except (aiohttp.ClientError, OSError):
                 continue
-        raise NoAnswer("no scheduler can look it up just now")
+        raise NotDone("no scheduler can look it up just now")
 
     async def usage(self, query: Query) -> Export:
         """Returns every page of the export as one. The first was counted least far."""
@@ -166,7 +162,7 @@ class Poller:
                             return msgspec.json.decode(await response.read(), type=Export)
                         is_store_away |= response.status == 503
             if not is_store_away or time.monotonic() > give_up_s:
-                raise NoAnswer("no scheduler can read the usage totals just now")
+                raise NotDone("no scheduler can read the usage totals just now")
             await asyncio.sleep(_RETRY_S)
 
     async def tell_emulation(self, name: str, body: bytes) -> None:
@@ -177,7 +173,7 @@ class Poller:
                 if response.status != 200:
                     raise InputError((await response.json())["error"])
         except (aiohttp.ClientError, OSError):
-            raise NoAnswer("the emulation does not answer") from None
+            raise NotDone("the emulation does not answer") from None
 
     async def _is_unwritable(self, store: NodeEntry, answers: Answers) -> bool:
         try:
@@ -241,7 +237,7 @@ async def _first_manifest(discovery: Discovery, access: StoreAccess) -> ClusterM
             for address, status in zip(access.stores, statuses, strict=True)
             if status and not status.server_name
         ]:
-            raise NoAnswer("; ".join([str(error), *waits])) from None
+            raise NotDone("; ".join([str(error), *waits])) from None
         raise
 
 

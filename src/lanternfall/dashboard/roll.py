@@ -15,9 +15,9 @@ from lanternfall.cluster.local.reload import RELOAD_S, ROLL_LEASE_S, Release
 from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.cluster.store.peers import ask_status
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
-from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import POD_ROLES
 
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
@@ -61,11 +61,11 @@ async def roll(poller: Poller, force: bool) -> AsyncIterator[Step]:
                 )
                 continue
             if not await renew():
-                raise NoAnswer("another `roll` has taken over")
+                raise NotDone("another `roll` has taken over")
             streams_cut = await _restart(poller, node, force)
             yield Step(name, versions[node.machine], round(time.monotonic() - started_s, 1), streams_cut)
         if unrolled:
-            raise NoAnswer(unrolled)
+            raise NotDone(unrolled)
 
 
 @asynccontextmanager
@@ -80,19 +80,19 @@ async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]
                 return bool(await poller.admin.call(url, "roll/claim", own_id, bool))
             except Unreachable:
                 if time.monotonic() > give_up_s:
-                    raise NoAnswer(f"the supervisor at {url} does not answer") from None
+                    raise NotDone(f"the supervisor at {url} does not answer") from None
                 await asyncio.sleep(_POLL_S)
 
     async def keep_renewing() -> None:
         while True:
-            with suppress(NoAnswer):
+            with suppress(NotDone):
                 await claim()
             await asyncio.sleep(ROLL_LEASE_S / 10)
 
     give_up_s = time.monotonic() + 1.2 * ROLL_LEASE_S
     while not await claim():
         if time.monotonic() > give_up_s:
-            raise NoAnswer("another `roll` is under way")
+            raise NotDone("another `roll` is under way")
         await asyncio.sleep(_POLL_S)
     renewing = asyncio.create_task(keep_renewing())
     try:
@@ -140,9 +140,9 @@ async def _reload(poller: Poller, url: str) -> str:
         releases: list[Release] = [await poller.admin.call(url, "release", None, Release)]
         problem = await poller.admin.call(url, "reload", None, str, takes_s=RELOAD_S)
     except Unreachable:
-        raise NoAnswer(f"the supervisor at {url} does not answer") from None
+        raise NotDone(f"the supervisor at {url} does not answer") from None
     if problem:
-        raise NoAnswer(f"the release that is installed for {url} cannot take over: {problem}")
+        raise NotDone(f"the release that is installed for {url} cannot take over: {problem}")
     await _until(has_reloaded, f"the supervisor at {url}", RELOAD_S / 2)
     return releases[-1].version
 
@@ -183,7 +183,7 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
     try:
         await poller.admin.call(supervisor, "fault", Fault("drain", [node.name], 0))
     except Unreachable:
-        raise NoAnswer(f"the supervisor at {supervisor} does not answer") from None
+        raise NotDone(f"the supervisor at {supervisor} does not answer") from None
     await _until(is_back, node.name, drain_s + _RETURN_S)
     return streams_left
 
@@ -208,7 +208,7 @@ async def _await_heir(poller: Poller, pod: NodeEntry, force: bool) -> None:
         if not any(each.name == pod.name for each in poller.manifest.nodes):
             return
         await asyncio.sleep(_POLL_S)
-    raise NoAnswer(f"no other pod can take the streams of {pod.name}; --force rolls anyway")
+    raise NotDone(f"no other pod can take the streams of {pod.name}; --force rolls anyway")
 
 
 async def _until(is_back: Callable[[], Awaitable[bool]], name: str, within_s: float) -> None:
@@ -218,4 +218,4 @@ async def _until(is_back: Callable[[], Awaitable[bool]], name: str, within_s: fl
         with suppress(Unreachable):
             if await is_back():
                 return
-    raise NoAnswer(f"{name} has not come back, so no other node is restarted; see its log")
+    raise NotDone(f"{name} has not come back, so no other node is restarted; see its log")

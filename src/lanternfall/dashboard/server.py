@@ -33,8 +33,8 @@ from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
 from lanternfall.cluster.roles import Traffic, find_emulation
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
-from lanternfall.config.errors import InputError
-from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
+from lanternfall.config.errors import InputError, NotDone
+from lanternfall.dashboard.poller import Poller, Where, open_poller
 from lanternfall.dashboard.view import ClusterView, PageQuery
 from lanternfall.protocol import reference
 from lanternfall.runtime.cores import Cores
@@ -253,7 +253,7 @@ class Dashboard:
                 return await handle(request)
             except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
                 return json_response({"error": str(error)}, 400)
-            except NoAnswer as error:
+            except NotDone as error:
                 return json_response({"error": str(error)}, 503)
 
         return guard

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from lanternfall.dashboard.poller import NoAnswer
+from lanternfall.config.errors import NotDone
 from lanternfall.dashboard.rates import TenantFigures
 from lanternfall.records.usage import Export, Query
 
@@ -44,7 +44,7 @@ class UsageToday:
         while True:
             while not is_wanted():
                 await asyncio.sleep(0.2)
-            with suppress(NoAnswer):  # The page says how old its totals are.
+            with suppress(NotDone):  # The page says how old its totals are.
                 await self._read_earlier(pages, now_s := time.time())
                 started_s = time.monotonic()
                 await self.read(pages, now_s)

@@ -8,8 +8,7 @@ from random import Random
 import pytest
 
 from lanternfall.cluster.key_checkers import expected_schedulers, without_earlier_ups
-from lanternfall.cluster.tenants.client import NotDone
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.members import MemberRecord

@@ -9,9 +9,8 @@ from random import Random
 import pytest
 
 from lanternfall.cluster.handover import interim_name
-from lanternfall.cluster.tenants.client import NotDone
 from lanternfall.cluster.tenants.copy import DiskCopy
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.tenant_records import decode_record
 from lanternfall.protocol.tenants import AskTenants
 from lanternfall_lab.fuzz.api.world import STORE

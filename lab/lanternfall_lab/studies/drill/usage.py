@@ -7,7 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfall.dashboard.poller import NoAnswer, Poller, open_poller
+from lanternfall.config.errors import NotDone
+from lanternfall.dashboard.poller import Poller, open_poller
 from lanternfall.records.usage import Query, read_time_s
 from lanternfall_lab.loadgen.ledger import Column, compare_usage
 
@@ -40,7 +41,7 @@ class UsageWatch:
         async with open_poller(self._manifest) as poller:
             while True:
                 if await self._counted_through_s(poller) >= ended_unix_s:
-                    with suppress(NoAnswer):
+                    with suppress(NotDone):
                         usage = compare_usage(receipts, (await poller.usage(Query())).data)
                 if is_exact(usage) or time.monotonic() > give_up_s:
                     return usage
@@ -49,7 +50,7 @@ class UsageWatch:
     async def _counted_through_s(self, poller: Poller) -> float:
         """Notes the lag, as of when it asked. Returns 0 if it is not known."""
         asked_s, counted_s = time.time(), 0.0
-        with suppress(NoAnswer, TimeoutError):
+        with suppress(NotDone, TimeoutError):
             if counted := (await asyncio.wait_for(poller.usage(_NO_ROWS), _AWAIT_ANSWER_S)).counted_through:
                 counted_s = read_time_s(counted, "counted_through")
         behind_s = round(max(asked_s - counted_s, 0.0), 1) if counted_s else None

@@ -11,7 +11,8 @@ import msgspec
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.cluster.pod_lists import with_pods
-from lanternfall.cluster.tenants.client import NotDone, TenantClient
+from lanternfall.cluster.tenants.client import TenantClient
+from lanternfall.config.errors import NotDone
 from lanternfall.config.settings import Settings, SettingsStatus
 from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord

@@ -48,7 +48,7 @@ from lanternfall.cluster.settings.order import (
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.cluster.tenants.conflicts import check_against_commands
 from lanternfall.config.catalog import catalog_of, founded, meaning_digest, redefined_models, succeeding
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.config.quotas import can_be_mixed
 from lanternfall.config.settings import (
@@ -79,10 +79,6 @@ _FIRST_WAIT_S = 15.0  # Longer than an election usually takes. Nodes are then tr
 MAX_PUBLISHED_BYTES = MAX_MESSAGE_BYTES - 4096  # The rest is for a message's headers.
 
 
-class MayBePublishedError(Exception):
-    """A write was sent, so unlike an `InputError` this does not say that nothing has changed."""
-
-
 def publish(
     fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False, is_under_up: bool = False
 ) -> Publication:
@@ -94,10 +90,8 @@ def publish(
     try:
         return asyncio.run(publisher.run())
     except InputError as error:
-        if publisher.has_written:
-            raise MayBePublishedError(
-                f"it may be published in part or whole, so publish again: {error}"
-            ) from None
+        if publisher.has_written:  # An `InputError` would say that nothing has changed.
+            raise NotDone(f"it may be published in part or whole, so publish again: {error}") from None
         raise
 
 

@@ -17,7 +17,7 @@ from lanternfall.cluster.tenants.edits import Action, Edit
 from lanternfall.cluster.tenants.peers import AWAIT_RECEIPTS_S
 from lanternfall.cluster.tenants.service import PAGE_TENANTS, Edited, Listed, ListQuery
 from lanternfall.config.directory import ABSENT
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.tenant_records import TenantRecord
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.runtime.process import rest
@@ -31,10 +31,6 @@ _NO_MAJORITY = (
 )
 
 T = TypeVar("T")
-
-
-class NotDone(Exception):
-    """The cluster could not finish an operation that was not wrong in itself."""
 
 
 @dataclass
