@@ -98,7 +98,7 @@ def checked(fleet: Fleet, source: str) -> Fleet:
 
 def version_of(name_or_path: str) -> FileVersion:
     """Of a fleet file. A built-in one is as old as can be."""
-    if name_or_path in BUILT_IN or name_or_path in DERIVED:
+    if is_built_in(name_or_path):
         return FileVersion()
     stat = Path(name_or_path).stat()
     return FileVersion(min(stat.st_ctime_ns, time.time_ns()) // 1_000_000, (stat.st_ino, stat.st_mtime_ns))

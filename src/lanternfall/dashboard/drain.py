@@ -14,7 +14,7 @@ from lanternfall.cluster.local.supervisor import Fault, Progress
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.fleet import Fleet
-from lanternfall.dashboard.poller import Poller
+from lanternfall.dashboard.poller import Poller, tries
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES
@@ -72,17 +72,14 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
 
 async def _snapshot_listing(poller: Poller, name: str) -> ClusterSnapshot:
     """Without `up`, only schedulers list pods. So while one is down, a pod that is not listed may be running."""
-    give_up_s = time.monotonic() + _REGISTER_S
-    while True:
+    async for _ in tries(_REGISTER_S, _POLL_S):
         snapshot = await poller.snapshot()
         nodes = poller.manifest.nodes
         is_known = any(node.name == name and (node.running or node.role not in POD_ROLES) for node in nodes)
         down = [node.name for node in nodes if node.role == "scheduler" and node.name in snapshot.down]
         if is_known or poller.manifest.is_supervised or not down:
             return snapshot
-        if time.monotonic() > give_up_s:
-            raise NotDone(f"no scheduler lists {name}, but {down[0]} is down, so such a pod may be running")
-        await asyncio.sleep(_POLL_S)
+    raise NotDone(f"no scheduler lists {name}, but {down[0]} is down, so such a pod may be running")
 
 
 def _nearest(fleet: Fleet, node: NodeEntry, schedulers: list[NodeEntry]) -> list[NodeEntry]:
@@ -136,11 +133,13 @@ def _heirs_needed(node: NodeEntry, others: list[str], heard: dict[str, list[PodS
     return [group[:_MAX_ASKED] for group in groups]
 
 
-async def _is_leaving(poller: Poller, node: NodeEntry, for_s: float | None = None) -> bool:
-    """One that does not answer is as good as gone."""
+async def _is_leaving(
+    poller: Poller, node: NodeEntry, for_s: float | None = None, *, if_silent: bool = True
+) -> bool:
+    """As an heir, one that does not answer is as good as gone."""
     with suppress(Unreachable):
         return bool(await poller.admin.call(node.url, "leaving", for_s, bool))
-    return True
+    return if_silent
 
 
 class Drained(NamedTuple):
@@ -261,21 +260,16 @@ async def _give_notice(poller: Poller, pod: NodeEntry, notice_s: float) -> None:
     await poller.tell_emulation("preempt", msgspec.json.encode({"pod": pod.name, "notice_s": notice_s}))
 
 
-async def _is_draining(poller: Poller, node: NodeEntry) -> bool:
-    with suppress(Unreachable):
-        return bool(await poller.admin.call(node.url, "leaving", None, bool))
-    return False
-
-
 async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
     await poller.refresh_manifest()
     now = next((each for each in poller.manifest.nodes if each.name == node.name), None)
     if not poller.manifest.is_supervised or (node.role in POD_ROLES and not poller.manifest.is_emulated):
         is_listed = now and now.running and now.incarnation == node.incarnation
         # A pod also drops from the list when its scheduler goes.
-        return (
-            None if is_listed or (node.role in POD_ROLES and await _is_draining(poller, node)) else "stopped"
+        is_draining = (
+            not is_listed and node.role in POD_ROLES and await _is_leaving(poller, node, if_silent=False)
         )
+        return None if is_listed or is_draining else "stopped"
     if node.role in POD_ROLES:
         if now and not now.running:
             with suppress(InputError, NotDone):  # It may have been ended already.

@@ -46,6 +46,15 @@ _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for
 Where = Path | StoreAccess  # A cluster is found through its `cluster.json`, or through its store.
 
 
+async def tries(within_s: float, every_s: float) -> AsyncIterator[None]:
+    """Yields at once, and again after each pause, until a try has ended later than `within_s` from now."""
+    give_up_s = time.monotonic() + within_s
+    yield
+    while time.monotonic() <= give_up_s:
+        await asyncio.sleep(every_s)
+        yield
+
+
 class Poller:
     """Asks a cluster's processes what they know. No pod is asked: its region's schedulers already hear it."""
 
@@ -150,8 +159,7 @@ class Poller:
     async def _usage_page(self, query: Query) -> Export:
         parameters = {"from": _iso_time(query.from_s), "to": _iso_time(query.to_s)}
         parameters |= {} if query.tenant is None else {"tenant": query.tenant}
-        give_up_s = time.monotonic() + _ELECTION_S
-        while True:
+        async for _ in tries(_ELECTION_S, _RETRY_S):
             is_store_away = False
             for scheduler in self._some_of_each_region():
                 with suppress(aiohttp.ClientError, OSError):
@@ -161,9 +169,9 @@ class Poller:
                         if response.status == 200:
                             return msgspec.json.decode(await response.read(), type=Export)
                         is_store_away |= response.status == 503
-            if not is_store_away or time.monotonic() > give_up_s:
-                raise NotDone("no scheduler can read the usage totals just now")
-            await asyncio.sleep(_RETRY_S)
+            if not is_store_away:
+                break
+        raise NotDone("no scheduler can read the usage totals just now")
 
     async def tell_emulation(self, name: str, body: bytes) -> None:
         if not self.manifest.is_emulated:

@@ -17,7 +17,7 @@ from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
-from lanternfall.dashboard.poller import Poller
+from lanternfall.dashboard.poller import Poller, tries
 from lanternfall.protocol.node import POD_ROLES
 
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
@@ -74,14 +74,10 @@ async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]
     url, own_id = poller.manifest.supervisors[0], secrets.token_hex(8)
 
     async def claim() -> bool:
-        give_up_s = time.monotonic() + _EXEC_S
-        while True:
-            try:
+        async for _ in tries(_EXEC_S, _POLL_S):
+            with suppress(Unreachable):
                 return bool(await poller.admin.call(url, "roll/claim", own_id, bool))
-            except Unreachable:
-                if time.monotonic() > give_up_s:
-                    raise NotDone(f"the supervisor at {url} does not answer") from None
-                await asyncio.sleep(_POLL_S)
+        raise NotDone(f"the supervisor at {url} does not answer")
 
     async def keep_renewing() -> None:
         while True:
@@ -106,12 +102,10 @@ async def _lease(poller: Poller) -> AsyncIterator[Callable[[], Awaitable[bool]]]
 async def _unwritable_store(poller: Poller, besides: str = "") -> str:
     """Returns the name of a store node that takes no writes. Another that restarted would wait for that one."""
     stores = [node for node in poller.manifest.nodes if node.role == "store" and node.name != besides]
-    give_up_s = time.monotonic() + _STORES_S
-    while stores := [node for node in stores if not await _takes_writes(poller, node)]:
-        if time.monotonic() > give_up_s:
-            return stores[0].name
-        await asyncio.sleep(_POLL_S)
-    return ""
+    async for _ in tries(_STORES_S, _POLL_S):
+        if not (stores := [node for node in stores if not await _takes_writes(poller, node)]):
+            return ""
+    return stores[0].name
 
 
 async def _check(poller: Poller) -> None:
@@ -200,14 +194,12 @@ async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
 
 async def _await_heir(poller: Poller, pod: NodeEntry, force: bool) -> None:
     """The schedulers may not all have heard yet from the pod that was restarted last."""
-    give_up_s = time.monotonic() + _HEIR_S
-    while time.monotonic() < give_up_s:
+    async for _ in tries(_HEIR_S, _POLL_S):
         with suppress(InputError):
             await check_drain(poller, pod.name, force)
             return
         if not any(each.name == pod.name for each in poller.manifest.nodes):
             return
-        await asyncio.sleep(_POLL_S)
     raise NotDone(f"no other pod can take the streams of {pod.name}; --force rolls anyway")
 
 

@@ -8,7 +8,6 @@ A node keeps its ports across restarts, so clients can keep its URL.
 
 import dataclasses
 import fcntl
-import hashlib
 import ipaddress
 import os
 import secrets
@@ -35,6 +34,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.overrides import Overrides
 from lanternfall.config.quotas import store_calls_bytes_per_s
 from lanternfall.config.settings import Settings, digest, model_digest
+from lanternfall.config.tenants import key_digest
 from lanternfall.protocol.node import (
     POD_ROLES,
     ClusterConfig,
@@ -449,7 +449,7 @@ def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:
     first, *others = fleet.tenants
     if first.has_cluster_key is False:
         return fleet
-    digest = hashlib.sha256(key_for("api", secret).encode()).hexdigest()
+    digest = key_digest(key_for("api", secret).encode())
     return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
 
 

@@ -23,6 +23,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from pathlib import Path
 from time import monotonic
@@ -30,7 +31,7 @@ from typing import Literal, NoReturn
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lanternfall.cluster.handover import interim_name
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, Setup, Spec
@@ -275,18 +276,9 @@ class Supervisor:
         ]
 
     def adopt(self, inherited: InheritedChild) -> None:
-        pipe = None if inherited.pipe is None else socket.socket(fileno=inherited.pipe)
-        child = self.children[inherited.spec.name] = Child(
-            inherited.spec,
-            inherited.pid,
-            pipe,
-            inherited.ready,
-            inherited.is_stopping,
-            wanted=inherited.wanted,
-            is_dynamic=inherited.is_dynamic,
-            drain_s=inherited.drain_s,
-        )
-        if pipe:
+        child = self.children[inherited.spec.name] = Child(**asdict(inherited))
+        if inherited.pipe is not None:
+            pipe = child.pipe = socket.socket(fileno=inherited.pipe)
             pipe.setblocking(False)
             self._loop.add_reader(pipe, self._on_report, child, pipe)
             child.signal(signal.SIGCONT)
@@ -346,10 +338,6 @@ class Supervisor:
             setup = dataclasses.replace(setup, is_dynamic=child.is_dynamic, drain_s=child.drain_s)
         elif not child.pid and len(setup.layout.hosts) == 1:  # We have just started every other node too.
             setup = dataclasses.replace(setup, is_founding=spec.role in ("link", "controller", "scheduler"))
-
-        def run(pipe: SupervisorPipe) -> None:
-            self._run_node(setup, spec, pipe)
-
         if child.wipe:
             child.wipe = False
             shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)
@@ -364,7 +352,7 @@ class Supervisor:
         else:
             try:
                 stderr = setup.directory("logs") / f"{spec.name}.stderr"
-                child.pid, child.pipe = fork(run, stderr)
+                child.pid, child.pipe = fork(partial(self._run_node, setup, spec), stderr)
             except OSError as error:
                 log.error("could not start a node: %s", error, extra={"target": spec.name})
                 child.failure = repr(error)

@@ -14,6 +14,7 @@ import os
 import time
 from collections.abc import Callable
 from hashlib import sha256
+from operator import attrgetter
 from typing import Any, Literal, Protocol
 
 import msgspec
@@ -99,7 +100,9 @@ class IdentityRecords:
                 except ValueError as error:
                     log.warning("the store's record %s cannot be read: %s", key, error)
                     return
-                known = max(filter(None, (stored, self._records.get(key))), key=_rank_of, default=None)
+                known = max(
+                    filter(None, (stored, self._records.get(key))), key=attrgetter("rank"), default=None
+                )
                 await self._keep(key, known)
                 if (wanted := self._amended(known, shown) if shown else known) == stored:
                     return
@@ -130,10 +133,6 @@ class IdentityRecords:
     def _key(self, name: str) -> str:
         scope = msgspec.json.encode([self.spec.name, self.spec.declaration, name])
         return f"identity.{sha256(scope).hexdigest()[:32]}"
-
-
-def _rank_of(record: IdentityRecord) -> tuple[int, ...]:
-    return record.rank
 
 
 async def _answer_to(call: Callable[..., None], *args: Any) -> Any:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from lanternfall.engine.remote.backend import Backend
 from lanternfall.engine.remote.errors import EngineError
@@ -19,21 +20,14 @@ _TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
 _LEAST_S, _S_PER_BYTE = 0.01, 2.5e-6
 
 
+@dataclass(eq=False)
 class RenderRequests:
-    def __init__(
-        self,
-        backend: Backend,
-        io: NodeIO,
-        failures: FailureWatch,
-        model: str,
-        check_served_names: Callable[[tuple[str, ...]], None],
-    ) -> None:
-        self._model = model
-        self._check_served_names = check_served_names
-        self._backend = backend
-        self._io = io
-        self._failures = failures
-        self._tasks: set[asyncio.Task[None]] = set()
+    _backend: Backend
+    _io: NodeIO
+    _failures: FailureWatch
+    _model: str
+    _check_served_names: Callable[[tuple[str, ...]], None]
+    _tasks: set[asyncio.Task[None]] = field(default_factory=set)
 
     def on_render(self, sender: str, ask: Render) -> None:
         if ask.model != self._model:

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
@@ -70,30 +71,21 @@ class Replayed:
         self._deltas.clear()
 
 
+@dataclass(eq=False)
 class EngineRequests:
-    def __init__(
-        self,
-        io: NodeIO,
-        client: EngineClient,
-        health: EngineHealth,
-        failures: FailureWatch,
-        memory: MemoryAccount,
-        steps: StepCounter,
-        remember: Callable[[RemoteSequence, bytes], None],
-        window_tokens: Callable[[], int],
-        proofs: Callable[[str], tuple[bytes, ...]],
-    ) -> None:
-        """`remember` is told of the tokens whose KV cache a request has left in the engine."""
-        self._io = io
-        self._client = client
-        self._health = health
-        self._failures = failures
-        self._memory = memory
-        self._steps = steps
-        self._remember = remember
-        self._window_tokens = window_tokens
-        self._proofs = proofs
-        self._grammars = GrammarQueue(client)
+    _io: NodeIO
+    _client: EngineClient
+    _health: EngineHealth
+    _failures: FailureWatch
+    _memory: MemoryAccount
+    _steps: StepCounter
+    # It is told of the tokens whose KV cache a request has left in the engine.
+    _remember: Callable[[RemoteSequence, bytes], None]
+    _window_tokens: Callable[[], int]
+    _proofs: Callable[[str], tuple[bytes, ...]]
+
+    def __post_init__(self) -> None:
+        self._grammars = GrammarQueue(self._client)
         self._has_met_stranger = False
 
     async def run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
