@@ -21,8 +21,8 @@ from lanternfall.config.catalog import Catalog, catalog_of, founded, succeeding
 
 class ModelsServed(Struct, frozen=True):
     catalog: Catalog
-    alphabet_checksum: int  # The catalog leaves out the alphabet that pods start with.
-    alphabet: bytes = b""  # Earlier releases give only its checksum.
+    alphabet_checksum: int  # Release 0.3.1 needs this.
+    alphabet: bytes  # The catalog leaves out the one that pods start with.
 
 
 def models_served_by(setup: Setup) -> ModelsServed:
@@ -37,16 +37,10 @@ async def in_running_lineage(setup: Setup) -> Setup:
         lineage = served.catalog.lineage
         if not lineage or lineage.model_digest == setup.config.model_digest:
             continue
-        theirs, own = (
-            served.catalog.over(fleet),
-            founded(fleet, setup.config.model_digest, model_digests(fleet)),
-        )
-        alphabet = served.alphabet or setup.alphabet.tobytes()
-        if (
-            served.alphabet_checksum == zlib.crc32(alphabet)
-            and own.model_named.keys() <= theirs.model_named.keys()
-            and succeeding(theirs, own, is_running=True).lineage == lineage
-        ):
+        theirs, alphabet = served.catalog.over(fleet), served.alphabet
+        own = founded(fleet, setup.config.model_digest, model_digests(fleet))
+        has_all = own.model_named.keys() <= theirs.model_named.keys()
+        if has_all and succeeding(theirs, own, is_running=True).lineage == lineage:
             fleet = replace(fleet, lineage=lineage, alphabets=packed_alphabets(fleet, alphabet))
             layout = replace(setup.layout, fleet=fleet, basis=setup.layout.settings_basis)
             return dataclasses.replace(setup, layout=layout, alphabet=np.frombuffer(alphabet, np.uint32))
