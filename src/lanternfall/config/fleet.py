@@ -45,9 +45,8 @@ class Region(Struct, frozen=True, kw_only=True):
     prefill_pods: Size
     decode_pods: Size
     schedulers: Size = 2
-    gates: PositiveSize = (
-        2  # One owns the region's outbound links, and one stands by. Each further three record.
-    )
+    # One owns the region's outbound links, and one stands by. Each further three record.
+    gates: PositiveSize = 2
     # How many nodes may be started by hand here. Each needs a quota lease on the region's links.
     # Gain: nodes can be added without putting a link over its share; not measured. Why off: an unused lease is
     # share that nobody else may use. Turn on: before starting a node that this file does not name.

@@ -203,9 +203,8 @@ class RegionPool:
         self._gone_by_s: dict[str, float] = {}  # And every grace period.
         self._made: list[str] = []
         self._refused: dict[str, Ending] = {}
-        self._settling_s = (
-            2 * fleet.sizing.slot_s
-        )  # By then the controller has replaced any pod that it lost.
+        # By then the controller has replaced any pod that it lost.
+        self._settling_s = 2 * fleet.sizing.slot_s
         self._changed_s = now_s()
         self._min_available: int | None = None  # The budget's, once it has been read in this term.
 
@@ -237,9 +236,8 @@ class RegionPool:
             room = self._region.quota_pods - len(pods.keys() - desired.rentals.keys())
             for order in launches:
                 desired.launch(order, room, now)
-            is_draining = bool(
-                pods.keys() - desired.rentals.keys()
-            )  # Its successor may be waiting for its quota.
+            # Its successor may be waiting for its quota.
+            is_draining = bool(pods.keys() - desired.rentals.keys())
             if is_draining or (term, desired.instances(pods, reclaimed)) != (self.term, self.instances):
                 self._changed_s = self._now_s()
             elif is_settled := self._now_s() > self._changed_s + self._settling_s:

@@ -48,9 +48,8 @@ class ReplyOptions(msgspec.Struct, frozen=True, gc=False):
     is_passthrough: bool
     mark: str  # For a resume, the `Encoder.mark` in its event id.
     is_resumable: bool
-    echo: (
-        bytes  # As in `Translation`. For a request with `echo`, it is the text to repeat, escaped as in JSON.
-    )
+    # As in `Translation`. For a request with `echo`, it is the text to repeat, escaped as in JSON.
+    echo: bytes
     service_tier: str  # The one that it got. Empty if it named none.
     # For one of a call's several prompts: the id of the call, and the index of this prompt's first choice.
     batch_id: str = ""

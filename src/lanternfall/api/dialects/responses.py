@@ -44,10 +44,8 @@ _REFUSED_IN_REASONING = {
     "mode": Refused("there is one mode", ("standard",)),
     "experimental": Refused("there are no such settings", ({},)),
 }
-_LABELS = (
-    "client_metadata",
-    "max_tool_calls",
-)  # The last limits the tools that run on the server, and none does.
+# The last limits the tools that run on the server, and none does.
+_LABELS = ("client_metadata", "max_tool_calls")
 # A response repeats these fields of its request. A sampling setting that was left to the model is null.
 _REPEATED: Fields = {
     **dict.fromkeys(("instructions", "max_output_tokens", "reasoning", "temperature", "top_p", "user")),
@@ -476,9 +474,8 @@ class ResponsesEncoder(BlockEncoder):
             reasoning_tokens = 0
         read, made = usage.prompt_tokens, usage.completion_tokens
         used: Fields = {"input_tokens": read, "output_tokens": made, "total_tokens": read + made}
-        if (
-            usage.cached_tokens is not None
-        ):  # Typed clients take a missing group of counts, but no null count.
+        # Typed clients take a missing group of counts, but no null count.
+        if usage.cached_tokens is not None:
             details = used["input_tokens_details"] = {"cached_tokens": usage.cached_tokens}
             if (block_tokens := self._options.block_tokens) != MIXED_BLOCKS:
                 kept_tokens = block_tokens and read - read % block_tokens  # A cache keeps only whole blocks.

@@ -145,9 +145,8 @@ class RequestOptions(Struct):
     stop: Stop | Annotated[list[Stop], Meta(max_length=MAX_STOPS)] = []
     request_id: Annotated[str, Meta(max_length=512)] = ""  # vLLM's name for `X-Client-Request-Id`.
     echo: bool = False
-    truncate_prompt_tokens: Annotated[int, Meta(ge=-1)] | None = (
-        None  # -1 is as many as leave room for one token.
-    )
+    # -1 is as many as leave room for one token.
+    truncate_prompt_tokens: Annotated[int, Meta(ge=-1)] | None = None
     truncation_side: Literal["left", "right"] = "left"
     ignore_eos: bool = False
     sim_output_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 0
@@ -311,9 +310,8 @@ def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
         if holds_a_slash(given[name]):
             problem = "is not a known field, and holds what may be a path or a URL"
             raise invalid(name[:100], problem, "unsupported_parameter")
-    if not isinstance(
-        given.get("structured_outputs"), dict | None
-    ):  # vLLM answers 500, which is tried again.
+    # vLLM answers 500, which is tried again.
+    if not isinstance(given.get("structured_outputs"), dict | None):
         raise invalid("structured_outputs", "must be an object")
     for name in given.keys() & _WITH_SCHEMAS:
         if refers_elsewhere([given[name], *_schemas_in_strings(given[name])]):

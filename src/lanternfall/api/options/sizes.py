@@ -15,10 +15,8 @@ _BYTES_PER_TOKEN = 16  # Four times what prose has, for escapes and for the JSON
 # An agent's history has a bracket or a colon for about every ten tokens.
 _MIN_BRACKETS, _TOKENS_PER_BRACKET = 150_000, 4
 _MAX_VALUES = 1_100_000  # Enough for the largest window in token ids.
-_LONG_NUMBER, _MAX_LONG_DIGITS = (
-    b"0" * 20,
-    1_600_000,
-)  # The time to read an integer is quadratic in its length.
+# The time to read an integer is quadratic in its length.
+_LONG_NUMBER, _MAX_LONG_DIGITS = b"0" * 20, 1_600_000
 _ALL_DIGITS_ALIKE = bytes.maketrans(b"123456789", b"0" * 9)
 _SLICE_BYTES = 2**17
 

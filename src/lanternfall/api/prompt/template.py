@@ -194,9 +194,8 @@ class ModelTemplate:
             return []
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
         clocks = [utc + timedelta(hours=hours) for hours in _ZONES_H]
-        if (
-            self._engine_renders
-        ):  # It reads its own clock, a little later. Its zone is most likely one of two.
+        # It reads its own clock, a little later. Its zone is most likely one of two.
+        if self._engine_renders:
             likeliest = [each + timedelta(seconds=lag_s) for lag_s in _ENGINE_LAGS_S for each in (here, utc)]
             clocks = [*likeliest, *clocks, *(each + timedelta(seconds=1) for each in clocks)]
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}

@@ -30,9 +30,8 @@ class Launch(NamedTuple):
     """How an engine was started, as far as its pod can see that without asking it."""
 
     began_s: float | None = None  # In Unix time.
-    flags: dict[str, str] | None = (
-        None  # Those that can change a reply, with an empty value if it is not known.
-    )
+    # Those that can change a reply, with an empty value if it is not known.
+    flags: dict[str, str] | None = None
 
 
 class BackendParts(NamedTuple):

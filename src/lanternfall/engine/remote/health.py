@@ -114,9 +114,8 @@ class EngineHealth:
         self._reading_process = asyncio.Lock()
         self._process_read_s = -inf
         self._examining = asyncio.Lock()
-        self._examined_s: dict[
-            str, float
-        ] = {}  # When each adapter, and `BASE`, was last examined after an answer.
+        # When each adapter, and `BASE`, was last examined after an answer.
+        self._examined_s: dict[str, float] = {}
         # Its metrics.
         self._stats = Stats()
         self._scraped_s = -inf
@@ -278,9 +277,8 @@ class EngineHealth:
             self._set_fault(_DRAINING)
             return
         self._listener.on_restart()  # It has probably restarted by the time that it answers again.
-        words = (
-            f": {error.failure.message}" * error.failure.is_permanent
-        )  # A check holds nothing of a tenant's.
+        # A check holds nothing of a tenant's.
+        words = f": {error.failure.message}" * error.failure.is_permanent
         self._set_fault(
             f"its engine is {'refused' if isinstance(error, Refused) else 'not serving'}: {error}{words}"
         )

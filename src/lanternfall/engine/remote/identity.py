@@ -74,9 +74,8 @@ class IdentityCheck:
         self._unlike: dict[str, Evidence] = {}  # Those whose exact answers were logged as differing.
         self._passed_long: Evidence | None = None  # What the present start showed on long prompts.
         self._unsafe_adapters: dict[str, EngineFailure] = {}
-        if record := records.get(
-            BASE
-        ):  # A pod that restarts then recognises its salts in the first KV events.
+        # A pod that restarts then recognises its salts in the first KV events.
+        if record := records.get(BASE):
             self._client.leases.set_identity(record.id)
 
     def on_start(self, start: Start) -> None:

@@ -110,8 +110,7 @@ def _listed(folder: Path) -> tuple[list[list[_File]], float]:
     files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in chain(*groups)}
     links = [path for path in (*files, folder, *folder.parents) if path.is_symlink()]
     changed_ns = [file.changed_ns for file in files.values()] + [link.lstat().st_ctime_ns for link in links]
-    if (
-        own := folder.stat()
-    ).st_ctime_ns != own.st_mtime_ns:  # It was moved here. A new entry would set both.
+    # It was moved here. A new entry would set both.
+    if (own := folder.stat()).st_ctime_ns != own.st_mtime_ns:
         changed_ns.append(own.st_ctime_ns)
     return [[files[path] for path in group] for group in groups], max(changed_ns, default=0) / 1e9
