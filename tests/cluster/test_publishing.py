@@ -16,7 +16,6 @@ from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
-import typer
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
@@ -37,7 +36,7 @@ from lanternfall.cluster.settings import publish as publishing
 from lanternfall.cluster.settings.order import SETTINGS_KEY
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.settings import Settings, SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.members import MemberRecord
@@ -163,7 +162,7 @@ def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a
 
 
 @pytest.mark.live
-def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothing(bare, monkeypatch, capsys):
+def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothing(bare, monkeypatch):
     async def lose_the_second(table, key, value, **options):
         if key != BOOTSTRAP_KEY:
             raise TimeoutError  # As when its minute is up.
@@ -172,9 +171,8 @@ def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothin
     bare.publish(FLEET)
     put, (store, secret) = Table.put, (each.partition("=")[2] for each in bare.access[:2])
     monkeypatch.setattr(Table, "put", lose_the_second)
-    with pytest.raises(typer.Exit) as ending:
+    with pytest.raises(NotDone, match="publish again"):
         serve.publish(str(bare.folder / "fleet.json"), store=store, secret_file=Path(secret))
-    assert (ending.value.exit_code, "publish again" in capsys.readouterr().err) == (1, True)
 
 
 @pytest.mark.live

@@ -7,7 +7,6 @@ from random import Random
 
 import msgspec
 import pytest
-import typer
 
 from lanternfall.cli import stored
 from lanternfall.cluster.store import merging, read_ahead, restored_log, seed
@@ -16,7 +15,7 @@ from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
-from lanternfall.config.errors import InputError
+from lanternfall.config.errors import InputError, NotDone
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import stream_configs
@@ -76,9 +75,9 @@ class Disk:
         return "".join(self._capsys.readouterr())
 
     def fail_to_restore(self):
-        with pytest.raises(typer.Exit):
+        with pytest.raises(NotDone) as failure:
             self.restore()
-        return self._capsys.readouterr().err
+        return f"{self._capsys.readouterr().err}{failure.value}"
 
     def shelf(self, log="records-0"):
         return Shelf(self.path / "archive/restoring" / log)
