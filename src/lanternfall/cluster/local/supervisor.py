@@ -31,7 +31,7 @@ from typing import Literal, NoReturn
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from lanternfall.cluster.handover import interim_name
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, Setup, Spec
@@ -276,9 +276,18 @@ class Supervisor:
         ]
 
     def adopt(self, inherited: InheritedChild) -> None:
-        child = self.children[inherited.spec.name] = Child(**asdict(inherited))
-        if inherited.pipe is not None:
-            pipe = child.pipe = socket.socket(fileno=inherited.pipe)
+        pipe = None if inherited.pipe is None else socket.socket(fileno=inherited.pipe)
+        child = self.children[inherited.spec.name] = Child(
+            inherited.spec,
+            inherited.pid,
+            pipe,
+            inherited.ready,
+            inherited.is_stopping,
+            wanted=inherited.wanted,
+            is_dynamic=inherited.is_dynamic,
+            drain_s=inherited.drain_s,
+        )
+        if pipe:
             pipe.setblocking(False)
             self._loop.add_reader(pipe, self._on_report, child, pipe)
             child.signal(signal.SIGCONT)
