@@ -37,6 +37,8 @@ None of those was built. Three things went wrong on the way.
 A load took 180 bytes and its name and stamp 25. Now a digest or summary has a row of 46 bytes for each pod, and a whole load only when something steady has changed. Rows are unpacked when a plan needs them.
 In a simulated digest of 52 KB, 30 were loads, which become 7. **The other 22 are cache keys,** about half of that at full size, where other regions hear fewer. Every scheduler indexes its whole region, so about 0.6 MB/s of keys is its floor, and the aim of 0.3 MB/s is out of reach without another index.
 
+A check of every accepted table against its publisher's, over 340 seeds of the campaign, found one wrong. A publisher had restarted after two messages, and its follower took the new run's third for the next change. It gave pods each other's rows for two minutes. Each run now numbers its messages from another start.
+
 Bad news goes at most ten times a second, and a follower looks for a better publisher less often among many pods. Both had multiplied traffic while pods came and went.
 
 ## Ranking when a plan needs it

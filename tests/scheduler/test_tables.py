@@ -9,6 +9,8 @@ from msgspec.structs import astuple, replace
 from lanternfall.protocol.cells import CellDigest
 from lanternfall.protocol.control import Follow, Load, PassedOnSummary, Summary
 from lanternfall.protocol.pod_rows import ROW_BYTES, pack_row, unpack_row
+from lanternfall.scheduler.cells.subscription import Subscription
+from lanternfall.scheduler.cells.tables import TableWriter
 from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall_lab.emulation.events import Kill, Pause
 from tests.scheduler.rig import Rig
@@ -101,3 +103,18 @@ def test_a_models_pods_are_ranked_at_each_tick_only_while_it_has_requests(monkey
         rig.ask(100, 2)
         rig.run_for(0.1)
     assert 39 <= len(ranks) - 10 <= 41
+
+
+def test_a_restarted_publishers_changes_are_not_applied_to_its_last_runs_table():
+    rig = regions()
+    follower, io = Subscription(scheduler(rig, 0).io, 0.0), scheduler(rig, 1).io
+    follower.followed, pods = io.me.name, scheduler(rig, 1).state_sync.own_pods()
+    first = TableWriter(io)
+    table = first.write(pods, tells_ages=False)
+    assert follower.accepts(io.me.name, first.number, (6, 6), table)
+    io.me = replace(io.me, incarnation=io.me.incarnation + 1)
+    second = TableWriter(io)
+    for _ in range(2):
+        table = second.write(pods[::-1], tells_ages=False)
+        follower.accepts(io.me.name, second.number, (6, 6), table)
+    assert [load.pod for load in follower.table.loads] == second.whole.names

@@ -23,7 +23,8 @@ def whole_table(entries: Sequence[tuple[Load, float, int]]) -> PodTable:
 
 class TableWriter:
     def __init__(self, io: NodeIO) -> None:
-        self.number = 0
+        # Far from its last run's numbers, or a follower could take its changes for those of that run's table.
+        self.number = io.me.incarnation % 2**20 << 32
         self.whole = PodTable([], [], b"")  # As it was last written.
         self.followers = Followers(io)
         self._io = io
