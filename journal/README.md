@@ -188,7 +188,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [fitting-a-profile](fitting-a-profile.md): from timings to the cost model's six coefficients.
 - [handing-over-a-port](handing-over-a-port.md): long drains, and an interim scheduler, so that no name runs twice.
 - [rolling-upgrades](rolling-upgrades.md): what neighbouring releases must keep, and how `up` gets new code.
-- [one-call-for-client-and-front](one-call-for-client-and-front.md): one machine that resumes, and why it saved 300 lines and not 900.
+- [one-call-for-client-and-front](one-call-for-client-and-front.md): one machine that resumes, and why it saved 143 lines and not 900.
 - [a-front-that-resumes](a-front-that-resumes.md): stock streams through a crash, at 2.1 ms a reply.
 
 ## Measuring and checking

@@ -27,7 +27,7 @@ The load generator also left whenever one connection was silent. The shipped cli
 
 ## When one freezes or is killed
 
-Live: two schedulers with a core each, at 137 requests a second each, so about 850 streams move to a survivor that then needs 0.9 of its core. The host withheld under 2%, but its other cores were busy.
+Live: two schedulers with a core each, at 137 requests a second each, so about 850 streams move to a survivor that then needs 0.9 of its core. The machine's other cores were busy.
 Each figure is one run's p99 pause of the streams that resumed. The later figures come from shorter runs, with the rules as patches.
 
 | | Before | Only the fix to restarts | Now |

@@ -10,7 +10,7 @@ twice, and the front lacked several: it followed no refusal's hint, and knew not
 | A loop for each driver | That would have left three copies |
 | One loop, as a coroutine. The blocking client's steps never suspend, so one `send` runs it to its end | Chosen |
 
-**Lines.** `client/` and `front/` lost about 300 of 3,700, where we had hoped for 900. The two machines shared less than their sizes suggested: the relay still needs 280 lines to carry bytes between two connections,
+**Lines.** `client/` and `front/` lost 143 of about 3,500, where we had hoped for 900. The two machines shared less than their sizes suggested: the relay still needs 280 lines to carry bytes between two connections,
 and 640 lines of the client are about uploads, slow name servers and the SDK's retries, which the front does not share.
 
 **CPU.** The old and the new front ran side by side before one live cluster, at 60 replies a second each for 14 s, four times.
