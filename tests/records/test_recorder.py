@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import closing
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -135,6 +136,19 @@ def test_links_that_stay_jammed_get_a_bounded_number_of_copies():
             batches
         )
         assert len({fact.request.id for fact in rig.stored()}) == 4000
+
+
+def test_no_end_goes_without_a_far_copy_while_a_region_answers_even_just_after_partitions(rig):
+    for _ in range(4):  # They use up the late batches' budget.
+        rig.cut_off = {name for name in rig.nodes if name.startswith(HOME)}
+        assert max(stream_for(rig, 1.5, each_s=0.01)[1]) < 3
+        rig.cut_off = set()
+        stream_for(rig, 1.0, each_s=0.01)
+    rig.records[FIRST].writer._owe_far_copies = released_without_one = Mock()
+    nearest = rig.hosts[rig.records[FIRST]._reach.far_recorder].me.region
+    rig.kill(*(name for name in rig.nodes if name.startswith(nearest)))
+    stream_for(rig, 6.0, each_s=0.01)
+    assert not released_without_one.call_count
 
 
 def test_a_large_fleet_records_only_in_gates_that_do_nothing_else():

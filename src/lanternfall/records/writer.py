@@ -304,6 +304,7 @@ class Writer:
 
     def _on_late(self, sent: _Sent, due_s: float) -> None:
         """Tries a trio of every region, and the store."""
+        self._reach.is_store_silent &= not sent.has_left_region  # The next cut has to be proved anew.
         if self._is_only_slow(sent, due_s):
             if sent.is_saved:  # Later batches try another far recorder.
                 self._reach.note_silent(set(self._reach.far_recorders).intersection(sent.message.holders))
@@ -318,7 +319,11 @@ class Writer:
             self._widen(sent, self._reach.trio_of_each_region())
             self._append_to_log(sent)
         else:
-            self._widen(sent, self._reach.best_known(with_trio=not sent.is_saved))
+            best = self._reach.best_known(with_trio=not sent.is_saved)
+            if sent.is_saved and self._io.now_s() > sent.sent_s + HOLD_S + CUT_OFF_AFTER_S:
+                # Links that are only slow get no further copy. One that has answered a later batch is quicker.
+                best = tuple(name for name in best if self._answers.get(name, (0, -inf))[1] > sent.sent_s)
+            self._widen(sent, best)
         self._io.call_at(self._io.now_s() + self._reach.hold_s(CUT_OFF_AFTER_S), self._on_all_tried, sent)
 
     def _may_search(self) -> bool:
@@ -331,11 +336,18 @@ class Writer:
         return True
 
     def _on_all_tried(self, sent: _Sent) -> None:
+        """A batch that could not try everyone goes round again, unless another that did has found nobody."""
         self._note_silent(sent)
-        sent.has_tried_all = True
-        self._reach.is_store_silent |= not sent.has_left_region
-        self._release(sent)
-        self._io.call_at(self._io.now_s() + _FORGET_AFTER_S - CUT_OFF_AFTER_S, self._forget, sent)
+        now_s = self._io.now_s()
+        if sent.went_to_log or self._reach.is_store_silent or self._is_safe(sent):
+            sent.has_tried_all = True
+            self._reach.is_store_silent |= sent.went_to_log and not sent.has_left_region
+            self._release(sent)
+            self._io.call_at(now_s + _FORGET_AFTER_S - CUT_OFF_AFTER_S, self._forget, sent)
+        elif sent.is_saved or now_s < sent.sent_s + _FORGET_AFTER_S:
+            self._on_late(sent, now_s)
+        else:
+            self._forget(sent)
 
     def _note_silent(self, sent: _Sent) -> None:
         self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
