@@ -29,7 +29,9 @@ A batch that had no answer after 0.25 s went to a trio of every region and to th
 from 9 cores to 16, and they never came back.
 
 - **A batch waits up to 1.5 s while its holders keep answering earlier ones,** or while its own timer runs late. A dead holder answers nothing, so failing over is as quick as it was.
-- **Only 32 late batches may try everyone, and then one every 2 s.** The others go to the far recorder that answered last. An ending can therefore be released on the strength of its neighbours' tries.
+- **Only 32 late batches may try everyone, and then one every 2 s.** The others go to the far recorder that answered last. At first their endings were released after 0.75 s regardless. That broke a promise:
+  after four short partitions, the loss of the nearest region released two batches with no far copy, though a third region and the store were well. Such a batch now waits until it has its copy, or one that
+  tried everyone has found nobody. So on links that are only slow, an ending waits for their round trip.
 - **A probe goes to 16 silent recorders at most,** where it went to all 72.
 
 ## Slots
@@ -80,3 +82,19 @@ What would do is two settlers for each partition, divided by a bit of the call k
 **The store can stay jammed, and we have not traced it.** In the last run the host withheld a quarter of the CPU for two minutes, and the settlers were killed meanwhile. Appends and reads then timed out for
 four minutes, long after the CPU was back, and recorders still held 1.9 GB each two minutes after the load. Every scheduler and recorder reads every mark. When that failed, each tried again three
 times a second, and after a minute fetched the settler's whole checkpoint each time. Both are now bounded, but the run has not been repeated. Shipments that time out and are sent again are the other suspect.
+
+## A jam in virtual time
+
+Shipments alone can keep a store jammed. The model is a store with one queue, which also does the appends whose callers have given up after 2 s. Nine recorders ship to it, and it stalls once for 10 s.
+One small shipment gets through, its recorder goes straight back to four of 3 MiB, those time out, and each is sent again whole. Each figure is one run.
+
+| After a failure, a shipment | Room for 1.25 times the load | 1.5 times | 2 times |
+|---|---|---|---|
+| Is full again after one success, as it was | Not run | Jammed after 120 s, and growing | The same |
+| Doubles after each quick success | Not run | Jammed after 120 s | Not run |
+| **Grows by one entry after each that took under 1 s** | Drained in 100 s | 110 s | 30 s |
+| Also halves after each slower one | 80 s | 50 s | 30 s |
+
+The columns' loads are 4.8, 1.9 and 4.8 MB/s. We chose the third rule, since it changes nothing until a shipment fails. The fourth would also shrink shipments that only wait for their link's quota.
+The model shows that this can happen, and not that it is what happened: it has no settlers and no reads, and the real run has not been repeated.
+The smallest shipments are still retried without a back-off, so a store that is too weak even for those stays jammed. `test_shipping.py` has both cases.

@@ -15,6 +15,8 @@ from lanternfall.records.reach import Reach
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.writer import packed_fact
+from lanternfall.runtime.store import StoreAway
+from lanternfall.runtime.store_connection import TIMEOUT_S
 from lanternfall_lab.emulation.memory_log import MemoryLog
 from tests.records.recorders import FIRST, STORE, one_region, running
 
@@ -43,11 +45,11 @@ def rig(monkeypatch):
         yield rig
 
 
-def serve(rig, seconds, schedulers=None):
+def serve(rig, seconds, schedulers=None, size_bytes=2800):
     facts = []
     for _ in range(4 * seconds):
         for name in schedulers or rig.schedulers:
-            facts.append(rig.fact(rig.request(name), client_request_id="x" * 2800))
+            facts.append(rig.fact(rig.request(name), client_request_id="x" * size_bytes))
             rig.hosts[name].enter(rig.records[name].writer.record, facts[-1])
         rig.wait(0.25)
     return facts
@@ -84,6 +86,29 @@ def test_a_backlog_is_shipped_once_under_load_and_the_marks_follow_it(rig):
     rig.wait(8.0)
     assert set(rig.stored()) == set(facts) and len(rig.stored()) < 1.02 * len(facts)
     assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO.recorders)
+
+
+TOO_WEAK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Retries have no back-off.")
+
+
+@pytest.mark.parametrize("size_bytes", [28_000, pytest.param(2800, marks=TOO_WEAK)])
+def test_a_store_with_room_for_its_load_recovers_from_a_stall(monkeypatch, size_bytes):
+    """This store works through its queue in order, even where the caller has given up."""
+    append, bytes_per_s = MemoryLog.append, 1.5 * 12 * 4 * size_bytes
+
+    async def queued(log, kind, page, body):
+        nonlocal free_at_s
+        free_at_s = max(free_at_s, rig.clock.now_s) + len(body) / bytes_per_s
+        await asyncio.sleep(min(wait_s := free_at_s - rig.clock.now_s, TIMEOUT_S))
+        if wait_s > TIMEOUT_S:
+            raise StoreAway
+        return await append(log, kind, page, body)
+
+    with running(DOZEN) as rig:
+        free_at_s = rig.clock.now_s + 10
+        monkeypatch.setattr(MemoryLog, "append", queued)
+        serve(rig, 90, size_bytes=size_bytes)
+        assert held_bytes(rig) < 3 * 2 * bytes_per_s  # Each holds its last second or two.
 
 
 @pytest.mark.parametrize("fault", ["dies", "restarts", "has its files damaged"])

@@ -38,6 +38,7 @@ _MAX_SLOWNESS_S = (
 )
 # Compressed, a shipment takes under a second of its sender's quota, so that receipts keep coming.
 _ENTRIES_IN_A_SHIPMENT = 24
+_QUICK_S = 1.0  # Half of the time that the store has to confirm an append.
 _MIN_SHIPMENT_BYTES = 64 * 1024
 _SHIPMENTS_AT_ONCE = 2  # Of memory, and as many of the backlog. One is sent while the other is confirmed.
 _RECEIPTS_AT_ONCE = 2000
@@ -64,6 +65,9 @@ class Courier:
         self._on_shipped = on_shipped
         self._on_loss = on_loss
         self._is_store_away = False
+        # A shipment that times out is sent again whole. So after a failure they start small, and grow only while
+        # the store is quick, or the backlog would jam it again at once.
+        self._entries = _ENTRIES_IN_A_SHIPMENT
         self._slowness_s = 0.0  # How long its last shipment took.
         self._on_their_way: set[int] = set()  # Batches from memory.
         self._has_more_batches = self._has_more_parcels = self._is_late = False
@@ -141,9 +145,8 @@ class Courier:
             await asyncio.wait(shipments, return_when=asyncio.FIRST_COMPLETED)
 
     def _take_due(self, waiting: Iterable[Load]) -> tuple[list[Load], bool]:
-        """Returns a shipment's worth of those that are due, and whether more are. A silent store gets little."""
-        entries = 1 if self._is_store_away else _ENTRIES_IN_A_SHIPMENT
-        room_bytes = max(entries * self._shipper.entry_bytes, _MIN_SHIPMENT_BYTES)
+        """Returns a shipment's worth of those that are due, and whether more are."""
+        room_bytes = max(self._entries * self._shipper.entry_bytes, _MIN_SHIPMENT_BYTES)
         due: list[Load] = []
         due_before_s = cache(self._due_before_s)
         for each in waiting:
@@ -204,9 +207,11 @@ class Courier:
         try:
             await self._shipper.ship(facts)
         except StoreAway:
-            self._is_store_away, self.failed_s = True, self._io.now_s()
+            self._is_store_away, self.failed_s, self._entries = True, self._io.now_s(), 1
             raise
         self._is_store_away, self._slowness_s = False, min(self._io.now_s() - began_s, _MAX_SLOWNESS_S)
+        if self._slowness_s < _QUICK_S:
+            self._entries = min(self._entries + 1, _ENTRIES_IN_A_SHIPMENT)
         by_holder: defaultdict[str, list[int]] = defaultdict(list)
         for batch_id, holders in batches:
             for holder in holders:
