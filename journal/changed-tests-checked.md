@@ -588,3 +588,18 @@ A second model read every change that these made to an existing test, and wrote 
 | `test_watchers.py` lets a pause be 0.08 s longer than without the relay, for 0.02, when a pod is cut off from the follower alone (`f995854a`) | **Looser, and its commit does not say so.** It also compares only the longest pauses of four seeds. Of twelve seeds, the longest differ by 0.16 s, so the relay does not keep even the new limit in general |
 | `test_cache_hits.py` expects `null` for a resume from before the first token whose scheduler was killed | **Looser about what the client is told,** and the same about the bill. [The old figure could be wrong](bugs/bug-a-told-hit-is-not-the-one-billed.md) |
 | The drill's ledger allows any cache hit for a call with a try that got no answer | **Looser,** since that try may be the one billed. Its other columns are as strict |
+
+## The records and the native modules, since 9211946e
+
+A model that had written none of them read the changed tests of `7cd417f3`, `a3033cb4`, `92118678`, `1ca57be8`, `6d1b11ba`, `06b23291`, `f01b76d5`, `7304c00b`, `33fe3b04`,
+`b0915801`, `71d39585`, `bd477f8a` and `7da8a6c9`. Tests that were only added, and changes of imports, names or signatures, are left out.
+
+| Change | Verdict |
+|---|---|
+| The archive's rig waits for 15 subscriptions, where it waited for 14 | As strict. The service has one more |
+| The test of a replica's own files flips a bit in the last message's body, and not 100 bytes before the file's end | As strict. It now always damages the message that it means to |
+| `test_billing_live.py` also freezes the settlers' processes | Stricter |
+| `test_it_gets_them_during_a_long_turn_of_the_loop_too` is no longer expected to fail | Stricter |
+| `test_nginx.py` sets `MAX_PROXIED_WAIT_S` without `raising=False` | Stricter. A misspelt name now fails |
+| `test_events.py` scans for streams that are quiet or due, and writes to transports that may be closing | Stricter. Each earlier kind of case remains |
+| The tests of timers moved to `tests/native` and back | As strict for the timers in Python. Those in C went with their tests |
