@@ -12,15 +12,15 @@ _LATE_S = 0.025  # A busy event loop alone seldom makes a timer this late.
 _WEIGHT = 0.03
 _JITTERY_SHARE = 0.07  # It takes three late timers, close together, to get there.
 # An estimate that rises by one step and falls by a small share of one settles where that share of timers is later.
-_STEP_S, _LATER_SHARE = 0.015, 0.03
+_STEP_S, _LATER_SHARE = 0.025, 0.015
 _MAX_STALL_S = 0.15  # Allowing for more would refuse more short prompts than it saves.
 
 
 @dataclass(slots=True)
 class Jitter:
     late_share: float = 0.0  # Of recent timers.
-    stall_s: float = 0.0  # How long a stall to allow for. It is 0 on a calm node, even after one long pause.
-    _rare_late_s: float = 0.0  # About the 97th percentile of their lateness.
+    stall_s: float = 0.0  # How long a stall to allow for. One late timer, however late, leaves it at 0.
+    _rare_late_s: float = 0.0  # About the 98th percentile of their lateness.
 
     def note(self, late_s: float) -> None:
         self.late_share += _WEIGHT * ((late_s > _LATE_S) - self.late_share)
