@@ -5,7 +5,9 @@ from random import Random
 import pytest
 
 from lanternfall.protocol.jitter import Jitter
+from lanternfall.scheduler.admission.policy import Verdict
 from lanternfall.scheduler.counters import LoopLag
+from lanternfall.scheduler.state import decode_pool
 from lanternfall_lab.fuzz.peaks import stall_every_node
 from tests.scheduler.rig import Rig
 from tests.scheduler.test_servers import SERVER
@@ -26,8 +28,19 @@ def test_streams_are_given_slack_only_while_hosts_stall_and_no_pod_is_ejected():
     stall_every_node(rig, Random(1), rig.clock.now_s + 45)
     assert step_target_s() < 0.9 * calm_s
     assert scheduler.counters.ejections == 0
-    assert step_target_s() == calm_s
+    assert step_target_s() <= step_target_s() == calm_s  # The allowance takes up to a minute to fade.
     rig.finish()
+
+
+def test_throttled_requests_grow_a_full_decode_pool_while_prefill_servers_idle(monkeypatch):
+    monkeypatch.setattr(decode_pool, "_LOOSENING", 0.0)  # As when only a fifth of them idle.
+    rig = Rig(decode=12, **SERVER)
+    (scheduler,) = [host.node for host in rig.cluster.hosts.values() if host.me.role == "scheduler"]
+    scheduler.admission.decide = lambda request, pool: Verdict.OVER_SHARE
+    for _ in range(400):
+        rig.ask(2000, 1500, ignore_eos=True)
+        rig.run_for(0.05)
+    assert scheduler.counters.refused < 20
 
 
 def test_one_long_pause_is_not_allowed_for_again():

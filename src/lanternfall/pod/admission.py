@@ -17,6 +17,7 @@ from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.state import Job
 from lanternfall.pod.tenants import TenantShares
 from lanternfall.protocol.serving import (
+    BEST_EFFORT_FILL,
     MEMORY_LIMIT,
     DeclineReason,
     Granted,
@@ -91,7 +92,7 @@ DECODE_LIMIT = {
     Urgency.RECOVERY: 1.15,
     Urgency.MIGRATE: 1.02,
     Urgency.NEW: 1.0,
-    Urgency.BEST_EFFORT: 0.88,
+    Urgency.BEST_EFFORT: BEST_EFFORT_FILL,
 }
 # A conversation that its decode pod prefills against the plan has no KV owner, so it must be cheap to recompute.
 _MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000

@@ -39,6 +39,7 @@ class Urgency(IntEnum):
 
 # The share of a pod's memory that it lets work of each urgency fill.
 MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MIGRATE: 0.97, Urgency.NEW: 0.95, Urgency.BEST_EFFORT: 0.88}
+BEST_EFFORT_FILL = 0.88  # A pod takes no best-effort stream beyond this share of its decode time.
 
 
 def room_tokens_in(memory_blocks: int, urgency: Urgency) -> int:

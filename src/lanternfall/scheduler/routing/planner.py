@@ -8,7 +8,7 @@ from itertools import accumulate
 from operator import attrgetter
 from random import Random
 
-from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Urgency
+from lanternfall.protocol.serving import BEST_EFFORT_FILL, LONG_CONTEXT_TOKENS, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.routing.homes import prefill_holder
 from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
@@ -16,7 +16,7 @@ from lanternfall.scheduler.routing.reasons import price_reason
 from lanternfall.scheduler.routing.recovery_planner import RecoveryPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, prefills_in_place
 from lanternfall.scheduler.routing.search import PlanSearch
-from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.decode_pool import BUSY_IDLE, CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _ALTERNATE_CACHED_SHARE = 0.2
@@ -96,7 +96,12 @@ class JointPlanner(PlanSearch):
         if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
             return False
         if routing.urgency is Urgency.BEST_EFFORT:  # It is left to the pod's own, lower limits.
-            return pod.current_role.decodes
+            can_grow = pod.is_server and pod.region.next_decoders and pod.region.prefill_idle > BUSY_IDLE
+            if routing.request.flex or not (routing.avoid and can_grow):
+                return pod.current_role.decodes
+            # It has been declined. A pool grows only when fuller than those limits, so it would never find room.
+            has_room = pod.decode_fill + pod.share_for(routing.context_tokens) <= BEST_EFFORT_FILL
+            return pod.current_role is CurrentRole.STANDBY or (has_room and pod.current_role.decodes)
         # A flood's offers, declined or not, make every pod look full until its next report.
         has_room = routing.is_hopeful or pod.has_room(routing.context_tokens)
         return pod.current_role is not CurrentRole.PREFILL and has_room

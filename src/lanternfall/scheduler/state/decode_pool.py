@@ -11,7 +11,7 @@ _BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make firs
 
 # Packing streams tightly is worth its risks only while prefill could use the servers that it frees. If a greater
 # share of those is idle than this, the pool is left looser, which also makes tokens come sooner.
-_BUSY_IDLE = 0.12
+BUSY_IDLE = 0.12
 _MIN_TARGET_FILL = 0.8
 _LOOSENING = (
     0.25  # Slight, since a few prefill servers are often all idle a moment before they are all needed.
@@ -122,7 +122,7 @@ class Split:
 
     def _follow_at_once(self, decoding: list[Load], idle: float, least: int) -> int:
         """Sets the pool's size, and returns how many servers are to be on standby."""
-        target_fill = max(_TARGET_FILL - _LOOSENING * max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+        target_fill = max(_TARGET_FILL - _LOOSENING * max(idle - BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
         needed = _servers_needed(decoding)
         self._size = max(ceil(needed / target_fill), least)
         self.is_nearly_full = needed > _NEARLY_FULL * self._size
