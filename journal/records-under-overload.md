@@ -98,3 +98,9 @@ One small shipment gets through, its recorder goes straight back to four of 3 Mi
 The columns' loads are 4.8, 1.9 and 4.8 MB/s. We chose the third rule, since it changes nothing until a shipment fails. The fourth would also shrink shipments that only wait for their link's quota.
 The model shows that this can happen, and not that it is what happened: it has no settlers and no reads, and the real run has not been repeated.
 The smallest shipments are still retried without a back-off, so a store that is too weak even for those stays jammed. `test_shipping.py` has both cases.
+
+## Rolling from 130ed6e0 and back
+
+Two live runs had two regions, each with three schedulers, five gates and three pods, and a store of three. The trios regrouped in each direction, under 15 requests/s from OpenAI's SDK without retries.
+The second fleet was planned as large. Between its rolls, three settlers' processes were killed and one was frozen, and a store node and four recording gates were killed.
+All 2,911 and 3,705 replies were exact, and usage had exactly the requests and tokens that were received, with none in doubt.
