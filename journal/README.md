@@ -98,6 +98,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [dealing-servers-to-models](dealing-servers-to-models.md): twelve models on one fleet, what small pools waste, and a pool for each model as the baseline.
 - [more-from-small-pools](more-from-small-pools.md): why small pools missed requests before they were full, and rare models that take turns.
 - [twelve-models-at-the-limit](twelve-models-at-the-limit.md): why idle servers cannot cure small pools, two faults of the dealer on 1,440 servers, and what a real day costs.
+- [moving-fewer-pods](moving-fewer-pods.md): why a live drill changed the models of 1,668 pods, and how far ahead a rise is worth providing for.
 - [a-controller-that-hears-no-pod](a-controller-that-hears-no-pod.md): digests, rosters and a paged listing, up to 34,560 servers.
 - [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
