@@ -603,3 +603,15 @@ A model that had written none of them read the changed tests of `7cd417f3`, `a30
 | `test_nginx.py` sets `MAX_PROXIED_WAIT_S` without `raising=False` | Stricter. A misspelt name now fails |
 | `test_events.py` scans for streams that are quiet or due, and writes to transports that may be closing | Stricter. Each earlier kind of case remains |
 | The tests of timers moved to `tests/native` and back | As strict for the timers in Python. Those in C went with their tests |
+
+## The shared call, and the last changes to tests
+
+A model that had written none of them read the changed tests of `b40fb2c8`, `76a079ad`, `c10e7c16`, `7a2bbac0` and `d7bb8dd0`. It made the changes in the last column, and nobody else has read those.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The test of schedulers that are slow in turn switches off the 30 s rule | As strict about the budget, but it **covered less:** its faults no longer met the shipped rules | It first runs them as shipped, which must keep every promise, move some streams, and move no more than the budget alone |
+| The test of a publication that is cut short expects `NotDone` | **Covered less:** it lost the exit code and the message on standard error | It goes through `main`, and checks both again |
+| `test_cache_hits.py` expects `null` after a kill before the first token | **Looser about what the client is told,** as the first reader found. It still demands exact values, of the bill too | |
+| The ledger allows any hit for a call with an unanswered try | **Looser than it has to be.** A try whose connection was refused cannot be billed, but the history does not tell it from one that was sent. Requests and tokens are as strict | |
+| The client's tests use `SdkCall` for `Journey`, and one helper sets their clock | As strict. Only names changed in their assertions, and no test or case went. The front's `relay_to` now takes its limit on silence from the product | |

@@ -28,7 +28,7 @@ from lanternfall.front.relay import Relay
 from lanternfall.front.server import Front
 from lanternfall.front.upstream import Schedulers, Upstream
 from lanternfall.protocol.reply import Refusal
-from tests.api.rig import Heard, Site, completion, eventually, expected
+from tests.api.rig import Heard, Site, completion, eventually, expected, set_clients_clock
 
 PATIENT = ClientTimeouts(silence_s=100, admission_s=100, stagger_s=100)
 HI = [{"role": "user", "content": "Hi"}]
@@ -317,6 +317,18 @@ def relay_to(schedulers, scheduler=None):
     if scheduler:
         relay.on_head(200, {b"content-type": b"text/event-stream", b"x-lanternfall-instance": scheduler})
     return relay, upstream
+
+
+@pytest.mark.parametrize("scheduler", [None, b"frozen"])
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_try_is_left_at_the_deadline_however_short_its_silence(monkeypatch, scheduler, is_late):
+    schedulers = Schedulers([["http://a"]], httpx2.create_ssl_context(), ClientTimeouts())
+    relay, upstream = relay_to(schedulers, scheduler)
+    now_s = relay._call.deadline_s - (0 if is_late else 1)
+    set_clients_clock(monkeypatch, lambda: now_s)
+    upstream.heard_s = now_s - 0.1
+    relay.check_silence(now_s)
+    assert upstream.transport.abort.called == is_late
 
 
 @pytest.mark.parametrize("size_bytes", [12_000, 48_000])

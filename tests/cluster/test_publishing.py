@@ -19,7 +19,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
-from lanternfall.cli import serve
+from lanternfall.cli import main, serve
 from lanternfall.cli.options import ClusterOptions
 from lanternfall.cluster.local.layout import lay_out
 from lanternfall.cluster.manifest import (
@@ -36,7 +36,7 @@ from lanternfall.cluster.settings import publish as publishing
 from lanternfall.cluster.settings.order import SETTINGS_KEY
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
-from lanternfall.config.errors import InputError, NotDone
+from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings, SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.members import MemberRecord
@@ -162,7 +162,7 @@ def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a
 
 
 @pytest.mark.live
-def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothing(bare, monkeypatch):
+def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothing(bare, monkeypatch, capsys):
     async def lose_the_second(table, key, value, **options):
         if key != BOOTSTRAP_KEY:
             raise TimeoutError  # As when its minute is up.
@@ -171,8 +171,12 @@ def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothin
     bare.publish(FLEET)
     put, (store, secret) = Table.put, (each.partition("=")[2] for each in bare.access[:2])
     monkeypatch.setattr(Table, "put", lose_the_second)
-    with pytest.raises(NotDone, match="publish again"):
-        serve.publish(str(bare.folder / "fleet.json"), store=store, secret_file=Path(secret))
+    fleet, secret_file = str(bare.folder / "fleet.json"), Path(secret)
+    monkeypatch.setattr(main, "app", lambda **_: serve.publish(fleet, store=store, secret_file=secret_file))
+    monkeypatch.setattr(os, "environ", os.environ.copy())  # `main` limits the threads of later processes.
+    with pytest.raises(SystemExit) as ending:
+        main.main()
+    assert (ending.value.code, "publish again" in capsys.readouterr().err) == (1, True)
 
 
 @pytest.mark.live

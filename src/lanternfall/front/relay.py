@@ -197,9 +197,12 @@ class Relay:
             self._client.send(self._events.keep_alive())
 
     def check_silence(self, now_s: float) -> None:
-        """Leaves a scheduler that has been silent for as long as the call bears."""
+        """Leaves a scheduler that has been silent for as long as the call bears, or has outlasted its deadline."""
         call, upstream = self._call, self._upstream
-        if not upstream or (silent_s := upstream.silent_s(now_s)) <= min(call.silence_s, KEEP_ALIVE_S):
+        if not upstream:
+            return
+        silent_s, is_late = upstream.silent_s(now_s), self._is_resumed and call.left_s <= 0
+        if silent_s <= min(call.silence_s, KEEP_ALIVE_S) and not is_late:
             return
         if not upstream.transport.is_reading():
             if now_s > call.deadline_s:  # The client has not read its reply in time.

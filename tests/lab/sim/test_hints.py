@@ -57,10 +57,6 @@ def test_a_stuttering_scheduler_is_emptied_within_two_seconds_and_later_let_back
 
 
 def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other(monkeypatch):
-    monkeypatch.setattr(
-        "lanternfall.scheduler.streams.redirects._AVOIDED_FOR_S", 0
-    )  # As if the turns were longer.
-
     def resumes(*, has_budget):
         made, _ = simulation(options=Options(workload="light", warmup_s=0, seconds=60, load=1))
         for turn in range(4):
@@ -74,7 +70,10 @@ def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other(mon
         assert result.kept_promises and result.completed == result.offered
         return result.resumes
 
-    assert 0 < resumes(has_budget=True) < 0.7 * resumes(has_budget=False)
+    as_shipped = resumes(has_budget=True)
+    # As if the turns were longer, so that only the budget holds the streams back.
+    monkeypatch.setattr("lanternfall.scheduler.streams.redirects._AVOIDED_FOR_S", 0)
+    assert 0 < as_shipped <= resumes(has_budget=True) < 0.7 * resumes(has_budget=False)
 
 
 def test_nobody_is_moved_if_every_scheduler_of_the_region_is_as_slow():
