@@ -55,6 +55,14 @@ Both sides have the clients that bear longer silences. Only the first two rows u
 
 The live runs were 99.9 and 99.8% good before the stalls began, and the host also withheld up to a tenth of their cores.
 
+## One hiccup hid a bad pod
+
+After all 12 pods had stalled twice for 0.38 s, a pod that then stood still for 75 or 90% of the time was ejected only after 18 or 19 s, where it takes 1 or 2 s in a calm region. The median pod's worst stall was remembered for 20 s, and three
+such stalls outweigh the whole window. A pod's stalls now count only until it has sent 25 reports on time, so the ejection comes after 5 s. Four runs of 96 stalling servers gave the same figures as before, with no ejection.
+A resting pod reports once a second, so a region that mostly rests still remembers for 20 s.
+
+The allowance for stalls fades only while a pod reports often. One that came to rest with 0.14 s still had it five minutes later, and keeps it for its first minute of new work at most. We did not measure what that costs.
+
 ## What stands in the way
 
 **The load is still not held.** Quicker steps raise decode's share of the lanes from 19 to 22 or 23%, and idle lanes go from 2 to 5% to 6 or 7%. A fleet that was full when calm must therefore refuse: at load 1.0, 13 to 14% in two runs, where it refused 5% when calm.

@@ -96,3 +96,18 @@ def test_a_reply_does_not_cross_to_a_region_that_goes_just_after_its_own():
         rig.run_for(5)
     rig.run_for(20)
     assert len(client.placements) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a region that is wholly going is drained."
+)
+def test_a_long_reply_leaves_well_before_the_end_though_one_pod_of_eight_has_no_notice():
+    rig = Rig(decode=8, regions=2, gbps=100, **SMALL_KV)
+    rig.run_for(10)
+    client = rig.ask(20_000, 12_000, ignore_eos=True)
+    rig.run_for(10)
+    for host, pod in rig.world.pods():
+        if host.me.region == "r0" and host.me.name != "r0-pod-7":
+            pod.on_message(CLOUD_NODE, Drain(term=0, within_s=120))
+    rig.run_for(90)
+    assert len(client.placements) == 2

@@ -1,6 +1,7 @@
 """What a fleet does while the hosts of all of its nodes keep withholding CPU time."""
 
 from random import Random
+from statistics import fmean
 
 import pytest
 
@@ -10,6 +11,7 @@ from lanternfall.scheduler.counters import LoopLag
 from lanternfall.scheduler.state import decode_pool
 from lanternfall_lab.fuzz.peaks import stall_every_node
 from tests.scheduler.rig import Rig
+from tests.scheduler.test_pod_health import ejected, stutter
 from tests.scheduler.test_servers import SERVER
 
 
@@ -41,6 +43,31 @@ def test_throttled_requests_grow_a_full_decode_pool_while_prefill_servers_idle(m
         rig.ask(2000, 1500, ignore_eos=True)
         rig.run_for(0.05)
     assert scheduler.counters.refused < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a retry may go to a server on standby.")
+def test_throttled_requests_are_not_refused_while_a_quarter_of_the_prefill_servers_idle():
+    rig = Rig(decode=12, **SERVER)
+    (scheduler,) = rig.schedulers()
+    scheduler.admission.decide = lambda request, pool: Verdict.OVER_SHARE
+    idle = []
+    for _ in range(1000):
+        rig.ask(4000, 500, ignore_eos=True)
+        rig.run_for(0.025)
+        idle.append(scheduler.pool.cluster_state.local.prefill_idle)
+    assert scheduler.counters.refused < 50 or fmean(idle[500:]) < 0.25
+
+
+def test_a_hiccup_that_all_pods_had_does_not_long_excuse_one_that_stutters():
+    rig = Rig(decode=12, **SERVER)
+    for number in range(300):  # So that the pods do not rest.
+        rig.clock.call_at(rig.clock.now_s + 0.05 * number, rig.ask, 1000, 100)
+    rig.run_for(5)
+    for _ in range(2):
+        rig.faults.pause([host.me.name for host, _ in rig.world.pods()], 0.38)
+        rig.run_for(1.1)
+    stutter(rig, ["r0-pod-0"], 7)
+    assert ejected(rig) == {"r0-pod-0"}
 
 
 def test_one_long_pause_is_not_allowed_for_again():

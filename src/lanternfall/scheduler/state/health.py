@@ -35,6 +35,7 @@ _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, b
 
 _STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
 _USUAL_STALLS = 3  # A window may hold this many of those as well.
+_TIMELY_STATUSES = 25  # After so many in a row, a pod's past stalls no longer excuse its neighbours'.
 _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
 
 _MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
@@ -86,6 +87,9 @@ class HealthRecord:
 
     def is_waking(self, now_s: float) -> bool:
         return self.last_stall_s > _LONG_STALL_S and now_s < self.woke_s + _WAKING_SHARE * self.last_stall_s
+
+    def keeps_time(self, now_s: float) -> bool:
+        return not self.late or now_s - self.late[-1][0] > _TIMELY_STATUSES * self.gap_s
 
     def late_s(self, now_s: float) -> float:
         recent = [late_s for at_s, late_s in self.late if now_s - at_s < _STUTTER_WINDOW_S]
@@ -326,7 +330,10 @@ class PodHealth:
 
     def _usual_stall_s(self, now_s: float) -> float:
         """The median pod's worst recent lateness. Where all hosts stall, some pod is always having bad luck."""
-        worst = [self._worst_late.get(name, (0.0, now_s)) for name in self._records]
+        worst = [
+            (0.0, now_s) if record.keeps_time(now_s) else self._worst_late.get(name, (0.0, now_s))
+            for name, record in self._records.items()
+        ]
         return median_low([late_s * (now_s - at_s < _USUAL_LATENESS_LASTS_S) for late_s, at_s in worst])
 
     @staticmethod
