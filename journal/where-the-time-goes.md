@@ -98,3 +98,8 @@ The fleets differ in size, so this does not show what the repairs gain at full s
 - **1,600 pods restarted in four minutes.**
 - **Half of all packets were bare acknowledgements,** and a fifth were events for clients that had left their own machine.
 - **The billed cache hits of 2 accounts in 27,267 differed** from what their clients had been told, which failed the drill. Requests, prompt tokens and completion tokens matched.
+
+## The second table
+
+**The question, written before the machines were started.** Since that run, [slack follows stalls](holding-load-on-stalling-hosts.md), [clients leave less readily](leaving-in-a-crowd.md) and the dealer moves fewer pods.
+Only full size shows whether the storms stay away with ten cells a region, and whether the records carry 22,000 requests/s. This is the first run again, with the same seed and shape.
