@@ -30,6 +30,9 @@ class StoreVisits:
     Each pod first waits for a random time that grows with the fleet. So a cold start, or the loss of every
     scheduler, costs the store the same each second at any size. A few visitors stay, and read the whole table. If
     they still find no scheduler, they list themselves in it until one takes over.
+
+    Twice as many stay in each round that finds no record of those schedulers. They may only be late, and if every
+    pod stayed at once, the store would be too busy ever to list them.
     """
 
     def __init__(
@@ -44,6 +47,7 @@ class StoreVisits:
         self._membership = membership
         self._connected = connected
         self._fleet_pods = sum(region.pods for region in fleet.regions)
+        self._staying_pods = _STAYING_PODS
         names = scheduler_names(fleet, me.region)
         self._in_cell = [name for name in names if cell_of(fleet, me.region, name) == me.cell]
         self._in_other_cells = [name for name in names if name not in self._in_cell]
@@ -52,16 +56,17 @@ class StoreVisits:
         while True:
             await self._until_due()
             async with self._connected():
-                stays = random() * self._fleet_pods < _STAYING_PODS
-                if stays or await self._finds_no_record():
+                if random() * self._fleet_pods < self._staying_pods:
                     await self._stay()
+                elif await self._finds_no_record():
+                    self._staying_pods *= 2
             await rest(_REGISTER_S)
 
     async def _until_due(self) -> None:
         place = random() * self._fleet_pods
         while True:
             if self._registration.in_touch:
-                place = random() * self._fleet_pods
+                place, self._staying_pods = random() * self._fleet_pods, _STAYING_PODS
                 await rest_in_step(_REGISTER_S)
                 continue
             per_s = _UNHURRIED_VISITS_PER_S if self._registration.registrar else VISITS_PER_S
