@@ -103,3 +103,42 @@ The fleets differ in size, so this does not show what the repairs gain at full s
 
 **The question, written before the machines were started.** Since that run, [slack follows stalls](holding-load-on-stalling-hosts.md), [clients leave less readily](leaving-in-a-crowd.md) and the dealer moves fewer pods.
 Only full size shows whether the storms stay away with ten cells a region, and whether the records carry 22,000 requests/s. This is the first run again, with the same seed and shape.
+
+### The fleet did not start
+
+These machines were a third slower than the first run's, and two starts in a row hung. After two minutes the schedulers still listed no member but themselves, while the store took about 3,000 heartbeats a second on each node.
+A pod that finds no record of its schedulers stayed at the store, read the whole table and sent heartbeats, in case they run under other names. When pods looked before the schedulers had joined, thousands stayed, and the store
+was then too busy to list the schedulers. **Wrong guess:** that pausing the pods for 12 s would let the schedulers in. It did not, perhaps because the store's queues were longer than that.
+
+Now about 64 pods stay, and twice as many in each round that finds no record. On the same machines, the next start took 57 s. That is one start.
+
+### The load was not held, and the drill gave no result
+
+The failed starts left time for only 120 s of warm-up and 80 s at the full load. **The drill never finished,** so these figures are from each machine's progress lines and `vmstat`. They count requests by when they ended.
+The code was `9835a617`, with that fix and two small ones. Usage and the limits were not checked, and there are no figures for single requests. No request that ended was wrong or lost.
+
+| At the full load | The first run | This run | The limit |
+|---|--:|--:|--:|
+| Speed of the processors | 87 | 58 | |
+| Good | 47.1% | 53.0% | 100% |
+| Fell behind, refused, late first token | 22%, 22%, 8% | 13%, 24%, 9% | |
+| Good on half of the machines, on 90%, and on the worst, at least | 48%, 28%, 6% | 54%, 37%, 13% | |
+| Starting the nodes, s: half of the machines, 90%, the last | 43, 43, 44 | 57, 57, 57 | |
+| Ending the last replies, s | 21, 30, 81 | **No machine had after 200** | 10 |
+| The first 90%: computing, kernel, disk, withheld, idle | 36, 28, 0, 6, 30% | 36, 30, 0, 5, 29% | |
+| The last 10%: the same | 32, 25, 0, 25, 18% | 34, 27, 0, 20, 19% | |
+| One link: MB and packets a second | 86; 37,200 | 36; 27,100 | |
+| Of that, `SaveFacts` and summaries, MB | 46; 20 | 22; 4.5 | |
+| One serving machine: MB and packets a second | 28; 26,300 | 20; 24,700 | About 3,200 packets |
+
+The last tenth are by good share here, and were again those whose hosts withheld most. The two runs differ in processors and warm-up, so they do not show a gain.
+
+## What stands in the way
+
+1. **The store does not keep its majority at this size.** Its streams lost their quorum, 34 of about 60 sampled schedulers were connected, and the controllers moved no pod at all. Each recorder held 300 to 560 MB after 150 s.
+   Recorders then refused facts, and those went abroad: 22 MB/s on each link. At three cells a region none of this happened. We have not traced what tips the store over.
+   Each scheduler has up to four connections to it, and 3,211 were made. NATS also runs on four threads now, and pacers gather messages, neither of which the first run had; but that run lost its quorum too.
+2. **Some streams did not end.** On every machine, the load generators were still waiting 200 s after the load. The connections that we sampled were 200 to 380 s old, and were still receiving small writes, presumably keep-alives.
+   Their deadlines had not been seen to pass. We suspect that they waited for the records, but did not trace it. A drill should also stop waiting, and count them.
+3. **Packets.** A packet costs these machines 0.06 ms, half of them are bare acknowledgements, and a quarter are events for clients that left their own machine. [Waking less often](what-a-wake-up-costs.md) is all that has cut a pod's CPU.
+4. **Failovers.** The sampled schedulers counted one for every eight requests, although no pod was lost.
