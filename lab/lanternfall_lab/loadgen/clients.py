@@ -107,7 +107,7 @@ class Clients:
         A new request goes to one of `nearby`, unless that one is ejected. They are no tier of their own, since
         clients do not leave a tier that is mostly slow, and all on one slow machine are slow together.
         """
-        self.open = 0
+        self.open: set[Client] = set()
         self._tls, self._rng, self._on_end, self._timeouts = tls, rng, on_end, timeouts or ClientTimeouts()
         self._loop = asyncio.get_running_loop()
         known = [Endpoint(url, region) for url, region in schedulers]
@@ -132,8 +132,8 @@ class Clients:
         self._watch()
 
     def send(self, call: Call, body: bytes, due_s: float) -> None:
-        self.open += 1
         client = Client(call, body, due_s, monotonic() + call.arrival.deadline_s)
+        self.open.add(client)
         if self._nearby and not (near := self._rng.choice(self._nearby)).ejected:
             self._try(client, near)
         elif endpoint := self._endpoints_of[call.arrival.region].choose():
@@ -340,7 +340,7 @@ class Clients:
         )
 
     def _end(self, client: Client) -> None:
-        self.open -= 1
+        self.open.remove(client)
         client.on_status()
         self._on_end(client)
 

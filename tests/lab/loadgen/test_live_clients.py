@@ -1,8 +1,10 @@
 """The live client against a scripted scheduler, so that each verdict is shown to be reachable."""
 
 import asyncio
+import contextlib
 import gc
 import json
+import time
 from random import Random
 from time import monotonic
 from types import SimpleNamespace
@@ -13,14 +15,15 @@ from aiohttp import web
 from lanternfall.api.prompt.template import ChatTemplate
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
-from lanternfall_lab.loadgen import run
+from lanternfall_lab.loadgen import generator, run
 from lanternfall_lab.loadgen.clients import Client, Clients
 from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
-from lanternfall_lab.loadgen.generator import Report
+from lanternfall_lab.loadgen.generator import Brief, Generator, Report
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.loadgen.judge import Judge
 from lanternfall_lab.loadgen.speech import Speech, template_frames
-from lanternfall_lab.workloads.scenario import Arrival, Thread
+from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.workloads.scenario import Arrival, Shard, Thread
 
 FLEET = load_fleet("laptop")
 
@@ -124,10 +127,42 @@ async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, l
         await asyncio.sleep(0.01 if lag_s else 60)
         return Report(lag_s=lag_s)
 
-    generator = run._Generator(None, SimpleNamespace(write=len))
-    generator.read = read
+    late = run._Generator(None, SimpleNamespace(write=len))
+    late.read = read
     with pytest.raises(run.VoidRun):
-        await generator.run(0.0)
+        await late.run(0.0)
+
+
+async def test_a_drill_stops_waiting_for_streams_that_never_end(monkeypatch):
+    monkeypatch.setattr(generator, "_AWAIT_ENDINGS_S", 1.0)
+
+    async def keep_alive(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        while True:
+            await response.write(b": keep-alive\n\n")
+            await asyncio.sleep(0.05)
+
+    app = web.Application()
+    app.router.add_post("/v1/chat/completions", keep_alive)
+    runner = web.AppRunner(app, shutdown_timeout=0.01, handler_cancellation=True)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    options = Options(
+        fleet="laptop", workload="peak", seconds=5, warmup_s=5, load=0.05, phases=(("calm", 5),)
+    )
+    brief = Brief(
+        options=options,
+        fleet=FLEET,
+        shard=Shard(0, 1),
+        frames=template_frames(FLEET),
+        schedulers=[(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")],
+        keys=dict.fromkeys(prepare(options, FLEET).tenants, "key"),
+    )
+    counters, _ = await Generator(brief, contextlib.ExitStack()).run(time.time(), lambda _: None)
+    await runner.cleanup()
+    assert counters.verdicts["lost"] > 0
+    assert counters.verdicts.keys() <= {"lost", "error"}  # On a starved machine, some are never accepted.
 
 
 def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):
