@@ -9,12 +9,14 @@ import subprocess
 import sys
 import tomllib
 from contextlib import AsyncExitStack
+from itertools import permutations
 from pathlib import Path
 
 import aiohttp
 import pytest
 
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
+from tests.cluster.bare import hold_ports
 
 ALONE = """
 import importlib.metadata, sys
@@ -83,6 +85,53 @@ def test_up_says_which_native_module_is_missing(tmp_path):
 def test_it_tells_its_version(tmp_path):
     project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())
     assert run(tmp_path, "--version").stdout == f"lanternfall {project['project']['version']}\n"
+
+
+@pytest.mark.live
+async def test_two_machines_are_two_regions_that_dial_each_other_directly(tmp_path):
+    engine, ports = FakeVllm(), hold_ports(range(60))
+    size = {"cloud": "own", "prefill_pods": 0}
+    regions = [size | {"name": "near", "decode_pods": 0}]
+    regions += [size | {"name": "far", "decode_pods": 1, "engines": [await engine.start()]}]
+    links = [{"from": a, "to": b, "rtt_ms": 1, "reserved_gbps": 5} for a, b in permutations(("near", "far"))]
+    fleet = tomllib.loads(FLEET.format(engine="")) | {"regions": regions, "links": links, "stores": 3}
+    (tmp_path / "fleet.json").write_text(json.dumps(fleet))
+    (tmp_path / "secret").write_text("a secret for two machines")
+    up = (
+        "up",
+        "--fleet=fleet.json",
+        "--machines=127.0.0.1,127.0.0.1",
+        "--secret-file=secret",
+        f"--base-port={ports}",
+    )
+
+    async def start(*command: str) -> asyncio.subprocess.Process:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        process = await asyncio.create_subprocess_exec(
+            *command, "--until-stdin-closes", cwd=tmp_path, **pipes
+        )
+        stack.push_async_callback(process.communicate)
+        stack.callback(process.stdin.close)
+        return process
+
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(engine.runner.cleanup)
+        machines = [await start(*lanternfall(*up, f"--machine={n}", f"--state={n}")) for n in range(2)]
+        assert all([await each.stdout.readline() for each in machines])
+        manifest = json.loads((tmp_path / "0/cluster.json").read_text())
+        assert not [node for node in manifest["nodes"] if node["name"].startswith("wire-")]
+        url = next(node["url"] for node in manifest["nodes"] if node["name"] == "near-scheduler-0")
+        body = {"model": "base", "prompt": [5, 6, 7], "max_tokens": 12, "temperature": 0}
+        async with (
+            aiohttp.ClientSession(headers={"Authorization": f"Bearer {manifest['api_key']}"}) as session,
+            session.post(f"{url}/v1/completions", json=body | {"return_token_ids": True}) as response,
+        ):
+            assert (await response.json())["choices"][0]["token_ids"] == reply_to(body)
+
+        machines[1].stdin.close()
+        await machines[1].wait()
+        with_the_lab = await start(sys.executable, "-m", "lanternfall", *up, "--machine=1", "--state=1")
+        assert b"install the lab on both" in await with_the_lab.stderr.read()
 
 
 @pytest.mark.live

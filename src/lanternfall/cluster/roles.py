@@ -101,9 +101,8 @@ class Traffic(Protocol):
 class Emulation(Protocol):
     """What `up` asks of the lab, which emulates the links between regions and the cloud that rents pods.
 
-    Without the lab, `up` runs only a fleet that needs neither: real engines that are already running, in one
-    region. Each method is called in the process that it is about, and may add operations to that process's
-    `admin`.
+    Without the lab, `up` runs only real engines that are already running, and its regions dial each other
+    directly. Each method is called in the process that it is about, and may add operations to its `admin`.
     """
 
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
@@ -140,16 +139,11 @@ def require_emulation(what: str) -> Emulation:
 
 
 def check_up_can_run(fleet: Fleet) -> None:
-    if not fleet.has_real_engines:
-        if not find_emulation():
-            raise InputError(
-                "give `up` a running vLLM, as in `lanternfall up --engine http://127.0.0.1:8000`. "
-                f"{plugins.needs_lab('Simulating engines')}"
-            )
-    elif len(fleet.regions) > 1:
-        require_emulation("with several regions, `up` emulates the links between them, which")
-    elif fleet.controllers:
-        require_emulation("unless the fleet has `controllers = 0`, `up` emulates a cloud, which")
+    if not (fleet.has_real_engines or find_emulation()):
+        raise InputError(
+            "give `up` a running vLLM, as in `lanternfall up --engine http://127.0.0.1:8000`. "
+            f"{plugins.needs_lab('Simulating engines')}"
+        )
 
 
 async def build_pod(

@@ -220,7 +220,7 @@ class Layout(Struct, frozen=True, dict=True):
 
     def route_to_store(self, region: str, store: Spec, port: int) -> str:
         address = self.address(store, port)
-        if store.region == region:
+        if store.region == region or not self.link_emulators:
             return address
         emulator = self.emulator_between(region, store.region)
         ports = {(forward.source, forward.target): forward.port for forward in self.forwards[emulator.name]}
@@ -243,7 +243,12 @@ class Layout(Struct, frozen=True, dict=True):
 
 
 def lay_out(
-    fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int], wire_machines: int = 0
+    fleet: Fleet,
+    hosts: Sequence[str],
+    next_port: Callable[[], int],
+    wire_machines: int = 0,
+    *,
+    emulates_links: bool = True,
 ) -> Layout:
     """Each region has machines of its own if there are enough, and spreads its nodes over them in turn."""
     placed: Counter[str] = Counter()
@@ -278,7 +283,7 @@ def lay_out(
     cloud = place(CLOUD_NODE, "world", fleet.regions[0].name)
     stores = [place(f"store-{n}", "store", region) for n, region in enumerate(store_regions(fleet))]
     link_emulators, forwards = [], dict[str, list[Forward]]()
-    for index, pair in enumerate(combinations(fleet.region_named, 2)):
+    for index, pair in enumerate(combinations(fleet.region_named if emulates_links else (), 2)):
         one, other = pair if index % 2 == 0 else pair[::-1]
         emulator = place(f"wire-{pair[0]}--{pair[1]}", "world", one, other)
         link_emulators.append(emulator)

@@ -124,6 +124,7 @@ class Machine:
         admin.offer("roll/release", self._roll_lease.release, str)
         admin.offer("nodes", self._manifest.on_report, MachineReport)
         admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
+        admin.offer("link_emulators", lambda: len(setup.layout.link_emulators))
         admin.offer("models", lambda: models_served_by(supervisor.setup))
         if emulation := find_emulation():
             emulation.join_machine(supervisor, admin, lambda: self._manifest.serving)
@@ -260,6 +261,12 @@ class Machine:
                 if model != self._setup.config.model_digest and uptime_s + LOST_S > self._uptime_s():
                     raise InputError(f"the machine at {url} runs another model, tokenizer or chat template")
                 self._uncompared.discard(url)
+                emulators = await client.call(url, "link_emulators", None, int)
+                if (
+                    emulators != len(self._setup.layout.link_emulators)
+                    and uptime_s + LOST_S > self._uptime_s()
+                ):
+                    raise InputError(f"install the lab on both this machine and {url}, or on neither")
 
         async with aclosing(AdminClient(self._setup, may_use_threads=False)) as client:
             await asyncio.gather(*map(compare, self._uncompared))

@@ -42,7 +42,7 @@ from lanternfall.cluster.local.lineage import in_running_lineage
 from lanternfall.cluster.local.machine import Machine, RunDashboard
 from lanternfall.cluster.local.reload import KEEPS_RESTRICTIONS, Inheritance, with_stand_ins
 from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest
-from lanternfall.cluster.roles import check_up_can_run
+from lanternfall.cluster.roles import check_up_can_run, find_emulation, require_emulation
 from lanternfall.cluster.settings.copies import fleet_in_force
 from lanternfall.cluster.settings.fleet_file import FleetFile
 from lanternfall.cluster.store.disk import require_capacity
@@ -146,7 +146,7 @@ def up(
     except (OSError, UnicodeError):
         raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
-    layout = lay_out(fleet, hosts, ports.take, wire_machines)
+    layout = lay_out(fleet, hosts, ports.take, wire_machines, emulates_links=bool(find_emulation()))
     if api_port:
         layout = with_api_ports(layout, api_port)
         for spec in layout.nodes:
@@ -184,6 +184,8 @@ def carry_on(
     """As `up`, for a cluster that an earlier program of this process started."""
     state, fleet = options.state, inheritance.layout.fleet
     check_up_can_run(fleet)
+    if inheritance.layout.link_emulators:
+        require_emulation("this cluster's links are emulated, which")
     # `load_offering` checks each model's files against the catalog.
     if inheritance.text_digest and msgspec.msgpack.decode(inheritance.published, type=Settings).catalog:
         alphabet, text = np.frombuffer(inheritance.alphabet, np.uint32), inheritance.text_digest
