@@ -7,8 +7,10 @@ periods, quota, the manifests' own Role, and strict schema checks.
 import asyncio
 import copy
 import json
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 
@@ -65,10 +67,15 @@ class ApiServer(kmock.KubernetesEmulator):
         deletion = {"deletionTimestamp": "2027-01-01T00:00:00Z", "deletionGracePeriodSeconds": 310}
         self.objects[PODS, NAMESPACE, name].patch(metadata=deletion)
 
-    def place(self, name: str, node: str, *taints: str, labels: dict | None = None) -> None:
+    def place(self, name: str, node: str, *taints: str, labels: dict | None = None, age_s: float = 0) -> None:
         self.objects[PODS, NAMESPACE, name].patch(spec={"nodeName": node})
         spec = {"taints": [{"key": key, "effect": "NoSchedule"} for key in taints]}
-        self.nodes[node] = {"metadata": {"name": node, "labels": labels or {}}, "spec": spec}
+        at = datetime.fromtimestamp(time.time() - age_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+        fields = [{"time": at, "fieldsV1": {"f:spec": {"f:taints": {}}}}] if age_s else []
+        self.nodes[node] = {
+            "metadata": {"name": node, "labels": labels or {}, "managedFields": fields},
+            "spec": spec,
+        }
 
     def remove(self, name: str) -> None:
         self.objects[PODS, NAMESPACE, name].delete()

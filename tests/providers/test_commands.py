@@ -98,6 +98,17 @@ def states(listing):
     return [instance.state for instance in listing.instances]
 
 
+async def test_a_pod_that_is_overdue_asks_for_a_stand_in_and_is_still_taken_if_it_comes(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD, OTHER])
+    world.members[OTHER.name] = Member(OTHER.name, "decode", "us-east", 1)  # Its engine is loading.
+    assert states(await world.rounds(leader, after_s=2 * FLEET.boot_s - 1)) == ["booting", "booting"]
+    assert states(await world.rounds(leader, after_s=2)) == ["noticed", "booting"]
+    world.boot(POD)
+    assert states(await world.rounds(leader)) == ["running", "booting"]
+    assert sorted(world.ran()) == ["start 0", "start 1"]
+
+
 async def test_a_repeated_order_starts_one_engine_which_runs_only_once_its_pod_is_healthy(world):
     leader = world.controller()
     await world.rounds(leader, launch=[POD])
@@ -131,7 +142,7 @@ async def test_a_start_that_its_leader_did_not_see_end_is_not_repeated_and_is_st
     old, new = world.controller(), world.controller(timeout_s=300, boot_timeout_s=900)
     await world.rounds(old, launch=[POD], count=2)
     await world.rounds(new, term=2, count=1)
-    assert states(await world.rounds(new, term=2, launch=[POD], after_s=1100)) == ["booting"]
+    assert states(await world.rounds(new, term=2, launch=[POD], after_s=1100)) == ["noticed"]
     listing = await world.rounds(new, term=2, after_s=101)
     assert (listing.endings, world.ran()) == ({POD.name: "boot-failure"}, ["start 0", "stop 0"])
 

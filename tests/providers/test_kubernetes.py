@@ -215,7 +215,6 @@ async def test_a_taint_that_was_lifted_while_nodes_could_not_be_watched_ends_no_
     assert not (await leader.settle()).troubles
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A notice is timed from when it is first seen.")
 async def test_a_taint_that_is_seen_late_gives_its_pods_only_the_time_that_is_left(rig):
     leader, pod = await rig.lead(1), "us-east-pod-0"
     await leader.settle(order(0))
@@ -226,6 +225,40 @@ async def test_a_taint_that_is_seen_late_gives_its_pods_only_the_time_that_is_le
     rig.east.hides_nodes = False
     await relisted(rig.east)
     assert (await leader.settle()).notices[pod] <= FLEET.region_named["us-east"].preemption_notice_s - 10
+
+
+async def test_a_new_leader_times_a_notice_from_the_writing_of_its_taint(rig):
+    old, pod = await rig.lead(1), "us-east-pod-0"
+    await old.settle(order(0))
+    rig.east.place(pod, "a", "karpenter.sh/disrupted", age_s=10)
+    new = await rig.lead(2)
+    await eventually(lambda: new.provider._pools["us-east"].reclaimed_nodes.objects)
+    assert (await new.settle()).notices[pod] <= FLEET.region_named["us-east"].preemption_notice_s - 12
+
+
+async def test_a_look_at_the_nodes_in_an_earlier_term_shortens_no_notice(rig):
+    leader, pod = await rig.lead(1), "us-east-pod-0"
+    await leader.settle(order(0))
+    leader.now_s, leader.term = 3600, 3
+    rig.east.place(pod, "a", "karpenter.sh/disrupted")
+    await relisted(rig.east)
+    assert (await leader.settle()).notices[pod] == FLEET.region_named["us-east"].preemption_notice_s - 2
+
+
+async def test_a_machine_that_is_lost_ends_the_pod_that_boots_on_it_but_not_one_that_may_still_serve(rig):
+    leader, serving, booting = await rig.lead(1), "us-east-pod-0", "us-east-pod-1"
+    await leader.settle(order(0), order(1))
+    rig.east.set_ready(serving)
+    await leader.settle()
+    for pod in (serving, booting):
+        rig.east.place(pod, "a", "node.kubernetes.io/unreachable")
+    await relisted(rig.east)
+    listing = await leader.settle()
+    assert (leader.states, listing.endings, listing.notices) == (
+        {serving: "running"},
+        {booting: "preempted"},
+        {},
+    )
 
 
 async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
@@ -354,7 +387,7 @@ async def test_a_region_that_stays_away_delays_a_new_leader_but_does_not_stop_th
     assert new.listing is None
     new.now_s += AWAIT_FENCE_S + 1
     assert list((await new.settle(order(1))).quotes) == ["us-east"]
-    assert new.listing.unseen == ("eu-west",)
+    assert new.listing.unseen == ("eu-west",) and "rented or ended in eu-west (503" in new.listing.troubles[0]
     rig.west.down = False
     await new.settle(order(2, "eu-west"))  # Ordered in ignorance of the pod that is there.
     assert new.states == {"us-east-pod-1": "booting", "eu-west-pod-0": "booting"}

@@ -46,6 +46,7 @@ _KEPT_ENDINGS = 200
 _ABSENT_S = 10.0
 _MEMBERSHIP_LAPSES_S = 60.0  # A pod that was killed is listed for less than this.
 _ASK_REGIONS_S = 10.0
+_JOIN_BOOTS, _MIN_JOIN_S = 2, 60.0  # A machine whose pod has not joined by then has probably been taken back.
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 5.0, 300.0
 
 
@@ -217,10 +218,16 @@ class DesiredEngines(Struct):
             name for name, r in self.rentals.items() if r.stage in (RentalStage.STARTING, RentalStage.BOOTING)
         ]
 
-    def instances(self) -> list[Instance]:
+    def instances(self, is_absent: Callable[[str], bool], boot_s: float, now: float) -> list[Instance]:
+        """An overdue pod is listed as under notice, to get a stand-in. It may yet come, so it is not ended."""
+        due_at = now - max(_JOIN_BOOTS * boot_s, _MIN_JOIN_S)
+        absent = [self.rentals[name] for name in self.booting() if is_absent(name)]
+        overdue = {r.order.name for r in absent if max(r.staged_at, r.start_ends_by) < due_at}
         return [
-            Instance(r.order, "running" if r.stage is RentalStage.RUNNING else "booting")
-            for r in self.rentals.values()
+            Instance(r.order, "noticed")
+            if name in overdue
+            else Instance(r.order, "running" if r.stage is RentalStage.RUNNING else "booting")
+            for name, r in self.rentals.items()
             if r.stage is not RentalStage.STOPPING
         ]
 
@@ -343,9 +350,12 @@ class CommandProvider:
             for order in desired.due_to_stop(now):
                 self._begin(order, self._stop)
         self._number += 1
-        instances, quotes = desired.instances(), list_prices(node.config.fleet)
-        troubles = tuple(self._troubles.values())
+        instances = desired.instances(self._is_absent, node.config.fleet.boot_s, now)
+        quotes, troubles = list_prices(node.config.fleet), tuple(self._troubles.values())
         then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
+
+    def _is_absent(self, pod: str) -> bool:
+        return pod not in self._node.members and self._node.silence_of(pod) not in (None, Silence.MAY_SERVE)
 
     def _latest(self, entry: StoreEntry) -> DesiredEngines:
         """A store that is restored from a backup has forgotten starts, and would ask for them again."""

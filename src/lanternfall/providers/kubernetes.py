@@ -6,10 +6,12 @@ the leader's term, written by compare-and-set, and a reconcile loop makes the re
 
 import asyncio
 import logging
+import math
 import time
 import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from datetime import datetime
 from functools import partial
 from hashlib import blake2s
 from pathlib import Path
@@ -43,6 +45,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _KARPENTER_MARKET = "karpenter.sh/capacity-type"
+_UNREACHABLE_TAINT = "node.kubernetes.io/unreachable"
 _TAINT_LAG_S = 2.0  # What we allow from the cloud's notice to its taint.
 AWAIT_FENCE_S = 15.0
 
@@ -62,12 +65,22 @@ def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:
         )
 
 
-def _if_reclaimed(taints: Collection[str], node: Object) -> Object | None:
-    """Karpenter has one taint for every disruption. Off spot that is its own choice, which a budget may delay."""
+def _if_going(notice_taints: Collection[str], node: Object) -> Object | None:
+    """Keeps a Node that is under notice, with the Unix time at which its taints were written, or is unreachable.
+
+    Karpenter has one taint for every disruption. Off spot that is its own choice, which a budget may delay.
+    """
     keys = {taint["key"] for taint in node.get("spec", {}).get("taints", ())}
     if node["metadata"].get("labels", {}).get(_KARPENTER_MARKET, "spot") != "spot":
         keys.discard(KARPENTER_TAINT)
-    return None if keys.isdisjoint(taints) else node
+    if keys.isdisjoint(notice_taints):
+        return {"is_unreachable": True} if _UNREACHABLE_TAINT in keys else None
+    written_at = [
+        datetime.fromisoformat(each["time"]).timestamp()
+        for each in node["metadata"].get("managedFields", ())
+        if "time" in each and "f:taints" in each.get("fieldsV1", {}).get("f:spec", ())
+    ]
+    return {"tainted_at": max(written_at, default=math.inf)}
 
 
 _KEPT_ENDINGS = 200
@@ -194,11 +207,12 @@ class RegionPool:
         self.endings: dict[str, Ending] = {}
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
         self._now_s = now_s
-        self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_reclaimed, place.notice_taints))
+        self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_going, place.notice_taints))
         self.pods = Mirror(api, "pods", {RENTED_LABEL: exists()}, outline_of)
         self._watched: set[str] = set()  # The pods that the watch had shown by the last round.
         self._ordered: set[str] = set()  # Those that the last round may have made.
         self.reclaimed_at_s: dict[str, float] = {}  # By pod: when its machine will be gone.
+        self._calm_s = now_s()  # The last round of this term that could see the Nodes' taints.
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._gone_by_s: dict[str, float] = {}  # And every grace period.
         self._made: list[str] = []
@@ -216,18 +230,23 @@ class RegionPool:
             self.reclaimed_nodes.keep_following()
         pods = await self._pods()
         desired, version = await self._read()
-        gone_s = self._now_s() + self._region.preemption_notice_s - _TAINT_LAG_S
-        reclaimed = self.reclaimed_at_s = {
-            name: self.reclaimed_at_s.get(name, gone_s)
-            for name, pod in pods.items()
-            if name in self.reclaimed_at_s or pod["spec"].get("nodeName") in self.reclaimed_nodes.objects
+        nodes = self.reclaimed_nodes.objects
+        going_nodes = {
+            n: nodes[on] for n, pod in pods.items() if (on := pod["spec"].get("nodeName")) in nodes
         }
+        reclaimed = self._note_notices(term, pods, going_nodes)
         now, before = time.time(), msgspec.json.encode(desired)
         is_settled = False
         if leading := term >= desired.term:
             desired.term = term
             waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
             desired.observe(pods, self._made, self._boot_s, waited_s)
+            for (
+                name,
+                node,
+            ) in going_nodes.items():  # One that has booted may still serve, and is evicted later.
+                if "is_unreachable" in node and name in desired.rentals and not desired.rentals[name].booted:
+                    desired.end(name, "preempted")
             for name, ending in self._refused.items():
                 desired.end(name, ending)
             for name in terminations:
@@ -260,6 +279,23 @@ class RegionPool:
     def close(self) -> None:
         self.reclaimed_nodes.close()
         self.pods.close()
+
+    def _note_notices(
+        self, term: int, pods: Collection[str], nodes: Mapping[str, Object]
+    ) -> dict[str, float]:
+        """Times each notice from the writing of its taint, or from the last look at the Nodes if that is earlier.
+
+        While the API server is away, a taint can no more be written than read. `nodes` is by pod.
+        """
+        now_s, known = self._now_s(), self.reclaimed_at_s
+        calm_s = self._calm_s if term == self.term else now_s
+        self._calm_s = calm_s if self.reclaimed_nodes.failure else now_s
+        self.reclaimed_at_s = {name: at_s for name, at_s in known.items() if name in pods}
+        for name, node in nodes.items():
+            if "tainted_at" in node and name not in known:
+                tainted_s = min(calm_s, now_s - time.time() + node["tainted_at"])
+                self.reclaimed_at_s[name] = tainted_s + self._region.preemption_notice_s - _TAINT_LAG_S
+        return self.reclaimed_at_s
 
     async def _pods(self) -> dict[str, Object]:
         """Leaves out those whose grace period is over. On a dead machine, one stays listed until its Node goes."""
@@ -410,7 +446,7 @@ class KubernetesProvider:
         }
         self._quotes = list_prices(fleet)
         self._rounds: dict[str, asyncio.Task[None]] = {}
-        self._failing: set[str] = set()
+        self._failing: dict[str, str] = {}  # By region, why its last round failed.
         self._term, self._term_since_s, self._number = 0, 0.0, 0
         self._fenced: set[str] = set()
         # Orders are kept only until the next listing. The controller repeats any that is lost.
@@ -455,33 +491,38 @@ class KubernetesProvider:
     ) -> None:
         try:
             await self._pools[region].round(term, launches, terminations)
-            self._failing.discard(region)
+            self._failing.pop(region, None)
             if term == self._term:
                 self._fenced.add(region)
-        # Any error but the first means that the ConfigMap was edited by hand.
         except (ApiFailure, KeyError, ValueError, zlib.error) as error:
+            why = (
+                str(error)
+                if isinstance(error, ApiFailure)
+                else f"{CONFIG_MAP} may have been edited: {error!r}"
+            )
             if region not in self._failing:
-                log.warning("cannot manage pods: %r", error, extra={"region": region})
-            self._failing.add(region)
+                log.warning("cannot manage pods: %s", why, extra={"region": region})
+            self._failing[region] = why
         finally:
             del self._rounds[region]
 
     def _listing(self) -> Listing:
         self._number += 1
         pools, now_s = self._pools.values(), self._now_s()
+        troubles = [f"No pod can be rented or ended in {name} ({why})" for name, why in self._failing.items()]
+        troubles += [
+            f"Spot notices in {region} go unseen, since its Nodes cannot be watched ({failure})"
+            for region, pool in self._pools.items()
+            if (failure := pool.reclaimed_nodes.failure)
+        ]
         return Listing(
             self._number,
             max(pool.term for pool in pools),
             [instance for pool in pools for instance in pool.instances],
             {name: ending for pool in pools for name, ending in pool.endings.items()},
-            # With no quote the controller records a rejected input, which is how an operator hears of this.
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
-            unseen=tuple(sorted(self._pools.keys() - (self._fenced - self._failing))),
-            troubles=tuple(
-                f"Spot notices in {region} go unseen, since its Nodes cannot be watched ({failure})"
-                for region, pool in self._pools.items()
-                if (failure := pool.reclaimed_nodes.failure)
-            ),
+            unseen=tuple(sorted(self._pools.keys() - (self._fenced - self._failing.keys()))),
+            troubles=tuple(troubles),
             notices={
                 name: max(at_s - now_s, 0.0) for pool in pools for name, at_s in pool.reclaimed_at_s.items()
             },
