@@ -10,11 +10,11 @@ from lanternfall.config.errors import InputError
 from lanternfall.providers import notices
 from lanternfall.providers.notices import NoticeSource, follow_notices, notice_source
 from lanternfall_lab.emulation import fake_vllm
+from lanternfall_lab.emulation.fake_metadata import metadata_service
 from tests.api.rig import eventually
 from tests.cluster import live
 from tests.engine.vllm.sizing import SCHEDULER, sized_site
 from tests.engine.vllm.test_sized_engines import PROFILE
-from tests.providers.metadata import metadata_service
 
 CLOUDS = pytest.mark.parametrize(("cloud", "notice_s"), [("aws", 120), ("gcp", 30), ("azure", 45)])
 NO_YEAR = '{"EventType": "Preempt", "Resources": ["own"], "NotBefore": "1 May 99999999999 18:29:47 GMT"}'

@@ -1,19 +1,22 @@
 """A stand-in, on loopback, for the metadata services of AWS, GCP and Azure. It refuses what they refuse."""
 
 import json
+import re
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from email.message import Message
 from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
 
 
-class MetadataService(ThreadingHTTPServer):
+class Machine:
+    """What one machine is told about itself."""
+
     def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), _Handler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
         self.token, self.polls, self.ahead_s = "first", 0, 0.0
         self.gone_at: float | None = None
         self.broken: tuple[int, str] | None = None
@@ -26,7 +29,7 @@ class MetadataService(ThreadingHTTPServer):
         self.gone_at = self.now() + within_s
         self.events.append(_event("Preempt", "own", self.gone_at))
 
-    def answer(self, method: str, target: str, headers) -> tuple[int, str]:
+    def answer(self, method: str, target: str, headers: Message) -> tuple[int, str]:
         url = urlsplit(target)
         is_azure = headers["Metadata"] == "true" and "api-version" in parse_qs(url.query)
         match method, url.path:
@@ -50,22 +53,33 @@ class MetadataService(ThreadingHTTPServer):
         return 400, ""
 
 
-def _event(kind: str, machine: str, at: float) -> dict:
+class MetadataService(Machine, ThreadingHTTPServer):
+    """It is one machine's service, and under `/machines/NAME` that of each of `machines`."""
+
+    def __init__(self) -> None:
+        Machine.__init__(self)
+        ThreadingHTTPServer.__init__(self, ("127.0.0.1", 0), _Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.machines: dict[str, Machine] = defaultdict(Machine)
+
+
+def _event(kind: str, machine: str, at: float) -> dict[str, object]:
     return {"EventType": kind, "Resources": [machine], "NotBefore": formatdate(at, usegmt=True) if at else ""}
 
 
 class _Handler(BaseHTTPRequestHandler):
+    server: MetadataService
+
     def respond(self) -> None:
-        status, body = self.server.answer(self.command, self.path, self.headers)
+        named = re.fullmatch(r"/machines/([^/]+)(/.*)", self.path)
+        machine, target = (self.server.machines[named[1]], named[2]) if named else (self.server, self.path)
+        status, body = machine.answer(self.command, target, self.headers)
         self.send_response_only(status)
-        self.send_header("Date", formatdate(self.server.now(), usegmt=True))
+        self.send_header("Date", formatdate(machine.now(), usegmt=True))
         self.end_headers()
         self.wfile.write(body.encode())
 
-    def __getattr__(self, name: str):
-        if name.startswith("do_"):
-            return self.respond
-        raise AttributeError(name)
+    do_GET = do_PUT = respond
 
 
 @contextmanager
