@@ -4,6 +4,8 @@
 #
 # It keeps new requests away from schedulers that are dead, frozen, draining or degraded, and sends them to another
 # region if too few are left here. It cannot resume a stream that has begun: the client does that, through this front.
+# A new stream that meets a frozen scheduler is tried at another after 0.6 s, if `stream` comes last in its body. One
+# with X-Deadline-Ms is not, because its deadline would start again. A POST in HTTP/1.0 gets 426.
 static_resources:
   listeners:
     # After `Connection: close`, the HTTP filter closes its socket at once, and the kernel soon discards what a slow

@@ -2,9 +2,29 @@
 
 image: "" # Required: your build of deploy/Dockerfile, with its tag.
 imagePullSecrets: []
-region: main
+region: main # This release's.
 existingSecret: "" # A Secret with the key SECRET. By default the chart makes one, and keeps it.
 storageClass: "" # Its disks must sync quickly.
+
+# For a fleet of several clusters: all of its regions, this one included. Give every release the same values but for
+# `region`, and run deploy/join-regions.sh first. Each may also have any key of a fleet file's region, such as `geo`,
+# `schedulers` or `max_pods`. By default those follow from `pods` and `scheduler`.
+regions: []
+#  - name: us-east
+#    stores: [store-0.us-east.example] # Its store nodes, by names that resolve in every region. 1, 3 or 5 in all.
+#    networks: [10.1.0.0/16] # Its pods' addresses, which the other regions' network policies admit.
+#    kubernetes: { server: "https://us-east.example:6443" } # And any other key of a `--kubernetes` table.
+# Every link between them, unless `fleet.links` lists it.
+links: {} # Such as { rtt_ms: 80, reserved_gbps: 5, egress_usd_per_gb: 0.02 }.
+
+# Where all but the engines run.
+steady:
+  # Keeps them off Nodes that AWS, GCP, Azure or Karpenter label as spot, and off `pods.spotNodes`. By default
+  # true, but only a preference in a release that already runs without it.
+  offSpot: null
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
 
 tls:
   enabled: true # On every hop, the API's included. It cannot change while the release is installed.
@@ -51,11 +71,11 @@ pods:
 engine:
   image: vllm/vllm-openai:v0.32.0
   command: [python3, -m, vllm.entrypoints.openai.api_server]
-  args: []
+  args: [] # Data-parallel ranks are refused, so run more pods instead.
   env: {}
-  plugin: true # Puts lanternfall-vllm, from `image`, on vLLM's PYTHONPATH.
-  # Gain: KV cache can cross regions. Why off: it takes that much of the pod's memory, and a release has one region.
-  # Turn on: with `fleet.kv_crosses_regions`, to make the pods of a larger fleet. See journal/the-shelf.md.
+  plugin: true # Puts lanternfall-vllm, from `image`, on PYTHONPATH. If vLLM's image sets that, repeat it in `env`.
+  # Gain: KV cache can cross regions. Why off: it takes that much of the pod's memory.
+  # Turn on: with `regions` and `fleet.kv_crosses_regions`. See journal/the-shelf.md.
   shelfGB: 0
   device: gpu
   resources:
@@ -68,23 +88,30 @@ engine:
 discovery:
   # Gain: engines that you already run are served. Why off: the chart then sizes nothing. Turn on: if something
   # else starts your engines. See journal/a-helm-chart.md.
-  selector: {}
+  selector: {} # Of each model's folder, only the .json and .jinja files are then needed.
   namespace: "" # By default the release's.
   url: http://{host}:8000
+  keySecret: {} # The engines' `--api-key`, as the `name` and `key` of a Secret in the release's namespace.
   replicas: 2
   resources: # For all of one replica's agents.
     requests: { cpu: "1", memory: 1Gi }
 
 scheduler:
-  replicas: 3
+  replicas: 3 # For more than 288 pods, four for each cell. See docs/cells.md.
   drainSeconds: 300 # How long its streams have to finish.
   storage: 5Gi
   resources: # No CPU limit: a throttled scheduler stalls every stream that it has.
     requests: { cpu: "1", memory: 1Gi }
     limits: { memory: 16Gi }
 
+gate: # Only a fleet of several regions has gates.
+  storage: 5Gi
+  resources:
+    requests: { cpu: 250m, memory: 256Mi }
+    limits: { memory: 1280Mi }
+
 controller:
-  replicas: 2
+  replicas: 2 # In the whole fleet. The first regions have them.
   sizer: dpp
   storage: 5Gi
   resources:
@@ -92,7 +119,7 @@ controller:
     limits: { memory: 1280Mi }
 
 store:
-  replicas: 3 # 1, 3 or 5. It cannot change later.
+  replicas: 3 # 1, 3 or 5. It cannot change later. With `regions`, their `stores` take its place.
   storage: 100Gi
   # Gain: the store can be restored after the loss of every disk. Why off: it needs a bucket. Turn on: wherever
   # usage is billed. See journal/archiving-the-store.md.

@@ -22,6 +22,7 @@ class ControlPlane:
     folder: Path
     server: str
     restart_server: Callable[[], None] | None = None
+    server_pid: int = 0
 
     def run(self, program: str, *arguments: str, stdin: object = None) -> subprocess.CompletedProcess:
         env = {"KUBECONFIG": str(self.folder / "kubeconfig"), "HOME": str(self.folder), "PATH": os.defpath}
@@ -47,20 +48,24 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
     certificate.private_key_pem.write_to_path(key := folder / "tls.key")
     (folder / "tokens.csv").write_text(f"{token},admin,1,system:masters\n")
     config = {
-        "clusters": [{"name": "test", "cluster": {"server": plane.server, "certificate-authority": str(ca)}}],
-        "users": [{"name": "test", "user": {"token": token}}],
-        "contexts": [
-            {"name": "test", "context": {"cluster": "test", "user": "test", "namespace": namespace}}
+        "clusters": [
+            {"name": namespace, "cluster": {"server": plane.server, "certificate-authority": str(ca)}}
         ],
-        "current-context": "test",
+        "users": [{"name": namespace, "user": {"token": token}}],
+        "contexts": [
+            {"name": namespace, "context": {"cluster": namespace, "user": namespace, "namespace": namespace}}
+        ],
+        "current-context": namespace,
     }
     (folder / "kubeconfig").write_text(json.dumps(config))
     etcd, peers = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
     with ExitStack() as stack:
 
-        def start(program: str, stack: ExitStack = stack, **flags: object) -> None:
+        def start(program: str, stack: ExitStack = stack, **flags: object) -> int:
             options = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
-            stack.enter_context(running([str(programs / program), *options], folder / f"{program}.log", {}))
+            return stack.enter_context(
+                running([str(programs / program), *options], folder / f"{program}.log", {})
+            )
 
         start(
             "etcd",
@@ -93,12 +98,13 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
 
         def restart_server() -> None:
             server.close()
-            start_server()
+            plane.server_pid = start_server()
             eventually(lambda: plane.run("kubectl", "get", "--raw=/readyz").returncode == 0, 120)
 
         plane.restart_server = restart_server
         restart_server()
         common = {"kubeconfig": folder / "kubeconfig", "secure_port": 0, "leader_elect": "false"}
-        start("kube-controller-manager", **common, root_ca_file=ca, controllers="*,-nodelifecycle")
+        keys = {"root_ca_file": ca, "service_account_private_key_file": key}
+        start("kube-controller-manager", **common, **keys, controllers="*,-nodelifecycle")
         start("kube-scheduler", **common)
         yield plane

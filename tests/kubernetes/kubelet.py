@@ -19,6 +19,8 @@ from pathlib import Path
 from random import randrange
 
 import aiohttp
+import httpx2
+import psutil
 from lightkube import ApiError, AsyncClient, KubeConfig
 from lightkube.resources.core_v1 import ConfigMap, Pod, Secret
 from lightkube.types import PatchType
@@ -27,7 +29,10 @@ from lanternfall_lab.studies.peers.engines import PLUGIN
 from tests.deploy.manifests import SCRIPTS
 from tests.kubernetes.control_plane import ControlPlane
 
-_STORE_NAME = r"(store-\d)\.store\.[\w-]+\.svc"
+_STORE_NAME = r"store-\d\.store\.[\w-]+\.svc"
+_NETWORK, _hosts = randrange(1, 255), count()
+# By a store's name or a pod's uid. All clusters share it, as they would a routable network.
+ADDRESSES: dict[str, str] = defaultdict(lambda: f"127.{_NETWORK}.{next(_hosts)}.1")
 
 
 class Kubelet:
@@ -36,30 +41,50 @@ class Kubelet:
         self.api = AsyncClient(KubeConfig.from_file(plane.folder / "kubeconfig"), trust_env=False)
         self.pods: dict[str, RunningPod] = {}
         self.killed: list[str] = []  # For failing a probe, or outlasting a grace period.
-        network, numbers = f"127.{randrange(1, 255)}.{randrange(255)}", count(1)
-        self.addresses: dict[str, str] = defaultdict(lambda: f"{network}.{next(numbers)}")
+        self.awake = asyncio.Event()
+        self.awake.set()
 
     def ready(self, role: str) -> list["RunningPod"]:
         return [
             pod for pod in self.pods.values() if pod.is_ready and pod.metadata["labels"].get("role") == role
         ]
 
+    def freeze(self, is_frozen: bool) -> None:
+        """The whole cluster then answers nothing, and closes no connection."""
+        self.awake.clear() if is_frozen else self.awake.set()
+        running = [
+            p.pid for pod in self.pods.values() for p in pod.processes.values() if p.returncode is None
+        ]
+        for pid in (*running, self.plane.server_pid):
+            with suppress(psutil.NoSuchProcess):
+                for each in (parent := psutil.Process(pid), *parent.children(recursive=True)):
+                    each.suspend() if is_frozen else each.resume()
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            async for _, event in self.api.watch(Pod, namespace="*"):
-                if event.spec.nodeName:
-                    if not (pod := self.pods.get(event.metadata.uid)):
-                        pod = self.pods[event.metadata.uid] = RunningPod(self, event.to_dict())
-                        group.create_task(pod.run())
-                    if event.metadata.deletionTimestamp:
-                        pod.deleted.set()
+            while True:
+                with suppress(ApiError, httpx2.TransportError):
+                    await self._follow_pods(group)
+                await asyncio.sleep(1)
+
+    async def _follow_pods(self, group: asyncio.TaskGroup) -> None:
+        async for _, event in self.api.watch(Pod, namespace="*"):
+            if event.spec.nodeName:
+                if not (pod := self.pods.get(event.metadata.uid)):
+                    pod = self.pods[event.metadata.uid] = RunningPod(self, event.to_dict())
+                    group.create_task(pod.run())
+                if event.metadata.deletionTimestamp:
+                    pod.deleted.set()
 
 
 class RunningPod:
     def __init__(self, kubelet: Kubelet, pod: dict) -> None:
         self.kubelet, self.metadata, self.spec = kubelet, pod["metadata"], pod["spec"]
         self.name, self.namespace = self.metadata["name"], self.metadata["namespace"]
-        self.address = kubelet.addresses[self.name if self.name.startswith("store") else self.metadata["uid"]]
+        is_store = self.name.startswith("store")
+        self.address = ADDRESSES[
+            f"{self.name}.store.{self.namespace}.svc" if is_store else self.metadata["uid"]
+        ]
         self.folder = kubelet.folder / f"{len(kubelet.pods)}-{self.name[:12]}"
         self.deleted = asyncio.Event()
         self.processes: dict[str, asyncio.subprocess.Process] = {}
@@ -158,6 +183,7 @@ class RunningPod:
         await asyncio.gather(follow("readinessProbe"), follow("livenessProbe"))
 
     async def _passes(self, container: dict, probe: dict) -> bool:
+        await self.kubelet.awake.wait()
         ports = {port["name"]: port["containerPort"] for port in container.get("ports", ())}
         with suppress(OSError, aiohttp.ClientError):
             async with asyncio.timeout(probe["timeoutSeconds"]):
@@ -185,13 +211,17 @@ class RunningPod:
 
         def local(text: str) -> str:
             text = re.sub("|".join(map(re.escape, places)), lambda found: places[found[0]], text)
-            text = re.sub(_STORE_NAME, lambda found: self.kubelet.addresses[found[1]], text)
+            text = re.sub(_STORE_NAME, lambda found: ADDRESSES[found[0]], text)
             return re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], text)
 
         for each in container.get("env", ()):
-            env[each["name"]] = (
-                self._field(each["valueFrom"]) if "valueFrom" in each else local(each["value"])
-            )
+            if key := each.get("valueFrom", {}).get("secretKeyRef"):
+                secret = await self.kubelet.api.get(Secret, key["name"], namespace=self.namespace)
+                env[each["name"]] = b64decode(secret.data[key["key"]]).decode()
+            else:
+                env[each["name"]] = (
+                    self._field(each["valueFrom"]) if "valueFrom" in each else local(each["value"])
+                )
         return await asyncio.create_subprocess_exec(
             *map(local, command),
             env=env,
@@ -211,16 +241,17 @@ class RunningPod:
         folder, files, api = self.folder / volume["name"], {}, self.kubelet.api
         match volume:
             case {"persistentVolumeClaim": {"claimName": name}}:
-                folder = self.kubelet.folder / name
+                folder = (self.kubelet.folder / name).resolve()
             case {"secret": {"secretName": name}}:
                 data = (await api.get(Secret, name, namespace=self.namespace)).data
                 items = volume["secret"].get("items") or [{"key": key, "path": key} for key in data]
                 files = {each["path"]: b64decode(data[each["key"]]).decode() for each in items}
             case {"configMap": {"name": name}}:
-                data = (await api.get(ConfigMap, name, namespace=self.namespace)).data
-                files = {key: await self._with_account(value) for key, value in data.items()}
+                files = (await api.get(ConfigMap, name, namespace=self.namespace)).data
+                if name == "places":
+                    files = {key: await self._with_account(value) for key, value in files.items()}
             case {"downwardAPI": {"items": items}}:
-                models = f"{self.kubelet.folder}/models/"
+                models = f"{(self.kubelet.folder / 'models').resolve()}/"
                 files = {item["path"]: self._field(item).replace("/models/", models) for item in items}
         folder.mkdir(exist_ok=True)
         for name, content in files.items():
@@ -234,7 +265,8 @@ class RunningPod:
             await asyncio.to_thread(plane.kubectl, "create", "token", self.spec["serviceAccountName"])
         )
         account = {"server": plane.server, "token_file": str(token), "ca_file": str(plane.folder / "ca.crt")}
-        return json.dumps({region: place | account for region, place in json.loads(places).items()})
+        places = places.replace("/etc/lanternfall/access", str(self.folder / "access"))
+        return json.dumps({region: account | place for region, place in json.loads(places).items()})
 
     async def _set_ready(self, is_ready: bool) -> None:
         if is_ready != self._passes_probe:

@@ -27,10 +27,10 @@ NAMESPACE = "serving"
 _PROMPTS = ("Once upon a time", "The lantern fell", "A long way off")
 
 
-async def until(condition: Callable[[], object], within_s: float = 600) -> None:
+async def until(condition: Callable[[], object], within_s: float = 600, every_s: float = 0.5) -> None:
     async with asyncio.timeout(within_s):
         while not condition():
-            await asyncio.sleep(0.5)
+            await asyncio.sleep(every_s)
 
 
 def client_of(address: str, key: str, tls: ssl.SSLContext | None, **options) -> openai.AsyncOpenAI:
@@ -53,9 +53,9 @@ class Site:
         self.completed = 0
         self._expected: dict[str, str] = {}
 
-    async def helm(self, values: dict, *flags: str) -> str:
+    async def helm(self, values: dict, *flags: str, chart: Path = DEPLOY / "helm") -> str:
         """Installs or upgrades. Returns the error, if there was one."""
-        command = "upgrade", "--install", "test", str(DEPLOY / "helm"), "--values=-", "--wait", *flags
+        command = "upgrade", "--install", "test", str(chart), "--values=-", "--wait", *flags
         done = await asyncio.to_thread(self.plane.run, "helm", *command, stdin=values)
         return done.stderr if done.returncode else ""
 
@@ -71,9 +71,9 @@ class Site:
             f"{choice(self.ready('scheduler')).address}:8000", key or self.key, model, prompt, self.tls
         )
 
-    async def learn_replies(self, engine: str) -> None:
+    async def learn_replies(self, engine: str, engine_key: str = "none") -> None:
         """Also waits until every scheduler can serve."""
-        self._expected = {prompt: await reply_of(engine, "none", "tiny", prompt) for prompt in _PROMPTS}
+        self._expected = {prompt: await reply_of(engine, engine_key, "tiny", prompt) for prompt in _PROMPTS}
         self.key = dict(line.split("=") for line in (await self.lanternfall("keys")).split())["API_KEY"]
         if "LANTERNFALL_TLS" in str(self.ready("scheduler")[0].spec):
             certificate = b64decode(self.plane.get("secret", "lanternfall-tls")["data"]["tls.crt"])
@@ -141,35 +141,43 @@ class Site:
         assert billed == self.completed
 
 
-def _machines() -> dict:
-    room = {"cpu": "32", "memory": "256Gi", "pods": "100", "nvidia.com/gpu": "4"}
+def add_machine(plane: ControlPlane, name: str, gpus: int = 4, labels: dict | None = None) -> None:
+    room = {"cpu": "32", "memory": "256Gi", "pods": "100", "nvidia.com/gpu": str(gpus)}
     status = {"capacity": room, "conditions": [{"type": "Ready", "status": "True"}]}
+    labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": "z"} | (labels or {})
+    node = {
+        "apiVersion": "v1",
+        "kind": "Node",
+        "metadata": {"name": name, "labels": labels},
+        "status": status,
+    }
+    plane.kubectl("create", "--filename=-", stdin=node)
+    plane.kubectl("taint", "node", name, "node.kubernetes.io/not-ready-")
+
+
+def _namespace_and_disks(own: str) -> dict:
     labels = {"pod-security.kubernetes.io/enforce": "restricted"}
-    items = [{"kind": "Namespace", "metadata": {"name": NAMESPACE, "labels": labels}}]
-    for name in "abc":
-        metadata = {
-            "name": name,
-            "labels": {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": "z"},
-        }
-        items.append({"kind": "Node", "metadata": metadata, "status": status})
+    items = [{"kind": "Namespace", "metadata": {"name": own, "labels": labels}}]
     modes = {"accessModes": ["ReadWriteOnce", "ReadOnlyMany"]}
-    for number in range(10):
+    for number in range(12):
         spec = modes | {"capacity": {"storage": "100Gi"}, "hostPath": {"path": "/unused"}}
         items.append({"kind": "PersistentVolume", "metadata": {"name": f"disk-{number}"}, "spec": spec})
     spec = modes | {"resources": {"requests": {"storage": "1Gi"}}}
-    for namespace in (NAMESPACE, "default"):
+    for namespace in (own, "default"):
         metadata = {"name": "models", "namespace": namespace}
         items.append({"kind": "PersistentVolumeClaim", "metadata": metadata, "spec": spec})
     return {"apiVersion": "v1", "kind": "List", "items": [each | {"apiVersion": "v1"} for each in items]}
 
 
 @asynccontextmanager
-async def new_site(folder: Path) -> AsyncIterator[Site]:
-    (model := folder / "models/tiny").mkdir(parents=True)
-    write_model(model)
-    with control_plane(PROGRAMS, folder, NAMESPACE) as plane:
-        plane.kubectl("create", "--filename=-", stdin=_machines())
-        plane.kubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
+async def new_site(folder: Path, namespace: str = NAMESPACE) -> AsyncIterator[Site]:
+    if not (model := folder / "models/tiny").exists():
+        model.mkdir(parents=True)
+        write_model(model)
+    with control_plane(PROGRAMS, folder, namespace) as plane:
+        plane.kubectl("create", "--filename=-", stdin=_namespace_and_disks(namespace))
+        for name in "abc":
+            add_machine(plane, name)
         kubelet = Kubelet(plane, folder)
         async with asyncio.TaskGroup() as group:
             running = group.create_task(kubelet.run())

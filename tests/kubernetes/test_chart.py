@@ -17,6 +17,7 @@ pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:depr
 
 VLLM = vllm_command(Path(os.environ.get("PEERS", ".peers")).absolute(), Path("/models/tiny"))
 ENV = SETTINGS | {"HF_HUB_OFFLINE": "1"}
+ENGINE_KEY = "the-engines-key"
 VALUES = {
     "image": "lanternfall:first",
     "models": [{"name": "tiny", "folder": "tiny"}],
@@ -127,11 +128,12 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
 def engines(name: str) -> dict:
     """A Deployment of plain vLLM, which knows nothing of us."""
     labels = {"role": "vllm", "name": name}
+    own_env = {"HOME": "/home/vllm", "VLLM_API_KEY": ENGINE_KEY}
     container = {
         "name": "vllm",
         "image": "vllm",
         "command": [*VLLM, "--port=8000", "--max-model-len=1024", f"--served-model-name={name}"],
-        "env": [{"name": key, "value": value} for key, value in (ENV | {"HOME": "/home/vllm"}).items()],
+        "env": [{"name": key, "value": value} for key, value in (ENV | own_env).items()],
         "ports": [{"name": "http", "containerPort": 8000}],
         "readinessProbe": {"httpGet": {"path": "/health", "port": "http"}, "periodSeconds": 2},
         "lifecycle": {"preStop": {"sleep": {"seconds": 15}}},
@@ -153,14 +155,16 @@ def engines(name: str) -> dict:
 
 async def test_engines_with_a_label_are_served_as_they_come_and_go(tmp_path_factory):
     discovery = {"selector": {"role": "vllm"}, "namespace": "default", "url": "http://{host}:8000?device=cpu"}
+    discovery["keySecret"] = {"name": "engines", "key": "key"}
     values = deepcopy(VALUES) | {"discovery": discovery, "tls": {}, "store": {"replicas": 1}}
     async with new_site(tmp_path_factory.mktemp("k")) as site:
+        await site.kubectl("create", "secret", "generic", "engines", f"--from-literal=key={ENGINE_KEY}")
         for name in ("tiny", "other"):
             await site.kubectl("create", "--namespace=default", "--filename=-", stdin=engines(name))
         assert not await site.helm(values)
         await until(lambda: len(site.ready("vllm")) == 2)
         other, tiny = sorted(site.ready("vllm"), key=lambda pod: pod.name)
-        await site.learn_replies(f"{tiny.address}:8000")
+        await site.learn_replies(f"{tiny.address}:8000", ENGINE_KEY)
         await site.until_status(lambda status: "it serves other, and not tiny" in status)
 
         async with site.under_load("new model, and new agents"):
@@ -169,7 +173,9 @@ async def test_engines_with_a_label_are_served_as_they_come_and_go(tmp_path_fact
             before = site.ready("discovery")
             await site.kubectl("rollout", "restart", "deployment/discovery")
             await until(lambda: all(pod.processes["agents"].returncode == 0 for pod in before))
-        assert await site.ask("other", "Hi") == await reply_of(f"{other.address}:8000", "none", "other", "Hi")
+        assert await site.ask("other", "Hi") == await reply_of(
+            f"{other.address}:8000", ENGINE_KEY, "other", "Hi"
+        )
 
         async with site.under_load("new engines"):
             await site.kubectl("rollout", "restart", "deployment/tiny", "--namespace=default")

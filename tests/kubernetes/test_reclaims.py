@@ -1,9 +1,12 @@
-"""A reclaimed machine, on a real API server, with the chart's template, budget and rights. No pod runs."""
+"""A reclaimed machine, on a real API server, with the chart's template, budget and rights."""
 
 import asyncio
 import json
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
+from copy import deepcopy
 
 import msgspec
 import pytest
@@ -13,12 +16,17 @@ from lanternfall.protocol.sizing import LaunchOrder
 from lanternfall.providers import kubernetes_api
 from lanternfall.providers.kubernetes import RegionPool
 from lanternfall.providers.kubernetes_api import Api, Place
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.deploy.manifests import DEPLOY
+from tests.engine.vllm.rig import ask
+from tests.kubernetes import stand_in_engine
 from tests.kubernetes.control_plane import control_plane
-from tests.kubernetes.rig import NAMESPACE, PROGRAMS, until
+from tests.kubernetes.rig import NAMESPACE, PROGRAMS, add_machine, new_site, until
+from tests.kubernetes.test_chart import VALUES
 
 pytestmark = pytest.mark.timeout(600)
 
+STEADY = ("store", "scheduler", "controller")
 READY = json.dumps({"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "True"}]}})
 
 
@@ -80,3 +88,49 @@ async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the
         deleted = {each["name"] for each in listed if "deletionTimestamp" in each}
         assert noticed == deleted == pool.reclaimed_at_s.keys() == set(names[:8])
         assert not pool.reclaimed_nodes.failure
+        assert abs(pool.reclaimed_nodes.objects["going"]["tainted_at"] - time.time()) < 60
+
+
+async def test_a_reclaimed_machines_streams_move_and_its_pods_successors_are_ordered(tmp_path_factory):
+    """Eighteen pods run, so their engines are stand-ins."""
+    values = deepcopy(VALUES) | {"pods": {"min": 10, "max": 18}, "store": {"replicas": 1}}
+    values["engine"] |= {"command": [sys.executable, stand_in_engine.__file__], "args": []}
+    values["engine"]["nodeSelector"] = spot = {"karpenter.sh/capacity-type": "spot"}
+    values["fleet"]["sizing"] = {"slot_s": 15}
+    async with new_site(tmp_path_factory.mktemp("k")) as site:
+        for name, gpus in ("going", 8), ("staying", 2):
+            add_machine(site.plane, name, gpus, spot)
+        assert not await site.helm(values)
+        await until(lambda: len(site.ready("pod")) == 10)
+        others = [pod for pod in site.kubelet.pods.values() if pod.metadata["labels"]["role"] in STEADY]
+        assert {pod.spec["nodeName"] for pod in others} <= set("abc")
+        add_machine(site.plane, "new", 8, spot)
+        await site.learn_replies(f"{site.ready('pod')[0].address}:8001")
+        going = [pod for pod in site.ready("pod") if pod.spec["nodeName"] == "going"]
+        url, prompts = (
+            f"http://{site.ready('scheduler')[0].address}:8000",
+            [[2000 + n] * 50 for n in range(16)],
+        )
+
+        with ThreadPoolExecutor(len(prompts)) as threads:  # Each reply takes 60 s, and the notice is 30.
+            loop = asyncio.get_running_loop()
+            replies = [loop.run_in_executor(threads, ask, url, site.key, each, 1200) for each in prompts]
+            await asyncio.sleep(5)
+            pods = json.loads(await site.lanternfall("status", "--json"))["regions"][0]["pods"]
+            moving = sum(pod["streams"] for pod in pods if pod["name"] in [each.name for each in going])
+            await site.kubectl("taint", "node", "going", "karpenter.sh/disrupted:NoSchedule")
+            tainted_s = time.monotonic()
+            for step, is_done in {
+                "were under notice": lambda: all(pod.deleted.is_set() for pod in going),
+                "had successors": lambda: (
+                    sum(p.spec["nodeName"] == "new" for p in site.kubelet.pods.values()) == 8
+                ),
+                "had drained": lambda: all(pod.processes["node"].returncode == 0 for pod in going),
+            }.items():
+                await until(is_done, 30, every_s=0.05)
+                print(
+                    f"All 8 pods, with {moving} streams, {step} after {time.monotonic() - tainted_s:.1f} s."
+                )
+            assert moving and not any(reply.done() for reply in replies)
+            for prompt, reply in zip(prompts, await asyncio.gather(*replies), strict=True):
+                assert reply.tokens == reply_to({"prompt": prompt, "temperature": 0, "max_tokens": 1200})

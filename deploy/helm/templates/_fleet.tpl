@@ -6,18 +6,23 @@
   {{- $own := dict "name" (required "each of `models` needs a `name`" .name) "tokenizer" (printf "/models/%s/tokenizer.json" $folder) -}}
   {{- $models = append $models (merge (omit . "folder" "engine") $own) -}}
 {{- end -}}
-{{- $pods := .Values.pods -}}
-{{- $region := dict "name" .Values.region "cloud" "kubernetes" "schedulers" .Values.scheduler.replicas
-  "prefill_pods" 0 "decode_pods" $pods.min "min_decode_pods" $pods.min "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
-{{- with $pods.noticeSeconds }}{{ $_ := set $region "preemption_notice_s" . }}{{ end -}}
-{{- $fleet := dict "name" .Release.Name "models" $models "regions" (list $region) "stores" .Values.store.replicas -}}
+{{- $regions := include "regions" . | fromJsonArray -}}
+{{- $entries := list }}{{ range $regions }}{{ $entries = append $entries (omit . "stores" "networks" "kubernetes") }}{{ end -}}
+{{- $name := .Values.regions | empty | ternary .Release.Name "lanternfall" -}}
+{{- $fleet := dict "models" $models "regions" $entries "stores" (len (include "storeNodes" . | fromJsonArray)) -}}
 {{- $discovers := not (empty .Values.discovery.selector) -}}
 {{- $_ := set $fleet (ternary "discovers_engines" "rents_engines" $discovers) true -}}
 {{- $_ = set $fleet "controllers" (ternary 0 .Values.controller.replicas $discovers) -}}
+{{- if .Values.regions -}}
+  {{- $homes := list }}{{ range $region := $regions }}{{ range .stores }}{{ $homes = append $homes $region.name }}{{ end }}{{ end -}}
+  {{- $_ = set $fleet "store_regions" $homes -}}
+{{- end -}}
 {{- range $key, $value := .Values.fleet -}}
   {{- if hasKey $fleet $key }}{{ fail (printf "`fleet.%s` follows from the chart's other values, so leave it out" $key) }}{{ end -}}
   {{- $_ = set $fleet $key $value -}}
 {{- end -}}
+{{- $_ = set $fleet "name" ($fleet.name | default $name) -}}
+{{- if gt (len $regions) 1 }}{{ $_ = set $fleet "links" (include "links" . | fromJsonArray) }}{{ end -}}
 {{- toJson $fleet -}}
 {{- end }}
 
@@ -28,7 +33,7 @@
 
 {{/* It changes with all that restarts the store's nodes. */}}
 {{- define "storeDigest" -}}
-{{- list .Chart.Version (pick .Values "image" "imagePullSecrets" "existingSecret" "tls" "store") | toJson | sha256sum -}}
+{{- list .Chart.Version (include "steady" .) (pick .Values "image" "imagePullSecrets" "existingSecret" "tls" "store") | toJson | sha256sum -}}
 {{- end }}
 
 {{/* A model's name may be any text, and an object's may not. */}}
@@ -45,13 +50,18 @@ pod-{{ regexReplaceAll "[^a-z0-9]+" (lower .name) "-" | trunc 40 }}-{{ sha256sum
   "spot_nodes" $pods.spotNodes "on_demand_nodes" $pods.onDemandNodes "max_unavailable" $pods.maxUnavailable -}}
 {{- if kindIs "slice" $pods.noticeTaints }}{{ $_ := set $place "notice_taints" $pods.noticeTaints }}{{ end -}}
 {{- with $pods.priceCommand }}{{ $_ := set $place "price_command" . }}{{ end -}}
-{{- dict .Values.region $place | toJson -}}
-{{- end }}
-
-{{/* Every store node's address. Takes the root, and the index of the node to put first. */}}
-{{- define "stores" -}}
-{{- $root := index . 0 }}{{ $first := index . 1 }}{{ $count := int $root.Values.store.replicas -}}
-{{- range $n := until $count -}}
-{{ if $n }},{{ end }}store-{{ mod (add $first $n) $count }}.store.{{ $root.Release.Namespace }}.svc:4222
+{{- $places := dict -}}
+{{- range include "regions" . | fromJsonArray -}}
+  {{- $own := merge dict $place -}}
+  {{- range $key, $value := .kubernetes }}{{ $_ := set $own $key $value }}{{ end -}}
+  {{- if eq .name $.Values.region -}}
+    {{- $own = set (omit $own "server") "namespace" $.Release.Namespace -}}
+  {{- else -}}
+    {{- if not (or $own.server $.Values.discovery.selector) }}{{ fail (printf "%s needs `kubernetes.server`, since a controller rents every region's pods" .name) }}{{ end -}}
+    {{- $files := printf "/etc/lanternfall/access/%s" .name -}}
+    {{- $own = merge $own (dict "token_file" (print $files ".token") "ca_file" (print $files ".crt")) -}}
+  {{- end -}}
+  {{- $_ := set $places .name $own -}}
 {{- end -}}
+{{- toJson $places -}}
 {{- end }}

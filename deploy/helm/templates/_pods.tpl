@@ -26,9 +26,43 @@ topologySpreadConstraints:
   {{- end }}
 {{- end }}
 
-{{/* Schedulers and controllers host the recorders, no two of which should be lost together. */}}
-{{- define "recordersApart" -}}
+{{/* Where a node that is no engine may run. It ends inside `affinity`, so more rules may follow. */}}
+{{- define "steady" -}}
+{{- $steady := .Values.steady | default dict -}}
+nodeSelector: {{ toJson ($steady.nodeSelector | default dict) }}
+tolerations: {{ toJson ($steady.tolerations | default list) }}
+priorityClassName: {{ $steady.priorityClassName | default "" | quote }}
+{{- $unlabelled := list }}
+{{- range $key, $value := dict "karpenter.sh/capacity-type" "spot" "eks.amazonaws.com/capacityType" "SPOT"
+  "cloud.google.com/gke-spot" "true" "cloud.google.com/gke-preemptible" "true" "kubernetes.azure.com/scalesetpriority" "spot" }}
+  {{- $unlabelled = append $unlabelled (dict "key" $key "operator" "NotIn" "values" (list $value)) }}
+{{- end }}
+{{- /* A Node is outside a selector if it lacks any one of its labels. */}}
+{{- $place := get (include "places" . | fromJson) .Values.region }}{{ $terms := list }}
+{{- range $key, $value := $place.spot_nodes }}
+  {{- if ne $value (get ($place.on_demand_nodes | default dict) $key) }}
+    {{- $terms = append $terms (dict "matchExpressions" (append $unlabelled (dict "key" $key "operator" "NotIn" "values" (list $value)))) }}
+  {{- end }}
+{{- end }}
+{{- $terms = $terms | default (list (dict "matchExpressions" $unlabelled)) }}
+{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace "scheduler" }}
 affinity:
+  {{- if eq (toString $steady.offSpot) "false" }}
+  nodeAffinity: {}
+  {{- else if or $steady.offSpot (not $running) (contains "nodeSelectorTerms" (toJson $running.spec)) }}
+  nodeAffinity: { requiredDuringSchedulingIgnoredDuringExecution: { nodeSelectorTerms: {{ toJson $terms }} } }
+  {{- else }}
+  nodeAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      {{- range $terms }}
+      - { weight: 100, preference: {{ toJson . }} }
+      {{- end }}
+  {{- end }}
+{{- end }}
+
+{{/* As `steady`, for the roles that host the recorders, no two of which should be lost together. */}}
+{{- define "recordersApart" -}}
+{{ include "steady" . }}
   podAntiAffinity:
     preferredDuringSchedulingIgnoredDuringExecution:
       - weight: 100
@@ -36,7 +70,7 @@ affinity:
 {{- end }}
 
 {{- define "recorders" -}}
-{ matchLabels: { app: lanternfall }, matchExpressions: [{ key: role, operator: In, values: [scheduler, controller] }] }
+{ matchLabels: { app: lanternfall }, matchExpressions: [{ key: role, operator: In, values: [scheduler, controller, link] }] }
 {{- end }}
 
 {{/* The start of each of our containers. It ends inside `env`, so more variables may follow. */}}

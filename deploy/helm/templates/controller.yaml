@@ -1,10 +1,12 @@
 {{- if not .Values.discovery.selector }}
+{{- $own := include "controllers" . | fromJson }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: controller
 spec:
-  replicas: {{ .Values.controller.replicas }}
+  replicas: {{ $own.count }}
+  ordinals: { start: {{ $own.first }} }
   serviceName: nodes
   podManagementPolicy: Parallel
   selector: { matchLabels: { app: lanternfall, role: controller } }
@@ -34,9 +36,15 @@ spec:
           volumeMounts:
             {{- include "mounts" . | nindent 12 }}
             - { name: places, mountPath: /etc/lanternfall/places, readOnly: true }
+            {{- if include "hasPeers" . }}
+            - { name: access, mountPath: /etc/lanternfall/access, readOnly: true }
+            {{- end }}
       volumes:
         {{- include "secretVolume" . | nindent 8 }}
         - { name: places, configMap: { name: places } }
+        {{- if include "hasPeers" . }}
+        - { name: access, secret: { secretName: access } }
+        {{- end }}
   {{- /* The first controller hosts a recorder. */}}
   {{- include "disk" (list . .Values.controller.storage) | nindent 2 }}
 ---
@@ -63,7 +71,10 @@ metadata:
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: controller }
 subjects:
   - { kind: ServiceAccount, name: controller }
-{{- if ne (toJson .Values.pods.noticeTaints) "[]" }}
+  {{- if include "hasPeers" . }}
+  - { kind: ServiceAccount, name: peer-controller } # The other regions' controllers. join-regions.sh makes it.
+  {{- end }}
+{{- if ne (toJson (get (include "places" . | fromJson) .Values.region).notice_taints) "[]" }}
 ---
 # To see the taints by which a cloud's notice reaches a Node.
 apiVersion: rbac.authorization.k8s.io/v1
@@ -80,5 +91,8 @@ metadata:
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: lanternfall-nodes-{{ .Release.Namespace }} }
 subjects:
   - { kind: ServiceAccount, name: controller, namespace: {{ .Release.Namespace | quote }} }
+  {{- if include "hasPeers" . }}
+  - { kind: ServiceAccount, name: peer-controller, namespace: {{ .Release.Namespace | quote }} }
+  {{- end }}
 {{- end }}
 {{- end }}

@@ -1,5 +1,9 @@
 {{- if .Values.discovery.selector }}
-{{- if lt (int .Values.scheduler.replicas) 3 }}{{ fail "`discovery` needs three schedulers, which host the recorders" }}{{ end }}
+{{- $here := include "here" . | fromJson }}
+{{- if include "hasPeers" . }}
+  {{- if not $here.guests }}{{ fail "with `discovery`, give each of `regions` some `guests`: every agent needs a lease on the links" }}{{ end }}
+{{- else if lt (int $here.schedulers) 3 }}{{ fail "`discovery` needs three schedulers, which host the recorders" }}
+{{- end }}
 {{- $namespace := .Values.discovery.namespace | default .Release.Namespace }}
 {{- $labels := list }}
 {{- range $key, $value := .Values.discovery.selector }}{{ $labels = append $labels (printf "%s=%v" $key $value) }}{{ end }}
@@ -20,12 +24,16 @@ spec:
     spec:
       {{- include "pod" . | nindent 6 }}
       {{- include "spread" "discovery" | nindent 6 }}
+      {{- include "steady" . | nindent 6 }}
       serviceAccountName: discovery
       terminationGracePeriodSeconds: {{ add .Values.pods.drainSeconds 40 }}
       containers:
         - name: agents
           {{- include "container" . | nindent 10 }}
             - { name: LANTERNFALL_DRAIN_SECONDS, value: {{ quote .Values.pods.drainSeconds }} }
+            {{- with .Values.discovery.keySecret }}
+            - { name: VLLM_API_KEY, valueFrom: { secretKeyRef: {{ toJson . }} } }
+            {{- end }}
           args:
             - discover
             - --selector={{ join "," $labels }}

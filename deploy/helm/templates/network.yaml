@@ -24,6 +24,15 @@ spec:
   podSelector: { matchLabels: { app: lanternfall } }
   ingress:
     - from: [{ podSelector: { matchLabels: { app: lanternfall } } }]
+    {{- range .Values.regions }}
+      {{- if ne .name $.Values.region }}
+    - ports: [{ port: 7000 }, { port: 8000 }, { port: 4222 }, { port: 6222 }]
+      from:
+        {{- range .networks | default nil | required (printf "%s needs `networks`, the ranges of its pods' addresses" .name) }}
+        - ipBlock: { cidr: {{ quote . }} }
+        {{- end }}
+      {{- end }}
+    {{- end }}
     {{- with .Values.monitors }}
     - { ports: [{ port: 8000 }], from: {{ toJson . }} }
     {{- end }}

@@ -4,7 +4,7 @@ kind: StatefulSet
 metadata:
   name: scheduler
 spec:
-  replicas: {{ .Values.scheduler.replicas }}
+  replicas: {{ (include "here" . | fromJson).schedulers }}
   serviceName: nodes
   podManagementPolicy: Parallel
   minReadySeconds: 5

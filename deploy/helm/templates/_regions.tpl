@@ -1,0 +1,63 @@
+{{/* Every region, with its defaults, in JSON. A release with no `regions` is a fleet of one. */}}
+{{- define "regions" -}}
+{{- $pods := .Values.pods }}{{ $regions := list }}{{ $stores := list -}}
+{{- range until (int .Values.store.replicas) }}{{ $stores = append $stores (printf "store-%d.store.%s.svc" . $.Release.Namespace) }}{{ end -}}
+{{- range $given := .Values.regions | default (list (dict "name" .Values.region "stores" $stores)) -}}
+  {{- $_ := required "each of `regions` needs a `name`" .name -}}
+  {{- $least := dig "min_decode_pods" $pods.min $given -}}
+  {{- $region := dict "cloud" "kubernetes" "schedulers" $.Values.scheduler.replicas "stores" list
+    "prefill_pods" 0 "decode_pods" $least "min_decode_pods" $least "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
+  {{- with $pods.noticeSeconds }}{{ $_ = set $region "preemption_notice_s" . }}{{ end -}}
+  {{- range $key, $value := $given }}{{ $_ = set $region $key $value }}{{ end -}}
+  {{- if not (kindIs "slice" $region.stores) }}{{ fail (printf "the `stores` of %s must list a host for each of its store nodes" .name) }}{{ end -}}
+  {{- $regions = append $regions $region -}}
+{{- end -}}
+{{- toJson $regions -}}
+{{- end }}
+
+{{/* This release's region, in JSON. */}}
+{{- define "here" -}}
+{{- $found := "" -}}
+{{- range include "regions" . | fromJsonArray }}{{ if eq .name $.Values.region }}{{ $found = toJson . }}{{ end }}{{ end -}}
+{{- required (printf "`region` is %s, which is not one of `regions`" .Values.region) $found -}}
+{{- end }}
+
+{{/* Empty in a fleet of one region. */}}
+{{- define "hasPeers" }}{{ if gt (len (.Values.regions | default list)) 1 }}true{{ end }}{{ end }}
+
+{{/* A link for each ordered pair of regions, in JSON. */}}
+{{- define "links" -}}
+{{- $links := .Values.fleet.links | default list }}{{ $listed := list -}}
+{{- range $links }}{{ $listed = append $listed (list .from .to) }}{{ end -}}
+{{- range $from := .Values.regions }}{{ range $to := $.Values.regions -}}
+  {{- if and (ne $from.name $to.name) (not (has (list $from.name $to.name) $listed)) -}}
+    {{- if not $.Values.links }}{{ fail (printf "there is no link from %s to %s. Set `links`, or list it in `fleet.links`" $from.name $to.name) }}{{ end -}}
+    {{- $links = append $links (merge (dict "from" $from.name "to" $to.name) $.Values.links) -}}
+  {{- end -}}
+{{- end }}{{ end -}}
+{{- toJson $links -}}
+{{- end }}
+
+{{/* Every store node's address, in JSON. This region's come first. */}}
+{{- define "storeNodes" -}}
+{{- $hosts := (include "here" . | fromJson).stores -}}
+{{- range include "regions" . | fromJsonArray }}{{ if ne .name $.Values.region }}{{ $hosts = concat $hosts .stores }}{{ end }}{{ end -}}
+{{- $nodes := list }}{{ range $hosts }}{{ $nodes = append $nodes (printf "%s:4222" .) }}{{ end -}}
+{{- toJson $nodes -}}
+{{- end }}
+
+{{/* The value of `--store`. Takes the root, and the index of the node to put first. */}}
+{{- define "stores" -}}
+{{- $nodes := include "storeNodes" (index . 0) | fromJsonArray }}{{ $first := index . 1 -}}
+{{- concat (slice $nodes $first) (slice $nodes 0 $first) | join "," -}}
+{{- end }}
+
+{{/* The `first` number and the `count` of this region's controllers, in JSON. The regions take them in turn. */}}
+{{- define "controllers" -}}
+{{- $regions := include "regions" . | fromJsonArray }}{{ $all := int .Values.controller.replicas }}{{ $first := 0 -}}
+{{- range $index, $region := $regions -}}
+  {{- $count := div (sub (add $all (len $regions) -1) $index) (len $regions) -}}
+  {{- if eq $region.name $.Values.region }}{{ dict "first" $first "count" $count | toJson }}{{ end -}}
+  {{- $first = add $first $count -}}
+{{- end -}}
+{{- end }}
