@@ -40,6 +40,7 @@ from lanternfall_lab.workloads.scenario import Shard
 
 _START_IN_S = 2.0  # For every machine to hear when the load starts.
 _AWAIT_RESULTS_S = 90.0  # Once the first machine has its own.
+_AWAIT_RECORDS_S = 90.0
 _PROGRESS_S = 10.0
 
 
@@ -106,6 +107,9 @@ class Drill:
         if self.meeting.is_first:
             with self.stopwatch.step("adding tenants"):
                 keys = asyncio.run(keys_for(scenario.tenants, cluster.path))
+            with self.stopwatch.step("waiting for the records"):
+                if not asyncio.run(UsageWatch(cluster.path, time.time()).has_begun(_AWAIT_RECORDS_S)):
+                    raise ClusterError(f"no usage was counted within {_AWAIT_RECORDS_S:g} s, with no load")
         else:
             keys = first_keys(scenario.tenants, cluster.path)
         return Target(cluster, cluster.fleet, scenario, keys)

@@ -27,6 +27,16 @@ class UsageWatch:
         self.lags: list[UsageLag] = []
         self._manifest, self._start_unix_s = manifest, start_unix_s
 
+    async def has_begun(self, within_s: float) -> bool:
+        """Waits for the first totals, which show that recorders, the store and every settler work."""
+        give_up_s = time.monotonic() + within_s
+        async with open_poller(self._manifest) as poller:
+            while not await self._counted_through_s(poller):
+                if time.monotonic() > give_up_s:
+                    return False
+                await asyncio.sleep(1.0)
+        return True
+
     async def follow(self, until_unix_s: float) -> None:
         async with open_poller(self._manifest) as poller:
             await asyncio.sleep(self._start_unix_s - time.time())
