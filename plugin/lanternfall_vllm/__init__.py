@@ -7,7 +7,7 @@ get the replies that they would get without the plugin.
 
 import logging
 
-from lanternfall_vllm import continuation, shelf
+from lanternfall_vllm import continuation, door, shelf
 from lanternfall_vllm.hooks import find, install
 
 TESTED_VERSIONS = ("0.32.0",)
@@ -22,7 +22,7 @@ def register() -> None:
         log.warning("lanternfall-vllm is off: it was tested on vLLM %s, and this is %s", tested, version)
         return
     try:
-        install({**continuation.HOOKS, **shelf.HOOKS})
+        install({**continuation.HOOKS, **door.HOOKS, **shelf.HOOKS})
     except (ImportError, AttributeError) as error:
         log.warning("lanternfall-vllm is off: this vLLM differs from the one that was tested: %s", error)
     else:

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 import lanternfall_vllm
-from lanternfall_vllm import continuation, hooks, shelf
+from lanternfall_vllm import continuation, door, hooks, shelf
 from lanternfall_vllm.continuation.frontend import UnmergedOutputs
 from lanternfall_vllm.continuation.options import DELIVERED, BadOption, read_options, seal, sealed_tokens
 
@@ -44,6 +44,7 @@ def vllm(monkeypatch):
     monkeypatch.setattr(hooks, "resolve_name", lambda name: _attribute(module, name.partition(":")[2]))
     monkeypatch.setattr(Engine, "step", Engine.step)
     monkeypatch.setattr(continuation, "HOOKS", {"vllm:Engine.step": doubled})
+    monkeypatch.setattr(door, "HOOKS", {})
     monkeypatch.setattr(Engine, "configure", Engine.configure)
     monkeypatch.setattr(shelf, "HOOKS", dict.fromkeys(["vllm:Engine.configure"], *shelf.HOOKS.values()))
     return module
@@ -69,7 +70,7 @@ def test_it_stays_off_on_any_other_and_says_why(vllm, version, caplog):
     assert not hooked() and f"and this is {version}" in caplog.text
 
 
-@pytest.mark.parametrize("ability", [continuation, shelf])
+@pytest.mark.parametrize("ability", [continuation, door, shelf])
 def test_it_changes_nothing_if_one_of_the_internals_is_missing(vllm, ability, caplog):
     ability.HOOKS["vllm:Engine.gone"] = doubled
     lanternfall_vllm.register()

@@ -147,7 +147,7 @@ def test_in_float32_greedy_and_seeded_replies_are_the_undisturbed_ones_in_a_mixe
 
     with start(3, CONNECTOR, with_plugin=range(2)) as (cluster, pids):
         status = subprocess.check_output([*LANTERNFALL, "status", f"--state={cluster.state}"], text=True)
-        assert "Engines with the plugin (continues): " in status and "Stock engines: " in status
+        assert "Engines with the plugin (continues, door): " in status and "Stock engines: " in status
         faults = (lambda: terminate(cluster, 0)), (lambda: kill(next(iter(pids.values()))))
         for number, fault in enumerate(faults):
             await_engines(cluster)

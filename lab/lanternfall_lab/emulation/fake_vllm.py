@@ -21,6 +21,8 @@ from zlib import crc32
 
 from aiohttp import web
 
+from lanternfall.engine.remote.client import ASK_HEADER, PROCESS_HEADER
+from lanternfall.engine.vllm.plugin import HIT_FIRST
 from lanternfall_lab.emulation import fake_plugin, fake_shelf
 from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
 
@@ -202,12 +204,15 @@ class FakeVllm:
         )
         self.block_tokens = BLOCK_TOKENS
         self.has_plugin, self.follows_seeds = False, True  # The second is about replies that it continues.
+        self.plugin_has_door = True  # That of an earlier release has not.
+        self.api_servers = 1  # They take turns to answer.
         self.shelf: fake_shelf.FakeShelf | None = None
         self.replay_token_s = 0.0  # What its parsers take for each delivered token.
         self.version = ""  # As it shows it.
         self.has_rust_frontend = False  # It then shows no settings of its cache.
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
+        self._answers = itertools.count()
         self.times_calls = False  # Its metrics show how long it has spent on each method.
         self.spent_s = {"GET": 1.0, "PATCH": 0.0, "PUT": 0.0, "DELETE": 0.0}
         self.prefilled_tokens = 0
@@ -235,10 +240,20 @@ class FakeVllm:
         app.add_routes(
             [web.route(method, "/{page:.*}", self._no_route) for method in ("PATCH", "PUT", "DELETE")]
         )
+        app.on_response_prepare.append(self._name_process)
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
         return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
+
+    @property
+    def has_door(self) -> bool:
+        return self.has_plugin and self.plugin_has_door
+
+    async def _name_process(self, http: web.Request, response: web.StreamResponse) -> None:
+        if self.has_door and ASK_HEADER in http.headers:
+            start = http.host, self.boots, self.started_s
+            response.headers[PROCESS_HEADER] = f"{start} {next(self._answers) % self.api_servers}"
 
     async def _take_time(self, seconds: float) -> None:
         boots = self.boots
@@ -454,7 +469,8 @@ class FakeVllm:
             await (self.compiled.wait() if self.compiled else asyncio.sleep(0))
             self._grammars.add(grammar)
         if is_probe and body.get("stream"):
-            return web.Response()
+            opens_door = self.has_door and HIT_FIRST in body.get("vllm_xargs", ())
+            return _one_event({HIT_FIRST: 0}) if opens_door else web.Response()
         if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
             return _failed_fetch(body)
         async with self.slots:
@@ -504,7 +520,7 @@ class FakeVllm:
         usage = self._usage_with(cached_tokens)
         if body.get("stream"):
             try:
-                return await self._stream(http, body, usage)
+                return await self._stream(http, body, usage, cached_tokens)
             finally:
                 self.running_blocks.pop(id(body), None)
         if body.get("return_token_ids"):
@@ -578,11 +594,14 @@ class FakeVllm:
                 self._decoded.add(context := (*prompt, *tokens[:made]))
                 self._cached.add((rank, *context))
 
-    async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
-        async def send(event: Any) -> None:
-            await response.write(b"data: %b\n\n" % json.dumps(event).encode())
-
+    async def _stream(
+        self, http: web.Request, body: dict[str, Any], usage: Any, hit: int
+    ) -> web.StreamResponse:
         response = web.StreamResponse()
+        writer = fake_plugin.EventWriter(
+            response.write, body.get("vllm_xargs", {}) if self.has_door else {}, hit
+        )
+        send = writer.send
         await response.prepare(http)
         if max(body["prompt"]) > 100_000 and "messages" not in body:
             await send(_error("Token id is out of vocabulary"))
@@ -610,7 +629,8 @@ class FakeVllm:
                 )
                 if count == self.breaks_after and count > replayed and http.transport:
                     self.breaks_after, self.is_dead = None, self.is_dead or self.dies_as_it_breaks
-                    if not self.breaks_with:
+                    await writer.drain()
+                    if not self.breaks_with and http.transport:
                         http.transport.close()
                     aborted = {"choices": [{"index": 0, "token_ids": []} | _ABORTED]}
                     await send(
@@ -618,6 +638,7 @@ class FakeVllm:
                     )
                     break
             await send({"choices": [], "usage": usage})
+            await writer.drain()
         return response
 
 

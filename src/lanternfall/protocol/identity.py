@@ -21,6 +21,7 @@ class EngineAbility(IntFlag):
 
     CONTINUES = 1  # It takes delivered tokens as a reply's own output: see `restoring`.
     SHELF = 2  # Its KV cache can cross regions: see `engine.remote.shelf_files`.
+    DOOR = 4  # Its pod's calls cost less, and its streams begin with their cache hit.
 
 
 MIXED_BLOCKS = -1  # A scheduler's `block_tokens` for a model whose engines cache in different ways.

@@ -175,6 +175,8 @@ def install_plugin(world: World, rng: Random) -> None:
     for engine in world.engines:
         engine.has_plugin, engine.version = rng.random() < share, "0.32.0"
         engine.replay_token_s = rng.choice((0.0, 0.0, 0.05))
+    for engine in world.engines:
+        engine.plugin_has_door, engine.api_servers = rng.random() < 0.8, rng.choice((1, 1, 3))
 
 
 def make_engines_odd(world: World, rng: Random) -> None:

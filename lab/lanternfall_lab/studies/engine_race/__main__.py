@@ -71,12 +71,16 @@ def race(
         Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same limits.")
     ] = None,
     give_up: Annotated[bool, typer.Option(help="Ends a turn after a step that is clearly lost.")] = True,
+    plugin: Annotated[bool, typer.Option(help="Gives the engines lanternfall-vllm, and so the door.")] = True,
     tools: Path = Path(".peers"),
 ) -> None:
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= engines:
         raise typer.BadParameter(f"{engines} engines need {engines + 1} cores")
-    with TemporaryDirectory() as name, _engines(tools, Path(name), cores[:engines], kv_cache_tokens) as pids:
+    with (
+        TemporaryDirectory() as name,
+        _engines(tools, Path(name), cores[:engines], kv_cache_tokens, plugin) as pids,
+    ):
         os.sched_setaffinity(0, cores[engines:])
         urls, log = list(pids), Path(name) / "log"
         if profile_file and profile_file.exists():
@@ -144,7 +148,9 @@ def _cpu_s(part_of_pid: dict[int, str], engine_pids: list[int]) -> Counter[str]:
 
 
 @contextmanager
-def _engines(tools: Path, folder: Path, cores: list[int], kv_cache_tokens: int) -> Iterator[dict[str, int]]:
+def _engines(
+    tools: Path, folder: Path, cores: list[int], kv_cache_tokens: int, plugin: bool
+) -> Iterator[dict[str, int]]:
     """Yields each one's URL and process id."""
     flags, queries = [], []
     for number in range(len(cores)):
@@ -162,7 +168,13 @@ def _engines(tools: Path, folder: Path, cores: list[int], kv_cache_tokens: int) 
         queries.append(f"?kv_events={events}&kv_replay={replay}&weights=fixed")
     settings = {"VLLM_SERVER_DEV_MODE": "1"}  # For `/reset_prefix_cache`.
     with vllm_servers(
-        tools, write_model(folder / "model"), folder / "log", *flags, cores=cores, **settings
+        tools,
+        write_model(folder / "model"),
+        folder / "log",
+        *flags,
+        cores=cores,
+        with_plugin=range(len(cores) * plugin),
+        **settings,
     ) as pids:
         yield {url + query: pids[url] for url, query in zip(pids, queries, strict=True)}
 

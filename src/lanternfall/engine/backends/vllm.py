@@ -40,11 +40,11 @@ class VllmBackend(Backend):
         """An engine with several API servers, as data parallelism has by default, shows no start time."""
         metrics = await self.client.some_metrics(STARTED)
         if started_s := metrics.total(STARTED):
-            return Start(started_s, started_s)
+            return Start(started_s, started_s, metrics.process)
         if metrics.mark is None and metrics.times_calls:
             await self.client.leave_mark()
             metrics = await self.client.some_metrics(STARTED)
-        return Start(metrics.mark)
+        return Start(metrics.mark, None, metrics.process)
 
     async def launch(self, folder: Path | None) -> Launch:
         seen, dtype = Launch(), await asyncio.to_thread(launch.dtype_in, folder) if folder else ""

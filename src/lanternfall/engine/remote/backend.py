@@ -24,6 +24,7 @@ class Start(NamedTuple):
 
     mark: float | None = None  # Any value that stays the same until it restarts, and that no other start has.
     started_s: float | None = None  # In Unix time.
+    process: str = ""  # The name that came with those, if the engine has the door.
 
 
 class Launch(NamedTuple):

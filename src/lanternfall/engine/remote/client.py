@@ -25,6 +25,8 @@ from lanternfall.protocol.tokens import GOES_ON
 MAX_REPLY_BYTES = 24 * 2**20
 PROBE_SALT = b"probe"
 JSON_HEADERS = {"Content-Type": "application/json"}
+# Asked with the first, an engine with the door says in the second which of its processes has answered.
+ASK_HEADER, PROCESS_HEADER = "X-Lanternfall-Door", "X-Lanternfall-Process"
 _COUNT_AGAIN_S = 0.5
 _DEATH_CHECK_S = 0.5
 _ABORT_S = 1.0  # By then an engine that is running has noticed that a request's connection is closed.
@@ -100,7 +102,6 @@ class Output(NamedTuple):
     ends_choice: bool = False  # Another choice follows, from the same prompt.
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
     hides_steps: bool = False  # With the first: the stream may be silent for long while it makes tokens.
-    came_s: float = inf  # It had reached the pod by then, on the monotonic clock.
     is_replayed: bool = False  # It has only tokens that were restored, so the prefill may not be over.
 
 
@@ -110,6 +111,7 @@ class Trial(NamedTuple):
     continues: bool = False  # It honours `Generation.restores`.
     follows_seeds: bool = False  # It then draws the numbers that the seed would have given next.
     ignores_other_fields: bool = False  # As in `ServedModel`.
+    has_door: bool = False  # Its streams begin with their cache hit, and plain ones carry only tokens.
     shelf: ShelfSpec | None = None  # If KV cache has gone out through one, and come back.
     expires_s: float = inf  # The engine is then examined again, since its shelf may only have been full.
 
@@ -157,13 +159,20 @@ class EngineClient(ABC):
         self.seen_block_tokens = 0  # As its hits showed it, if its metrics do not.
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
+        self.known_processes: set[str] = (
+            set()
+        )  # As in `PROCESS_HEADER`. They belong to the engine's known start.
+        self.stranger_s = -inf  # When a POST was last answered by any other, or by one that gave no name.
         self.open_calls: set[object] = set()  # For completions.
         self.overflow = Overflow()
         self._aborting: set[asyncio.Task[None]] = set()
         self._session = aiohttp.ClientSession(
             # Behind a proxy, a connection that was kept may lead to another engine than a new one does.
             connector=aiohttp.TCPConnector(limit=0, force_close=True, socket_factory=_probing_socket),
-            headers={"Authorization": f"Bearer {key or os.environ.get(self.key_variable, 'none')}"},
+            headers={
+                "Authorization": f"Bearer {key or os.environ.get(self.key_variable, 'none')}",
+                ASK_HEADER: "1",
+            },
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
             read_bufsize=MAX_REPLY_BYTES // 2,  # A line may have twice this, and may hold most of a reply.
         )
@@ -313,10 +322,13 @@ class EngineClient(ABC):
         return True
 
     async def get(self, path: str) -> bytes:
+        return (await self.get_with_process(path))[0]
+
+    async def get_with_process(self, path: str) -> tuple[bytes, str]:
         # Without the threshold, aiohttp rounds the timeout up by a second.
         timeout = aiohttp.ClientTimeout(total=_CHECK_S, ceil_threshold=inf)
         async with self._call("GET", path, timeout=timeout) as response:
-            return await response.read()
+            return await response.read(), response.headers.get(PROCESS_HEADER, "")
 
     @asynccontextmanager
     async def _guarded_call(
@@ -366,6 +378,8 @@ class EngineClient(ABC):
 
         async def send() -> aiohttp.ClientResponse:
             response = await self._session.request(method, self.url + path, **options)
+            if method == "POST" and response.headers.get(PROCESS_HEADER) not in self.known_processes:
+                self.stranger_s = time.monotonic()
             if response.status == 200:
                 return response
             async with response:

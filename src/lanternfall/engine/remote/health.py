@@ -6,6 +6,7 @@ connector, whatever the fleet file claims, and for its model (see `identity`).
 
 Behind a proxy an engine can be replaced without one failed call. So no answer is used until the engine's `Start`,
 read after that answer came, shows that it has not been. If it shows none, its fingerprint is taken again.
+An engine with the door names its process in each answer, and a name that came with its `Start` needs no such read.
 """
 
 import asyncio
@@ -137,7 +138,7 @@ class EngineHealth:
         """Returns once the engine that has just answered a call is known to have the model that was examined."""
         process = None
         try:
-            await self._read_process()
+            await self._read_process(since_s=None if adapter else self._client.stranger_s)
             process = self._process
         except EngineError as error:
             self._raise_doubt(error)
@@ -166,9 +167,9 @@ class EngineHealth:
                     raise error
                 self._examined_s[name] = began_s
 
-    async def _read_process(self) -> None:
-        """Doubts the engine's model if its process is new. Callers that wait together share one read."""
-        client, asked_s = self._client, time.monotonic()
+    async def _read_process(self, since_s: float | None = None) -> None:
+        """Doubts the engine's model if its process is new. A read that began since then, or since now, will do."""
+        client, asked_s = self._client, time.monotonic() if since_s is None else since_s
         async with self._reading_process:
             if self._process_read_s > asked_s:
                 return
@@ -180,6 +181,8 @@ class EngineHealth:
                     self._listener.on_restart()
                     self._note_away(began_s)
                 self._on_start(start, began_s)
+            if start.mark and start.process:
+                client.known_processes.add(start.process)
             process = (
                 start.mark,
                 client.model,
@@ -192,6 +195,7 @@ class EngineHealth:
 
     def _on_start(self, start: Start, seen_s: float) -> None:
         self._mark = start.mark
+        self._client.known_processes.clear()
         self._start_seen_s = seen_s
         self._identity.on_start(start)
         self.lease.stop()

@@ -281,7 +281,9 @@ class IdentityCheck:
             server,
             self._added_tokens,
             self._backend.parses_every_chat(evidence),
-            EngineAbility.CONTINUES.value * continues | EngineAbility.SHELF.value * bool(trial.shelf),
+            EngineAbility.CONTINUES.value * continues
+            | EngineAbility.SHELF.value * bool(trial.shelf)
+            | EngineAbility.DOOR.value * trial.has_door,
             trial.ignores_other_fields,
             kv_layout=crc32(trial.shelf.layout.encode()) if trial.shelf else 0,
         )

@@ -12,7 +12,6 @@ import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
-from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -170,8 +169,9 @@ class VllmClient(EngineClient):
         """
         for path in ("/metrics/?" + urlencode([("name[]", name) for name in names]), "/metrics"):
             try:
-                if page := await self.get(path):
-                    return Metrics(page, self.rank)
+                page, process = await self.get_with_process(path)
+                if page:
+                    return Metrics(page, self.rank, process)
             except EngineAway:
                 raise
             except EngineError:
@@ -341,6 +341,11 @@ class VllmClient(EngineClient):
             async for _event in answers_in(events):
                 pass
 
+    async def opens_door(self) -> bool:
+        options = _ONE_GREEDY_TOKEN | STREAMED | {"vllm_xargs": plugin.PLAIN_THROUGH_DOOR}
+        async with self._complete(bytes(TOKEN_BYTES), PROBE_SALT, options) as (events, _):
+            return any([answer.lanternfall_hit is not None async for answer, _ in answers_in(events)])
+
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         prompt_tokens = len(generation.context) // TOKEN_BYTES
         if not self.takes_seeds:
@@ -488,8 +493,10 @@ class VllmClient(EngineClient):
         replayed_tokens = (len(context) - len(prompt)) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
             warmed, may_hit = None, self.caches_prefixes and cold_tokens > self.block_tokens
+            has_door = self.trial.has_door
+            wants_hit_first = generation.wants_hit_first and not (has_door and not replayed_tokens)
             if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
-                generation.wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
+                wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
                 warmed = await self._one_token(context[: sent_tokens * TOKEN_BYTES], salt, model)
@@ -502,7 +509,9 @@ class VllmClient(EngineClient):
             reasoning = ReasoningFilter(passthrough, generation.repeated, has_plugin=has_plugin)
             options = options_for(generation) | model | reasoning.options
             if has_plugin:
-                options |= plugin.fields_for(generation, grammar_first=reasoning.needs_plugin)
+                options |= plugin.fields_for(
+                    generation, grammar_first=reasoning.needs_plugin, has_door=has_door
+                )
             async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
                 events,
                 check_cache,
@@ -514,10 +523,12 @@ class VllmClient(EngineClient):
                     cached_tokens=warmed.cached_tokens if warmed else None,
                     hides_steps=reasoning.hides_steps,
                 )
-                async for last, data, came_s in answers_in(events, reasoning.apply):
+                async for last, data in answers_in(events, reasoning.apply):
                     if not is_prompt_checked:
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
+                    if last.lanternfall_hit is not None and not (warmed or replayed_tokens):
+                        warmed = PrefillResult(None, last.lanternfall_hit)
                     for choice in last.choices if ending is None else ():
                         tokens, delta = choice.token_ids or [], None
                         if (old_tokens := replayed_tokens - made_tokens) > 0 and passthrough:
@@ -531,11 +542,16 @@ class VllmClient(EngineClient):
                                 check_cache()
                                 end_turn()
                                 is_fetching = False
-                        of_event = partial(Output, came_s=came_s, is_replayed=is_replayed)
+                        hit = warmed.cached_tokens if warmed else None
                         if passthrough:
                             *pieces, (tokens, delta) = deltas_of(data, index)
-                            held += [of_event(ids, delta=piece) for ids, piece in pieces]
-                        output = of_event(tokens, ENDS[choice.finish_reason], delta=delta)
+                            held += [
+                                Output(ids, GOES_ON, hit, piece, is_replayed=is_replayed)
+                                for ids, piece in pieces
+                            ]
+                        output = Output(
+                            tokens, ENDS[choice.finish_reason], hit, delta, is_replayed=is_replayed
+                        )
                         while held and not is_fetching:
                             yield held.pop(0)
                         if is_fetching:

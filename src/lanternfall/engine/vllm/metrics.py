@@ -41,7 +41,8 @@ _WANTED = (
 class Metrics:
     """One scrape, as it concerns one data-parallel rank. Of a page's hundreds of lines, only a few are parsed."""
 
-    def __init__(self, page: bytes, rank: int = 0) -> None:
+    def __init__(self, page: bytes, rank: int = 0, process: str = "") -> None:
+        self.process = process  # As in `Start`.
         samples: list[Sample] = []
         for line in page.decode(errors="replace").splitlines():
             if line.startswith(_WANTED):

@@ -21,18 +21,22 @@ DELIVERED, BY_TOKEN, GRAMMAR_FIRST = (
     "lanternfall_by_token",
     "lanternfall_grammar_first",
 )
+HIT_FIRST, ONLY_TOKENS = "lanternfall_hit", "lanternfall_only_tokens"  # These two ask for the door.
+PLAIN_THROUGH_DOOR = {HIT_FIRST: 1, ONLY_TOKENS: 1}
 # The builds whose every request field `api.options.fields` lists.
 _KNOWN_VERSION = re.compile(r"0\.32\.0(\+(cpu|cu\d+|rocm\w*))?")
 _WORDS, _REPLY_TOKENS, _CUT_TOKENS = 32, 8, 4
 _TRIES = 6  # In half precision, a continuation that is in step may still round to another token.
 
 
-def fields_for(generation: Generation, *, grammar_first: bool) -> dict[str, Any]:
+def fields_for(generation: Generation, *, grammar_first: bool, has_door: bool) -> dict[str, Any]:
     """What a streamed request adds for an engine that has the plugin."""
     passthrough = generation.sampling.passthrough
     # A completion has no parsers. But in one event with made-up logprobs, true ones would get wrong offsets.
     by_token = passthrough and (passthrough.chat or generation.restores)
     fields: dict[str, object] = {BY_TOKEN: 1} if by_token else {}
+    if has_door:
+        fields |= {HIT_FIRST: 1} if passthrough else PLAIN_THROUGH_DOOR
     if generation.restores:
         fields[DELIVERED] = memoryview(generation.repeated).cast("I").tolist()
     if grammar_first:
@@ -62,7 +66,7 @@ async def try_out(client: "VllmClient", alphabet: Tokens) -> Trial:
         return Trial(ignores_other_fields=ignores_other_fields)
     follows_seeds = await _goes_on_as_it_was(client, words, temperature=2, frequency_penalty=-2)
     continues = follows_seeds or await _goes_on_as_it_was(client, words, temperature=0, frequency_penalty=2)
-    return Trial(continues, follows_seeds, ignores_other_fields)
+    return Trial(continues, follows_seeds, ignores_other_fields, continues and await client.opens_door())
 
 
 async def _goes_on_as_it_was(client: "VllmClient", words: list[int], **sampling: float) -> bool:

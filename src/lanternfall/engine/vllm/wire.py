@@ -1,10 +1,8 @@
 """The bodies of vLLM's requests and answers."""
 
 import os
-import time
 from array import array
 from collections.abc import AsyncIterator, Callable
-from math import inf
 from typing import Any
 
 import aiohttp
@@ -54,6 +52,7 @@ class Answer(Struct):
     kv_transfer_params: Raw = Raw(b"null")
     prompt_token_ids: list[int] | None = None
     error: Any = None
+    lanternfall_hit: int | None = None  # In the first event of a stream through the door.
 
     @property
     def reasoning_tokens(self) -> int | None:
@@ -91,20 +90,15 @@ def options_for(generation: Generation) -> dict[str, Any]:
 
 async def answers_in(
     events: aiohttp.ClientResponse, rewrite: Callable[[bytes], bytes] = bytes
-) -> AsyncIterator[tuple[Answer, bytes, float]]:
-    """Gives each event with a time by which it had come. That is the same for all that had waited together."""
+) -> AsyncIterator[tuple[Answer, bytes]]:
     content, unfinished = events.content, b""
-    read_bytes = come_bytes = 0
-    came_s = inf
     # Reading by lines is slow, so only a line that was cut is finished that way, which also bounds its length.
     while (more := await (content.readline() if unfinished else content.readany())) or unfinished:
-        if (read_bytes := read_bytes + len(more)) > come_bytes:
-            come_bytes, came_s = content.total_bytes, time.monotonic()
         *lines, unfinished = (unfinished + more, b"") if unfinished else more.split(b"\n")
         for line in lines:
             if line.startswith(b"data: {"):
                 data = rewrite(line.removeprefix(b"data:"))
-                yield checked_answer(data), data, came_s
+                yield checked_answer(data), data
 
 
 def checked_answer(data: bytes) -> Answer:
