@@ -33,6 +33,7 @@ Policies with a planted bug show that each check can fail: `dropped-layer-unveri
 | 200,000,000 | The same. With `--api`, also calls with several prompts, hidden reasoning, deferred work, short deadlines and changes of trios |
 | 240,000,000 | The same. With `--api`, some end with a trimmed log, a restore, or the loss of every recorder's disk |
 | 290,000,000, with `--api` | As 240,000,000, and most regions have gates that only record |
+| 310,000,000, with `--api` | As 260,000,000. In even seeds the log first works two minutes after the start, and in odd ones it goes while every recorder's disk is full |
 | 380,000,000, with `--api` | One pod has most of each prompt, and prefill is slow, so a request's attempts have different cache hits |
 | 300,000,000, the default | The same. Four seeds in five also have geos, with bound tenants and requests |
 | 5,000,000 | Regions of several cells, and faults that strike whole cells |

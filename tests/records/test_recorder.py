@@ -228,6 +228,32 @@ def test_an_end_is_held_and_sent_again_until_it_is_saved(rig):
     assert rig.records["guest"].writer.unsaved_facts == 0
 
 
+def test_resumes_that_no_trio_takes_cause_no_storm_and_a_fleet_that_cannot_resume_takes_no_requests():
+    with closing(Fleet()) as rig:
+        rig.cut_off, abroad, carry = {STORE}, [], rig._carry
+
+        def spy(sender, to, message):
+            if isinstance(message, SaveFacts) and rig.hosts[to].me.region != HOME:
+                abroad.extend(message.facts)
+            carry(sender, to, message)
+
+        rig._carry = spy
+        rig.start_all()
+        rig.wait(10.0)
+        records = rig.records[FIRST]
+        resumes = [rig.fact(rig.request(allowed_ms=600_000), leg=5, rank=1) for _ in range(200)]
+        saves = [rig.spawn(FIRST, records.writer.save(each, each.request.deadline_ms)) for each in resumes]
+        rig.wait(2.0)
+        abroad.clear()
+        for _ in range(100):
+            assert rig.end(FIRST, an_end(rig)) < 0.1 + NEAREST_RTT_S
+            rig.wait(0.5)
+        assert len(abroad) < 100 + 60 * 10 and not records.takes_requests  # It was over 60,000.
+        rig.cut_off = set()
+        rig.wait(5.0)
+        assert all(each.result() for each in saves) and records.takes_requests
+
+
 def test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off():
     regions = tuple(replace(region, schedulers=1, gates=1) for region in LAPTOP.regions)
     with running(replace(LAPTOP, regions=regions, controllers=1)) as rig:

@@ -134,9 +134,7 @@ def test_a_full_size_fleet_spreads_its_shipping_and_its_far_copies_over_its_reco
     trios = planned_trios(fleet)
     for name in (name for trio in trios if trio.region == "us-east" for name in trio.schedulers):
         io = SimpleNamespace(me=Member(name, "scheduler", "us-east", 1))
-        holders = Reach(SimpleNamespace(io=io, config=SimpleNamespace(fleet=fleet)), trios).holders(
-            with_far_copy=True
-        )
+        holders = Reach(SimpleNamespace(io=io, config=SimpleNamespace(fleet=fleet)), trios).holders()
         shippers[holders[0]] += 1
         keepers[holders[-1]] += 1
     assert list(shippers.values()) == list(keepers.values()) == [4] * 10

@@ -33,6 +33,9 @@ class FactsSaved(Message, tag="FactsSaved"):
 
 class FactsRefused(Message, tag="FactsRefused"):
     batch: Id
+    is_unlisted: bool = (
+        False  # The log has never listed the sender, so it takes no stamp until the store works.
+    )
 
 
 class FactsShipped(Message, tag="FactsShipped"):

@@ -14,7 +14,10 @@ _SLACK_S = 0.1  # For gathering and syncing, on top of a round trip.
 
 
 class Reach:
-    """A recorder is *silent* from when it misses or refuses a batch until it next takes one. So is the store."""
+    """A recorder is *silent* from when it misses a batch until it next takes one. So is the store.
+
+    One that has not caught up refuses only stamped batches, and so is avoided only by those.
+    """
 
     def __init__(self, node: Node, trios: list[Trio]) -> None:
         self._io = node.io
@@ -37,14 +40,20 @@ class Reach:
         self.has_one_trio = len(trios) <= 1
         self._last_far: tuple[str, ...] = ()  # The one of another region that answered last.
         self._silent: set[str] = set()
+        self._refusing: set[str] = set()
         self._overloaded: set[str] = set()
         self.is_store_silent = False
-        self._probed_at_s = self._store_probed_at_s = -_PROBE_EVERY_S
+        self._store_probed_at_s = -_PROBE_EVERY_S
+        self._probed_at_s = [-_PROBE_EVERY_S] * 2  # By unstamped batches, and by stamped ones.
         self._choose()
 
     @property
     def has_trio(self) -> bool:
         return self._trio is not None
+
+    @property
+    def has_trio_for_stamps(self) -> bool:
+        return any(map(self._takes_stamps, self._trios))
 
     @property
     def far_recorder(self) -> str:
@@ -78,12 +87,13 @@ class Reach:
         """Returns how long to wait for a batch, which is longer only if the nearest region is very far."""
         return max(usual_s, self._far_rtt_s.get(self._far, 0.0) + _SLACK_S)
 
-    def holders(self, *, with_far_copy: bool = False) -> tuple[str, ...]:
-        """Returns whom to send a batch to, its shipper first. Now and then that includes the silent."""
-        holders = self._with_far_copy if with_far_copy else self._holders
-        if self._silent and self._io.now_s() >= self._probed_at_s + _PROBE_EVERY_S:
-            self._probed_at_s = self._io.now_s()
-            probed = sorted(self._silent)
+    def holders(self, *, is_stamped: bool = False) -> tuple[str, ...]:
+        """Returns whom to send a batch to, its shipper first. Now and then that includes those that it avoids."""
+        holders = self._for_stamps if is_stamped else self._with_far_copy
+        avoided = self._silent | self._refusing if is_stamped else self._silent
+        if avoided and self._io.now_s() >= self._probed_at_s[is_stamped] + _PROBE_EVERY_S:
+            self._probed_at_s[is_stamped] = self._io.now_s()
+            probed = sorted(avoided)
             if len(probed) > _PROBED_AT_ONCE:
                 probed = self._io.rng.sample(probed, _PROBED_AT_ONCE)
             return tuple(dict.fromkeys([*holders, *probed]))
@@ -94,9 +104,9 @@ class Reach:
         return (*(self._holders if with_trio else ()), *self._last_far)
 
     def another_trio(self, tried: Collection[str]) -> tuple[str, ...]:
-        """Returns the recorders of the nearest trio that answers and has not been tried, if there is one."""
+        """Returns the recorders of the nearest trio that takes stamps and has not been tried, if there is one."""
         untried = (trio for trio in self._trios if not all(name in tried for name in trio.recorders))
-        return next((trio.recorders for trio in untried if self._answers(trio)), ())
+        return next((trio.recorders for trio in untried if self._takes_stamps(trio)), ())
 
     def are_enough(self, names: set[str]) -> bool:
         """Whether a batch would be saved, and have its far copy, if those took it."""
@@ -120,6 +130,11 @@ class Reach:
             self._silent |= added
             self._choose()
 
+    def note_stamp(self, name: str, *, is_taken: bool) -> None:
+        if is_taken == (name in self._refusing):
+            self._refusing ^= {name}
+            self._choose()
+
     def _in_turn(self, trios: list[Trio]) -> list[str]:
         """Orders their recorders so that each gets an equal load, even once one of them has died.
 
@@ -136,15 +151,19 @@ class Reach:
     def _answers(self, trio: Trio) -> bool:
         return sum(name not in self._silent for name in trio.recorders) >= trio.quorum
 
+    def _takes_stamps(self, trio: Trio) -> bool:
+        return len(set(trio.recorders) - self._silent - self._refusing) >= trio.quorum
+
     def _choose(self) -> None:
         self._trio = next(filter(self._answers, self._trios), None)
         self._far = next((name for name in self._far_rtt_s if name not in self._silent), "")
-        # The nearest trio is always sent a batch, so that it is used again as soon as it can be.
-        trios = [trio for trio in (self._trio, *self._trios[:1]) if trio]
+        self._holders = self._holders_for(self._trio, self._silent)
+        self._with_far_copy = tuple(dict.fromkeys(filter(None, [*self._holders, self._far])))
+        for_stamps = next(filter(self._takes_stamps, self._trios), None)
+        self._for_stamps = self._holders_for(for_stamps, self._silent | self._refusing)
+
+    def _holders_for(self, best: Trio | None, avoided: set[str]) -> tuple[str, ...]:
+        """The nearest trio is always sent a batch, so that it is used again as soon as it can be."""
+        trios = [trio for trio in (best, *self._trios[:1]) if trio]
         names = dict.fromkeys(name for trio in trios for name in self._in_turn([trio]))
-        self._holders = tuple(
-            sorted(names, key=lambda name: (name in self._silent, name in self._overloaded))
-        )
-        self._with_far_copy = tuple(
-            dict.fromkeys([*self._holders, self._far] if self._far else self._holders)
-        )
+        return tuple(sorted(names, key=lambda name: (name in avoided, name in self._overloaded)))

@@ -98,6 +98,7 @@ class _Sent:
     waits: list[Wait] = field(default_factory=list)
     saves: list[_Save] = field(default_factory=list)
     takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
+    refusals: dict[str, FactsRefused] = field(default_factory=dict)  # Of its stamp.
     is_saved: bool = False
     went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
@@ -131,6 +132,7 @@ class Writer:
         self._source = source
         self.unsaved_facts = 0
         self.is_stuck = False  # A batch was given up, and none has been saved since it was sent.
+        self.awaits_listing = False  # The last probe found no trio that takes stamps, and a new recorder.
         self._facts: list[PackedFact] = []
         self._facts_bytes = 0
         self._waits: list[Wait] = []
@@ -143,6 +145,9 @@ class Writer:
         ] = []  # They are safe, and go with the next batch, which takes their receipts.
         self._answers: dict[str, tuple[float, float]] = {}  # Each recorder's last: its time, and its batch's.
         self._saves: list[_Save] = []
+        # While nobody takes stamps, one save at a time looks for a taker, and the rest wait here.
+        self._parked: list[_Save] | None = None
+        self._stamp_saved_at_s = self._next_try_s = -inf
         self._sent: dict[int, _Sent] = {}
         self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
@@ -199,6 +204,11 @@ class Writer:
             [_Save(packed_fact(fact), fact.request.arrived_ms, not_after_ms, is_saved, fact.retired or ())]
         )
         return await is_saved
+
+    def probe(self) -> None:
+        """Tries a stamp on an empty batch, unless one has ever been saved. That sets `awaits_listing`."""
+        if self._stamp_saved_at_s == -inf:
+            self._send_saves([], self._clock.now_ms())
 
     async def flush(self, within_s: float) -> None:
         """Waits until all facts are saved, or that long."""
@@ -262,7 +272,7 @@ class Writer:
             self._send_unstamped(facts, waits)
 
     def _send_unstamped(self, facts: list[PackedFact], waits: list[Wait]) -> _Sent:
-        sent = self._send(facts, 0, self._reach.holders(with_far_copy=True))
+        sent = self._send(facts, 0, self._reach.holders())
         sent.waits = waits
         if any(wait.far_copy for wait in waits) and self._reach.needs_store_for_far_copy():
             self._append_to_log(sent)
@@ -350,7 +360,7 @@ class Writer:
             self._forget(sent)
 
     def _note_silent(self, sent: _Sent) -> None:
-        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+        self._reach.note_silent({*sent.message.holders} - sent.takers.keys() - sent.refusals.keys())
 
     def _forget(self, sent: _Sent) -> None:
         self._sent.pop(sent.message.batch, None)
@@ -385,11 +395,18 @@ class Writer:
         if early := [save for save in saves if stamp_ms < save.not_before_ms <= save.not_after_ms]:
             self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._queue, early)
         timely = [save for save in saves if save.not_before_ms <= stamp_ms <= save.not_after_ms]
-        alike = groupby(sorted(timely, key=_retired_of), _retired_of)
-        for some in (batch for _, group in alike for batch in _in_batches(list(group))):
-            sent = self._send([save.fact for save in some], stamp_ms, self._reach.holders())
-            sent.saves = some
-            self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
+        if self._parked is not None:
+            tries = int(self._io.now_s() >= self._next_try_s)
+            self._parked += timely[tries:]
+            del timely[tries:]
+        for _, alike in groupby(sorted(timely, key=_retired_of), _retired_of):
+            for some in _in_batches(list(alike)):
+                self._send_saves(some, stamp_ms)
+
+    def _send_saves(self, saves: list[_Save], stamp_ms: int) -> None:
+        sent = self._send([save.fact for save in saves], stamp_ms, self._reach.holders(is_stamped=True))
+        sent.saves, self._next_try_s = saves, sent.sent_s + _RESTAMP_AFTER_S
+        self._io.call_at(sent.sent_s + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
 
     def _try_elsewhere(self, sent: _Sent) -> None:
         if sent.is_saved:
@@ -401,11 +418,15 @@ class Writer:
 
     def _restamp(self, sent: _Sent) -> None:
         self._note_silent(sent)
-        self._queue([save for save in sent.saves if not save.is_saved.done()])
+        is_shut_out = self._stamp_saved_at_s < sent.sent_s and not self._reach.has_trio_for_stamps
+        self._queue([save for save in (*(self._parked or ()), *sent.saves) if not save.is_saved.done()])
+        self._parked = [] if is_shut_out else None
+        if not sent.saves and self._stamp_saved_at_s == -inf:
+            self.awaits_listing = any(each.is_unlisted for each in sent.refusals.values())
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 
     def _append_to_log(self, sent: _Sent) -> None:
-        if sent.went_to_log:
+        if sent.went_to_log or not sent.message.facts:
             return
         sent.went_to_log = True
         task = asyncio.ensure_future(self._save_in_log(sent))
@@ -434,13 +455,20 @@ class Writer:
             if sent := self._sent.get(batch):
                 sent.takers[sender], self._answers[sender] = saved, (self._io.now_s(), sent.sent_s)
                 sent.has_left_region |= is_far
+                if sent.message.stamp_ms:
+                    self._reach.note_stamp(sender, is_taken=True)
                 if sent.is_saved or sent.has_quorum(saved.trio):
                     self._note_saved(sent)
         for copies in self._all_far_copies:
             copies.note_saved(saved)
 
     def _on_refused(self, sender: str, refused: FactsRefused) -> None:
-        self._reach.note_silent([sender])
+        if (sent := self._sent.get(refused.batch)) and not sent.message.stamp_ms:
+            self._reach.note_silent([sender])
+            return
+        self._reach.note_stamp(sender, is_taken=False)  # A batch is forgotten soon after it is saved.
+        if sent:
+            sent.refusals[sender] = refused
 
     def _note_saved(self, sent: _Sent) -> None:
         if not sent.is_saved:
@@ -454,6 +482,8 @@ class Writer:
             if sent is self._retry:
                 self._send_overdue()
         if sent.message.stamp_ms:
+            self._queue(self._parked or [])
+            self._parked, self._stamp_saved_at_s, self.awaits_listing = None, self._io.now_s(), False
             self._finish(sent)
         else:
             self._release(sent)

@@ -31,6 +31,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_HITS,
     SEEDS_OF_MOVES,
     SEEDS_OF_ODD_ENGINES,
+    SEEDS_OF_OUTAGES,
     SEEDS_OF_OVERLOAD,
     SEEDS_OF_PLUGINS,
     SEEDS_OF_RECORDING_GATES,
@@ -65,6 +66,13 @@ def test_a_hit_that_a_client_is_told_is_the_one_billed(monkeypatch):
     assert [breach for seed in SEEDS_OF_HITS[:3] for breach in run_api_seed(seed).breaches] == []
     monkeypatch.setattr(Outcome, "usage", lambda outcome, *counts: Usage(outcome.prompt_tokens, 0, *counts))
     assert any("a hit of 0" in breach for breach in run_api_seed(SEEDS_OF_HITS[0]).breaches)
+
+
+def test_no_resume_hangs_in_a_fleet_whose_log_has_never_worked(monkeypatch):
+    assert [breach for seed in SEEDS_OF_OUTAGES[:4] for breach in run_api_seed(seed).breaches] == []
+    monkeypatch.setattr(Writer, "probe", lambda _: None)
+    breaches = (breach for seed in SEEDS_OF_OUTAGES[:8:2] for breach in run_api_seed(seed).breaches)
+    assert any("before the log worked" in breach for breach in breaches)
 
 
 def test_gates_that_only_record_keep_every_promise():

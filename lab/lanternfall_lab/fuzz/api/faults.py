@@ -183,6 +183,18 @@ class Faults:
         await asyncio.sleep(for_s - _MAX_LATE_S)
         world.far_side = set()
 
+    async def keep_log_away(self, for_s: float, *, fills_disks: bool) -> None:
+        """With full disks too, recorders soon refuse all facts."""
+        world, names = self._world, self._recorders * fills_disks
+        self._note(f"takes the log away, and fills the disks of {names}", for_s)
+        self._doubtful_disks.update(names)
+        world.witness.stop([STORE, *names], for_s)
+        for is_on in True, False:
+            world.is_log_away = is_on
+            for name in names:
+                world.disks[name].is_full = is_on
+            await asyncio.sleep(for_s * is_on)
+
     async def _lose_cell(self, for_s: float) -> None:
         """Kills or pauses all of a cell's schedulers."""
         world, rng = self._world, self._rng

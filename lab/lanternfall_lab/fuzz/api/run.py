@@ -60,6 +60,9 @@ SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
 # Their recorders' memory holds only a few batches, so outages leave files. Every fourth fleet has a lone recorder.
 SEEDS_OF_BACKLOGS = range(280_000_000, 281_000_000)
 SEEDS_OF_RECORDING_GATES = range(290_000_000, 291_000_000)  # Most regions have gates that only record.
+# In even ones the log first works minutes after the fleet's start. In odd ones it goes while every disk is full.
+SEEDS_OF_OUTAGES = range(310_000_000, 311_000_000)
+_UNBORN_S = 120
 # One pod has most of each prompt, so attempts have different hits. Prefill is slow enough for clients to leave.
 SEEDS_OF_HITS = range(380_000_000, 381_000_000)
 _MORE_TOKENS_FOR_HITS, _SLOW_PREFILL_MS = 400, 4
@@ -238,8 +241,9 @@ def run_api_seed(seed: int) -> SeedReport:
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
     report.seen[engines] += 1
     world = World(seed, fleet, repeats=engines in ENGINES[:2])
-    if seed in SEEDS_OF_BACKLOGS:
+    if seed in SEEDS_OF_BACKLOGS or seed in SEEDS_OF_OUTAGES:
         world.spool_limits = _SMALL_SPOOL
+    world.is_log_away = seed in SEEDS_OF_OUTAGES and seed % 2 == 0
     if seed in SEEDS_OF_PLUGINS:
         install_plugin(world, Random(f"plugin {seed}"))
     if seed in SEEDS_OF_ODD_ENGINES:
@@ -255,7 +259,9 @@ def run_api_seed(seed: int) -> SeedReport:
 async def _story(report: SeedReport, world: World) -> None:
     rng = Random(f"clients {report.seed}")
     world.set_token_s(_TOKEN_S)
-    is_calm = report.seed % CALM_EVERY == 0
+    is_calm = report.seed % CALM_EVERY == 0 and report.seed not in SEEDS_OF_OUTAGES
+    if is_unborn := world.is_log_away:
+        report.breaches += await _check_no_resume_hangs(world, rng)
     pace = _BRISK if report.seed % _SLOW_EVERY != _SLOW_EVERY - 1 else _SLOW
     clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
     has_plugin = report.seed in SEEDS_OF_PLUGINS
@@ -285,6 +291,9 @@ async def _story(report: SeedReport, world: World) -> None:
     async with asyncio.TaskGroup() as group:
         if not is_calm:
             group.create_task(faults.run(pace.faults_s))
+        if report.seed in SEEDS_OF_OUTAGES:
+            for_s = rng.uniform(0, pace.faults_s / (4 if is_unborn else 1))
+            group.create_task(faults.keep_log_away(for_s, fills_disks=not is_unborn))
         if report.seed in SEEDS_OF_HANDOVERS and not is_calm:
             group.create_task(faults.hand_over(rng.uniform(0, pace.faults_s / 4), rng.uniform(3, 12)))
         for number in range(_FLOODS if report.seed in SEEDS_OF_OVERLOAD and not is_calm else 0):
@@ -376,6 +385,18 @@ async def _check_service(world: World, rng: Random, number: int = _CLIENTS) -> l
             return []
         await asyncio.sleep(1)
     return [f"stuck: the healed fleet answers a new request with {client.ending or 'nothing'}"]
+
+
+async def _check_no_resume_hangs(world: World, rng: Random) -> list[str]:
+    """A fleet whose log has never worked may refuse a stream, but must be able to resume one that it accepts."""
+    await asyncio.sleep(_UNBORN_S / 2)
+    client = draw_client(world, rng, _CLIENTS + 2, _BRISK, is_calm=False)
+    client.habit, client.gives_up, client.body["stream"] = Habit.OURS, 0, True
+    while not client.ending:
+        await client.try_once(may_break=not client.id)
+    await asyncio.sleep(_UNBORN_S / 2)
+    is_served = client.ending in ("completed", "refused")
+    return [] if is_served else [f"stuck: before the log worked, a resumed stream ended with {client.ending}"]
 
 
 async def read_all_finals(world: World, rng: Random) -> list[bills.Answer]:

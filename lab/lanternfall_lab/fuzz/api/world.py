@@ -99,6 +99,7 @@ class World:
         self._split = self.witness.stop((), 0)
         self._deaths: dict[str, Strike] = {}
         self.wall_errors_s: dict[str, float] = {}  # By node. They outlast a restart.
+        self.is_log_away = False  # The rest of the store may still work.
         self.store_delay_s = 0.0  # Each way, on top of the links'.
         self.servers: dict[str, ApiServer] = {}
         self.engines = [WatchedVllm(pod, self.witness) for pod in engine_urls(fleet)]
@@ -242,7 +243,7 @@ class World:
     def _records_of(self, host: LoopHost, node: Node) -> Records:
         async def trip() -> None:
             round_trip_s = self.cluster.store.round_trip_s(host.me.region)
-            if round_trip_s is None or not self.can_reach(host.me.name, STORE):
+            if round_trip_s is None or self.is_log_away or not self.can_reach(host.me.name, STORE):
                 await asyncio.sleep(_STORE_TIMEOUT_S * host.rng.random())
                 raise StoreAway
             await asyncio.sleep(self.store_delay_s + round_trip_s * host.rng.uniform(0.5, 0.7))
