@@ -1,6 +1,6 @@
 # An orderly stop on a full or stalled disk lost facts
 
-**Status:** fixed if anything heals within 30 s, and given up beyond that
+**Status:** fixed if anything heals before the process is killed
 
 **Found by:** the campaign through the API, at seeds 210000467 and 210000479
 
@@ -8,8 +8,8 @@
 
 **Cause.** It tried its recorders for 1 s, and then its disk once, for 2 s.
 
-**Fix.** Rule 2: it tries both until one takes the facts, for up to 30 s. Beyond that there is no fix, since no disk and no other node takes a byte, and whatever stops the process will kill it. `up` does so after 6 s when the whole cluster stops. The records are then as after a crash.
+**Fix.** Rule 2: it tries both until one takes the facts, at first for up to 30 s. Seed 310000025 outlasted that, so it now waits until it is killed. `up` does so after 6 s when the whole cluster stops. The records are then as after a crash.
 
-**Test.** `tests/records/test_bad_disks_at_a_stop.py`, whose longest case is expected to fail. Both seeds pass.
+**Test.** `tests/records/test_bad_disks_at_a_stop.py`. All three seeds pass.
 
-**Cost.** Such a stop takes up to 30 s longer.
+**Cost.** Such a stop lasts until something heals.

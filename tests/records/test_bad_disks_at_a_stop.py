@@ -4,15 +4,9 @@ import pytest
 
 from tests.records.recorders import FIRST, running
 
-TOO_LONG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Nothing can take them, and it must end."
-)
-
 
 @pytest.mark.parametrize("fault", ["is_full", "is_stalled"])
-@pytest.mark.parametrize(
-    ("heals", "after_s"), [("disk", 15), ("network", 15), pytest.param("disk", 40, marks=TOO_LONG)]
-)
+@pytest.mark.parametrize(("heals", "after_s"), [("disk", 15), ("network", 15), ("disk", 40)])
 def test_no_fact_is_lost_if_either_comes_back(fault, heals, after_s):
     def set_fault(is_on):
         for folder in (*rig.platters[FIRST], f"unsaved-{rig.hosts[FIRST].me.incarnation}"):

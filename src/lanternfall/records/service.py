@@ -34,9 +34,6 @@ logger = logging.getLogger(__name__)
 # An interim has one on the disk of the scheduler that it relieves, and holds its lock for as long as it runs.
 _UNSAVED, _OF_INTERIM = "unsaved-", "left-by-"
 _HAS_RUN = "has-run"
-_LEAVE_S = (
-    30.0  # For which a stop waits while only its memory has some facts. That outlasts a store's restart.
-)
 _STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
 _LISTED_WITHIN_S = 5.0  # Of a new fleet's start, if its store works.
@@ -148,27 +145,23 @@ class Records:
         """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
         until_s = self._node.io.now_s() + within_s
         await self.writer.flush(within_s / 2)
-        try:
-            async with asyncio.timeout(_LEAVE_S):
-                await self._leave_unsaved_facts()
-        except TimeoutError:
-            logger.exception("some facts could not be saved", extra={"facts": len(self.writer.unsaved())})
+        await self._leave_unsaved_facts()
         if self.recorder:
             with suppress(TimeoutError):
                 async with asyncio.timeout(max(until_s - self._node.io.now_s(), within_s / 2)):
                     await self.recorder.stop()
 
     async def _leave_unsaved_facts(self) -> None:
-        """Returns once this node's disk has them for its next run, or they have been saved after all."""
+        """Waits, however long, until this node's disk has them for its next run, or they have been saved."""
 
         async def write_to_disk() -> None:
             while facts := self.writer.unsaved():
+                logger.warning(
+                    "saving facts for the next start, before stopping", extra={"facts": len(facts)}
+                )
                 disk, self._relieved_disk = self._relieved_disk or self._open_for_next_run(), None
                 with suppress(OSError):
                     await leave_for_next_run(disk, facts)
-                    logger.warning(
-                        "some facts stay on this disk until the next start", extra={"facts": len(facts)}
-                    )
                     return
                 await asyncio.sleep(4 * _RETRY_S)
 
