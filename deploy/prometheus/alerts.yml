@@ -121,7 +121,7 @@ groups:
 
       - alert: LanternfallPoolAtQuota
         expr: |
-          lanternfall_controller_spot_pods + lanternfall_controller_on_demand_pods
+          lanternfall_controller_spot_pods + lanternfall_controller_on_demand_pods + lanternfall_controller_reserved_pods
           >= lanternfall_controller_quota_pods
           and lanternfall_controller_load_pods > 0.8 * lanternfall_controller_quota_pods
         for: 15m

@@ -461,6 +461,8 @@ tests:
         values: 8x40
       - series: 'lanternfall_controller_on_demand_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
         values: 2x40
+      - series: 'lanternfall_controller_reserved_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
+        values: 0x40
       - series: 'lanternfall_controller_quota_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
         values: 10x40
       - series: 'lanternfall_controller_load_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
@@ -476,6 +478,8 @@ tests:
         values: 8x40
       - series: 'lanternfall_controller_on_demand_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
         values: 2x40
+      - series: 'lanternfall_controller_reserved_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
+        values: 0x40
       - series: 'lanternfall_controller_quota_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'
         values: 10x40
       - series: 'lanternfall_controller_load_pods{job="lanternfall",region="us-east",instance="a",pool="eu-west"}'

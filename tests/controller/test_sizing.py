@@ -7,7 +7,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Sizing
 from lanternfall.config.loader import load_fleet
 from lanternfall.controller.dpp import DriftPlusPenalty
-from lanternfall.controller.policy import Observation, RegionObservation, Size, Traffic
+from lanternfall.controller.policy import Observation, RegionObservation, Size, Supply, Traffic
 from lanternfall_lab.emulation.events import Reclaim, SetBootFailures, SetPrice
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 from lanternfall_lab.studies.sizing.fluid import Serving
@@ -419,8 +419,9 @@ def pods_after(loads_pods, pods):
     for load_pods in loads_pods:
         traffic = Traffic(offered_per_s=4 * load_pods, load_pods=load_pods)
         region = RegionObservation(traffic, Size(pods), Size(0), 0, *prices, True, room_pods=2 - pods)
+        region = replace(region, supplies={"spot": Supply("spot", prices[0], pods, room=2 - pods)})
         plan, memory = sizer.decide(Observation(2, {REGION: region}), memory)
-        yield plan.sizes[REGION].pods
+        yield plan.sizes[REGION]["spot"]
 
 
 @pytest.mark.parametrize(("load_pods", "pods"), [(0.5, 1), (0.75, 2)])

@@ -34,7 +34,7 @@ class Market:
         feed = PriceFeed(". ./$LANTERNFALL_REGION-$LANTERNFALL_POOL", 60, folder, {})
         inner = SimpleNamespace(ask_listing=lambda term, then: then(listing))
         self.provider = PricedProvider(lambda _: inner, {"us-east": feed}, node)
-        self.feed = self.provider._feeds["us-east"]
+        self.feed = self.provider._feeds["us-east", "spot"]
 
     def listing(self, after_s=2.0):
         self.now_s += after_s
@@ -47,7 +47,9 @@ class Market:
 
     async def run(self, command):
         (self.folder / "us-east-spot").write_text(command)
-        await self.feed.read("us-east", USUAL.spot_usd_per_hour, lambda: self.now_s)
+        await self.feed.read(
+            "us-east", FLEET.regions[0].pool_named["spot"], USUAL.spot_usd_per_hour, lambda: self.now_s
+        )
 
     def set(self, usd, for_s=3600, pool="spot"):
         self.stored = msgspec.json.encode({"us-east": {pool: SetPrice(usd, time.time() + for_s)}})

@@ -5,6 +5,7 @@ The bill is its own and not the controller's, so a sizer cannot flatter its cost
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from operator import attrgetter
 from random import Random
 from typing import Literal, Protocol
 
@@ -13,6 +14,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.pools import Pool
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model, starting_nodes
 from lanternfall.protocol.sizing import (
     AskListing,
@@ -69,7 +71,7 @@ class _Books(Struct):
     usd: dict[str, float]  # By region.
     rentals: dict[str, _Rental] = field(default_factory=dict)
     endings: dict[str, tuple[Ending, float]] = field(default_factory=dict)  # Oldest first, with their times.
-    price_factors: dict[str, float] = field(default_factory=dict)
+    price_factors: dict[str, float] = field(default_factory=dict)  # By region, or by "region/pool".
     sold_out_until_s: dict[str, float] = field(default_factory=dict)
     boot_failure_fraction: float = 0.0
     term: int = 0
@@ -96,18 +98,23 @@ class Cloud:
         saved: bytes | None = None,
         save: Callable[[bytes], None] | None = None,
     ) -> None:
-        """A new cloud takes the fleet's starting pods to be running, on spot.
+        """A new cloud takes the fleet's starting pods to be running.
 
         To outlive its process it needs `save`, the bytes last `saved`, and a clock that runs on across
         restarts.
         """
         self._fleet, self._machines, self._now_s, self._rng, self._save = fleet, machines, now_s, rng, save
         self._changing: list[str] = []  # Pods that are to stop at the next tick, to change model.
+        self._told: dict[
+            tuple[str, str], float
+        ] = {}  # By region and pool: prices that the operator has given.
+        self._troubles: tuple[str, ...] = ()  # With those prices.
         if saved is None:
             self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
             for name, role, region in starting_nodes(fleet):
                 if role == "prefill" or role == "decode":
-                    order = LaunchOrder(name, region, role, True, starting_model(fleet, name).name)
+                    is_spot = fleet.region_named[region].starting_pods[name].market == "spot"
+                    order = LaunchOrder(name, region, role, is_spot, starting_model(fleet, name).name)
                     self._books.rentals[name] = _Rental(order, now_s(), None)
             self._begin_epoch()
             self._commit()
@@ -145,11 +152,14 @@ class Cloud:
         books, now_s = self._books, self._now_s()
         hours = max(now_s - books.billed_until_s, 0.0) / 3600
         books.billed_until_s = max(now_s, books.billed_until_s)
-        kinds = Counter([(r.order.region, r.order.role, r.order.spot) for r in books.rentals.values()])
-        for (region, role, spot), pods in kinds.items():
-            quote = self._quote(region, role)
-            usd_per_hour = quote.spot_usd_per_hour if spot else quote.on_demand_usd_per_hour
-            books.usd[region] += pods * usd_per_hour * hours
+        kinds = Counter(
+            [(r.order.region, r.order.role, self._pool_of(r.order)) for r in books.rentals.values()]
+        )
+        for (region, role, pool), pods in kinds.items():
+            books.usd[region] += pods * self._prices(region, role)[pool.name] * hours * (not pool.is_reserved)
+        for each in self._fleet.regions:
+            for pool in filter(attrgetter("is_reserved"), each.pool_named.values()):  # Used or not.
+                books.usd[each.name] += pool.pods * self._prices(each.name)[pool.name] * hours
         return dict(books.usd)
 
     def listing(self, number: int = 0) -> Listing:
@@ -158,7 +168,7 @@ class Cloud:
         endings = {
             name: why for name, (why, at_s) in books.endings.items() if now_s - at_s < _LISTED_ENDINGS_S
         }
-        return Listing(number, books.term, instances, endings, self.quotes(), books.account)
+        return Listing(number, books.term, instances, endings, self.quotes(), books.account, self._troubles)
 
     def page(self, ask: AskListing) -> ListingPage:
         """Returns the present state of the next names that changed after the revision that the reader has."""
@@ -176,7 +186,16 @@ class Cloud:
         return rental.order.model if rental else ""
 
     def quotes(self) -> dict[str, Quote]:
-        return {region: self._quote(region, "decode") for region in self._fleet.region_named}
+        return {each.name: Quote.of(each, self._prices(each.name)) for each in self._fleet.regions}
+
+    def take_prices(self, listing: Listing) -> None:
+        """An operator's price, where it is not the fleet file's, replaces the market's."""
+        self.bill_usd()
+        self._told = {key: usd for key, usd in self._told.items() if key[0] not in listing.quotes}
+        for region, quote in listing.quotes.items():
+            listed = self._fleet.listed_prices(region)
+            self._told |= {(region, pool): usd for pool, usd in quote.by_pool.items() if usd != listed[pool]}
+        self._troubles = listing.troubles
 
     def admit(self, term: int) -> bool:
         """The fence: once a term has been seen, no older one is obeyed."""
@@ -190,8 +209,14 @@ class Cloud:
         if order.name in books.rentals or order.name in books.endings:
             return
         region = self._fleet.region_named.get(order.region)
-        rented = sum(rental.order.region == order.region for rental in books.rentals.values())
-        if region is None or rented >= region.quota_pods:
+        pools = [
+            self._pool_of(each.order) for each in books.rentals.values() if each.order.region == order.region
+        ]
+        if (
+            region is None
+            or len(pools) >= region.quota_pods
+            or pools.count(pool := self._pool_of(order)) >= region.quota_of(pool)
+        ):
             self._record([order.name], "quota")
         elif order.spot and now_s < books.sold_out_until_s.get(order.region, now_s):
             self._record([order.name], "stock-out")
@@ -244,7 +269,9 @@ class Cloud:
         match event:
             case SetPrice():
                 regions = [event.region] if event.region else self._fleet.region_named
-                books.price_factors |= dict.fromkeys(regions, event.factor)
+                keys = [f"{region}/{event.pool}" if event.pool else region for region in regions]
+                kept = {k: v for k, v in books.price_factors.items() if k.partition("/")[0] not in keys}
+                books.price_factors = kept | dict.fromkeys(keys, event.factor)
             case SetBootFailures():
                 books.boot_failure_fraction = event.fraction
             case Reclaim():
@@ -259,10 +286,16 @@ class Cloud:
                 self.preempt(self._rng.sample(spot, count), event.notice_s)
         self._commit()
 
-    def _quote(self, region: str, role: PodRole) -> Quote:
-        profile = self._fleet.profile_of(region, role)
-        factor = self._fleet.region_named[region].spot_price_factor * self._books.price_factors.get(region, 1)
-        return Quote(profile.spot_usd_per_hour * factor, profile.on_demand_usd_per_hour)
+    def _pool_of(self, order: LaunchOrder) -> Pool:
+        return self._fleet.region_named[order.region].pool_of(order.name, spot=order.spot)
+
+    def _prices(self, region: str, role: PodRole = "decode") -> dict[str, float]:
+        factors, prices = self._books.price_factors, self._fleet.listed_prices(region, role)
+        for name, pool in self._fleet.region_named[region].pool_named.items():
+            prices[name] *= factors.get(
+                f"{region}/{name}", factors.get(region, 1) if pool.market == "spot" else 1
+            )
+        return {name: self._told.get((region, name), usd) for name, usd in prices.items()}
 
     def _end(self, names: list[str], why: Ending) -> None:
         if not names:

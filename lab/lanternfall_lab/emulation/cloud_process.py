@@ -7,13 +7,17 @@ restart at either end, is put right by the next.
 import asyncio
 import time
 import zlib
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from random import Random
 
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
 from lanternfall.cluster.local.layout import Layout, PodOrder, Setup, machines_of
 from lanternfall.cluster.settings.copies import fleet_in_force
-from lanternfall.protocol.sizing import Drain, PodRole
+from lanternfall.controller.provider import EmulatedProvider, list_prices
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.sizing import Drain, Listing, PodRole
+from lanternfall.providers.prices import PricedProvider
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import read_if_present, write_if_room
 from lanternfall_lab.emulation.cloud import Cloud, CloudApi
@@ -29,6 +33,16 @@ def machine_of_pod(layout: Layout, name: str, region: str) -> int:
     machines = machines_of(region, layout.fleet, len(layout.hosts) - layout.wire_machines)
     own = (spec.machine for spec in layout.nodes if spec.name == name)
     return next(own, machines[zlib.crc32(name.encode()) % len(machines)])
+
+
+class _ListPrices(EmulatedProvider):
+    """Lists only the fleet file's prices, for a `PricedProvider` to put an operator's own in their place."""
+
+    def __init__(self, node: Node) -> None:
+        self._listing = Listing(0, 0, [], {}, list_prices(node.config.fleet))
+
+    def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
+        then(self._listing)
 
 
 class CloudProcess:
@@ -68,8 +82,12 @@ class CloudProcess:
         async with aclosing(self._client), asyncio.TaskGroup() as group:
             for machine in range(len(self._changed)):
                 group.create_task(self._remind(machine))
+            has_pools = self._setup.config.fleet.has_pools
+            prices = PricedProvider(_ListPrices, {}, self.cloud_api) if has_pools else None
             while True:
                 self._cloud.tick()
+                if prices:
+                    prices.ask_listing(0, self._cloud.take_prices)
                 await asyncio.sleep(_TICK_S)
 
     def start(self, name: str, role: PodRole, region: str, model: str) -> None:

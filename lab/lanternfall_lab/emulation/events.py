@@ -41,6 +41,7 @@ class SetLink(_Event, tag="link", frozen=True, kw_only=True):
 class SetPrice(_Event, tag="price", frozen=True, kw_only=True):
     factor: Positive
     region: str | None = None
+    pool: str | None = None  # By default, every spot pool.
 
 
 class Preempt(OnNodes, tag="preempt", frozen=True, kw_only=True):

@@ -37,19 +37,23 @@ def market_events(
 ) -> list[MarketEvent]:
     events: list[MarketEvent] = [SetBootFailures(fraction=_BOOT_FAILURES)]
     for region in fleet.regions:
-        events += _prices(region, seconds, Random(f"{seed} prices {region.name}"))
+        spot: list[str | None] = [pool.name for pool in region.pools if pool.market == "spot"]
+        for pool in spot or [None]:  # Each kind of machine has its own price. Reclaims strike them all alike.
+            events += _prices(
+                region, pool, seconds, Random(f"{seed} prices {region.name} {pool or ''}".strip())
+            )
         events += _reclaims(
             region, seconds, Random(f"{seed} reclaims {region.name}"), preemptions_per_pod_hour
         )
     return sorted(events, key=lambda event: event.at_s)
 
 
-def _prices(region: Region, seconds: float, rng: Random) -> Iterator[SetPrice]:
+def _prices(region: Region, pool: str | None, seconds: float, rng: Random) -> Iterator[SetPrice]:
     """A walk in the logarithm that is drawn back to the base price."""
     at_s, level = 0.0, rng.gauss(0, _PRICE_SIGMA)
     while at_s < seconds:
         factor = min(max(math.exp(level), _PRICE_FACTORS[0]), _PRICE_FACTORS[1])
-        yield SetPrice(at_s=at_s, region=region.name, factor=round(factor, 3))
+        yield SetPrice(at_s=at_s, region=region.name, pool=pool, factor=round(factor, 3))
         step_s = rng.uniform(0.5, 1.5) * _PRICE_STEP_S
         kept = math.exp(-step_s / _PRICE_MEMORY_S)
         at_s, level = at_s + step_s, kept * level + rng.gauss(0, _PRICE_SIGMA * math.sqrt(1 - kept**2))

@@ -13,6 +13,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import USAGE_INTERVAL_S
 from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
 from lanternfall.protocol.serving import Offer
+from lanternfall.runtime.cores import controller_for
 from lanternfall_lab.fuzz.agents import SEEDS_OF_AGENTS, draw_agents_fleet, draw_agents_traffic
 from lanternfall_lab.fuzz.clocks import DriftingHost
 from lanternfall_lab.fuzz.fault_schedule import (
@@ -44,6 +45,7 @@ from lanternfall_lab.fuzz.models import (
     has_several_models,
 )
 from lanternfall_lab.fuzz.peaks import PeaksFaultSchedule, draw_peaks_fleet, draw_peaks_traffic, has_peaks
+from lanternfall_lab.fuzz.pools import FIRST_POOLS_SEED, PoolsWitness, draw_pools_fleet, move_the_market
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import (
     DEFERRABLE_S,
@@ -98,6 +100,8 @@ class SeedReport:
 
 
 def _scope_of(seed: int) -> _Scope:
+    if seed >= FIRST_POOLS_SEED and seed % 8 == 7:
+        return (_CELLS, _WATCHERS, _AGENTS)[seed // 8 % 3]
     if seed in SEEDS_OF_WATCHERS:
         return _WATCHERS
     if has_peaks(seed):
@@ -122,8 +126,13 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             fleet=partial(draw_geos_fleet, scope.fleet),
             traffic=partial(draw_geos_traffic, scope.traffic),
         )
+    cores = cores_for(policy)
+    if has_pools := seed >= FIRST_POOLS_SEED:
+        scope = replace(scope, fleet=partial(draw_pools_fleet, scope.fleet))
+        cores = replace(cores, controller=controller_for("dpp" if seed % 7 < 5 else "fixed"))
     fleet = scope.fleet(Random(f"fleet {seed}"))
-    stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
+    stage = (HostileStage if hostile else Stage)(fleet, cores, seed, scope.host)
+    pools = PoolsWitness(stage) if has_pools else None
     report = SeedReport(seed)
     try:
         with cpu_limit(HUNG_CPU_S):
@@ -133,6 +142,8 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             fault_schedule = scope.fault_schedule(stage, Random(f"storm {seed}"), scope.seconds)
             if seed % _STALLS_EVERY == 0:
                 fault_schedule.add_stalls(Random(f"stalls {seed}"))
+            if pools:
+                move_the_market(stage, Random(f"market {seed}"), scope.seconds)
             report.faults = fault_schedule.log
             stage.run_for(scope.seconds)
             if hostile:
@@ -140,6 +151,7 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             else:
                 report.breaches += _settle(stage, fault_schedule)
                 report.breaches += stage.clients.borders.breaches
+                report.breaches += pools.breaches if pools else []
     except Exception:
         report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
     report.seen = (

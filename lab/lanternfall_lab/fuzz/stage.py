@@ -1,6 +1,7 @@
 """A virtual cluster with strict clients at its API servers: what a campaign, and a test of the cores, acts on."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from random import Random
@@ -39,6 +40,7 @@ class Stage:
         self.clients = StrictClients(self.cluster, Random(f"clients {seed}"))
         self.sent: Counter[str] = Counter()  # Messages, by kind.
         self.pod_models: dict[str, str] = {}  # By pod: the model of its next start, whatever the cloud says.
+        self.witnesses: list[Callable[[Host, str, Message], None]] = []  # Each sees every message.
         self._carry = self.network.send
         self.network.send = self.send  # type: ignore[method-assign]
 
@@ -58,6 +60,8 @@ class Stage:
         self.sent[type(message).__name__] += 1
         if self.clients.borders.by_request:
             self.clients.borders.judge(sender, to, message)
+        for witness in self.witnesses:
+            witness(sender, to, message)
         self._carry(sender, to, off_the_wire(message))
 
     def run_for(self, seconds: float) -> None:

@@ -82,7 +82,7 @@ class Bookkeeper:
             (name, usage.incarnation): {
                 "prefill": usage.prefill_lane_s,
                 "decode": usage.decode_lane_s,
-                "all": usage.uptime_s * cluster.fleet.profile_of(regions[name], usage.role).lanes,
+                "all": usage.uptime_s * cluster.fleet.profile_of(regions[name], usage.role, pod=name).lanes,
             }
             for name, usage in cluster.pod_usage().items()
             if name in regions

@@ -19,12 +19,13 @@ from lanternfall.controller.forecast import DemandForecast, pod_speed
 from lanternfall.controller.policy import (
     Observation,
     RegionObservation,
-    Size,
     SizingPlan,
     lane_factor,
     recall,
 )
 from lanternfall.protocol.sizing import Prices
+
+_DEAREST = 50.0  # For a region that rents nothing.
 
 
 class _Recommendations(Struct):
@@ -173,16 +174,31 @@ def _plan(fleet: Fleet, observation: Observation, pods: dict[str, int], steering
         sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
         speed = pod_speed(fleet, name, observation.decode_share)
         usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
-        dearness = region.lowest_usd_per_hour / usual_usd_per_hour
+        dearness = min(region.lowest_usd_per_hour / region.pod_size / usual_usd_per_hour, _DEAREST)
         factors[name] = lane_factor(fleet, name, usual_usd_per_hour * math.pow(dearness, steering))
     return SizingPlan(sizes, Prices(0, factors))
 
 
-def _buy(region: RegionObservation, pods: int) -> Size:
-    """The cheaper kind that can be had. Pods of the other kind stay until their replacements serve."""
-    rented, booting = region.rented, region.booting
-    if region.spot_usd_per_hour > region.on_demand_usd_per_hour:
-        return Size(min(rented.spot, max(pods - rented.on_demand + booting.on_demand, 0)), pods)
-    if region.spot_in_stock:
-        return Size(pods, min(rented.on_demand, max(pods - rented.spot + booting.spot, 0)))
-    return Size(min(rented.spot, pods), max(pods - rented.spot, 0))
+def _buy(region: RegionObservation, pods: int) -> dict[str, int]:
+    """Fills the pools in turn, starting with the reserved ones and then the cheapest work, up to so many mean pods.
+
+    Pods of a dearer pool stay until their replacements serve.
+    """
+    supplies = region.supplies
+    order = sorted(
+        supplies,
+        key=lambda n: (supplies[n].market != "reserved", supplies[n].usd_per_hour / supplies[n].size),
+    )
+    counts, unordered, unserved = {}, float(pods), float(pods)
+    for name in order:
+        each = supplies[name]
+        wanted, kept = (max(math.ceil(left / each.size - 1e-9), 0) for left in (unordered, unserved))
+        is_capped = each.market == "reserved" or not each.in_stock or each.room < region.room_pods
+        if is_capped:
+            wanted = (
+                each.rented + each.room if each.market == "reserved" else min(wanted, each.rented + each.room)
+            )
+        counts[name] = max(wanted, min(each.rented, kept))
+        unordered -= wanted * each.size
+        unserved -= min(wanted, each.rented - each.booting) * each.size
+    return counts

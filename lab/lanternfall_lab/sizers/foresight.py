@@ -34,10 +34,13 @@ class Foresight(DriftPlusPenalty):
         now_s, regions = self._now_s(), {}
         until_s = now_s + (1 + self._tuning.tenure) * self._horizon_s
         for name, region in observation.regions.items():
-            listed = self._fleet.profile_of(name, "decode").spot_usd_per_hour
-            listed *= self._fleet.region_named[name].spot_price_factor
+            listed = self._fleet.listed_prices(name)
             factor = mean_price_factor(self._events, name, now_s, until_s)
-            regions[name] = replace(region, spot_usd_per_hour=listed * factor)
+            supplies = {
+                pool: replace(each, usd_per_hour=listed[pool] * factor) if each.market == "spot" else each
+                for pool, each in region.supplies.items()
+            }
+            regions[name] = replace(region, supplies=supplies)
         return super().decide(Observation(observation.elapsed_s, regions), memory)
 
     def _peak_pods(self, observation: Observation, demand_forecast: DemandForecast) -> float:

@@ -10,7 +10,9 @@ from lanternfall.config.errors import InputError, NotDone
 app = Typer(help="Tell the controller what its pods cost now.", no_args_is_help=True)
 
 RegionName = Annotated[str, Argument(metavar="REGION", help="The region.")]
-PoolName = Annotated[str, Argument(metavar="POOL", help="spot or on-demand.")]
+PoolName = Annotated[
+    str, Argument(metavar="POOL", help="A rented pool: spot or on-demand, if the region lists none.")
+]
 _AWAIT_STORE_S = 15.0
 _MAX_HOURS = 87_600
 
@@ -57,13 +59,15 @@ def _write(cluster: ClusterOptions, region: str, pool: str, usd: float | None, h
         if not (published := (await table.get(BOOTSTRAP_KEY)).value):
             raise InputError("no fleet is published in that store")
         layout = decode_bootstrap(published).layout
-        if not layout.fleet.controllers or (layout.nodes and not layout.fleet.rents_engines):
-            raise InputError("prices are for a controller with --commands or --kubernetes, and here is none")
+        if not layout.fleet.controllers or (layout.nodes and not layout.fleet.has_pools):
+            raise InputError("prices need a controller with --commands or --kubernetes, or one with `pools`")
         usual = file_prices(layout.fleet)
         if region not in usual:
             raise InputError(f"REGION must be one of {', '.join(usual)}, not {region}")
         if pool not in usual[region]:
-            raise InputError(f"POOL must be one of {', '.join(usual[region])}, not {pool}")
+            raise InputError(
+                f"POOL must be one of {', '.join(usual[region]) or 'its rented pools'}, not {pool}"
+            )
         entry = await table.get(PRICES_KEY)
         prices = decode_prices(entry.value)
         prices.setdefault(region, {}).pop(pool, None)

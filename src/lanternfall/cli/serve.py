@@ -300,14 +300,16 @@ def node(
         from lanternfall.providers.kubernetes_api import read_places
 
         places = read_places(kubernetes)
-        feeds = price_feeds(places, kubernetes.absolute().parent)
-        provider = partial(PricedProvider, partial(KubernetesProvider, places), feeds)
+        feeds = price_feeds(places, folder := kubernetes.absolute().parent)
+        provider = partial(PricedProvider, partial(KubernetesProvider, places), feeds, directory=folder)
     elif commands:
         env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
         folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
         settings = read_commands(commands)
         provider = partial(CommandProvider, settings, folder, env, certificates, published_regions)
-        provider = partial(PricedProvider, provider, settings.price_feeds(folder))
+        provider = partial(
+            PricedProvider, provider, settings.price_feeds(folder), directory=folder, env=settings.env
+        )
 
     def announce(url: str) -> None:
         if not log_to_stdout:

@@ -76,6 +76,7 @@ def without_catalog(fleet: Fleet) -> Fleet:
 
 def regions_profiles(fleet: Fleet) -> dict[str, Profile]:
     names = {name for region in fleet.regions for name in (region.prefill_profile, region.decode_profile)}
+    names |= {pool.profile for region in fleet.regions for pool in region.pools}
     return {name: profile for name, profile in fleet.profiles.items() if name in {DEFAULT_PROFILE, *names}}
 
 

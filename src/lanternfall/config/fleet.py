@@ -29,6 +29,7 @@ from lanternfall.config.models import (
 )
 from lanternfall.config.models import DEFAULT_PROFILE as DEFAULT_PROFILE
 from lanternfall.config.objectives import Objectives
+from lanternfall.config.pools import KvKind, Pool, relative_speed
 from lanternfall.config.tenants import Tenant
 
 ANY_GEO = "global"  # As a request's `inference_geo`, it narrows nothing.
@@ -39,7 +40,7 @@ _LARGE_FLEET_PODS = 1000  # As planned. With fewer, a settler takes a few hundre
 MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
 
 
-class Region(Struct, frozen=True, kw_only=True):
+class Region(Struct, frozen=True, kw_only=True, dict=True):
     name: Name
     cloud: str
     prefill_pods: Size
@@ -72,6 +73,50 @@ class Region(Struct, frozen=True, kw_only=True):
     # See journal/the-race-on-vllm.md.
     engines_hand_off: bool = False
     geo: Name | None = None  # Its geography. With none, it gets no content that is bound to one.
+    pools: tuple[Pool, ...] = ()
+
+    @cached_property
+    def pool_named(self) -> dict[str, Pool]:
+        """Its pools, which between them have all its starting pods. If it lists none, each market is one."""
+        pools = [replace(pool, pods=pool.pods or len(pool.engines)) for pool in self.pools] or [
+            Pool(name="spot", market="spot", profile=self.decode_profile),
+            Pool(name="on-demand", market="on-demand", profile=self.decode_profile),
+        ]
+        first = min(pools, key=lambda pool: pool.is_reserved)
+        first = replace(first, pods=first.pods + max(self.pods - sum(pool.pods for pool in pools), 0))
+        return {pool.name: pool for pool in pools} | {first.name: first}
+
+    def pod_name(self, pool: str, number: int) -> str:
+        return f"{self.name}-pod-{pool}-{number}" if self.pools else f"{self.name}-pod-{number}"
+
+    def pool_named_in(self, pod: str) -> Pool | None:
+        """The listed pool that a pod's name gives. A pod with none has the region's own profiles."""
+        if not self.pools:
+            return None
+        return self.pool_named.get(pod.removeprefix(f"{self.name}-pod-").rpartition("-")[0])
+
+    def pool_of(self, pod: str, *, spot: bool) -> Pool:
+        """The pool that a rented pod counts in. If its name gives none, that is the first of its market."""
+        return self.pool_named_in(pod) or min(
+            self.pool_named.values(), key=lambda pool: (pool.is_reserved, (pool.market == "spot") != spot)
+        )
+
+    @cached_property
+    def starting_pods(self) -> dict[str, Pool]:
+        """By name, with the prefill pods first."""
+        return {self.pod_name(p.name, n): p for p in self.pool_named.values() for n in range(p.pods)}
+
+    @cached_property
+    def engine_urls(self) -> dict[str, str]:
+        """The engines that the fleet file lists here, by the name of the pod that wraps each."""
+        return {f"{self.name}-pod-{n}": url for n, url in enumerate(self.engines)} | {
+            self.pod_name(pool.name, n): url for pool in self.pools for n, url in enumerate(pool.engines)
+        }
+
+    def quota_of(self, pool: Pool) -> int:
+        if pool.is_reserved:
+            return pool.pods
+        return self.quota_pods if pool.max_pods is None else pool.max_pods
 
     @property
     def pods(self) -> int:
@@ -85,7 +130,13 @@ class Region(Struct, frozen=True, kw_only=True):
 
     @property
     def quota_pods(self) -> int:
-        return self.max_pods or 2 * self.pods
+        if self.max_pods or not self.pools:
+            return self.max_pods or 2 * self.pods
+        pools = self.pool_named.values()
+        return sum(
+            pool.pods if pool.is_reserved else 2 * self.pods if pool.max_pods is None else pool.max_pods
+            for pool in pools
+        )
 
     @property
     def planned_pods(self) -> int:
@@ -245,17 +296,16 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
         if len(models) == 1 or self.has_real_engines:
             return {}
         pods = [
-            (n < region.prefill_pods, f"{region.name}-pod-{n}")
+            (n < region.prefill_pods, name)
             for region in self.regions
-            for n in range(region.pods)
+            for n, name in enumerate(region.starting_pods)
         ]
         dealt: dict[str, ModelSpec] = {}
         for prefills in (False, True):
             names = [name for is_prefill, name in pods if is_prefill == prefills]
             dealt.update(zip(names, first_deal(models, len(names), len(self.regions)), strict=True))
         for region in self.regions:
-            names = [f"{region.name}-pod-{n}" for n in range(region.pods)]
-            for name in [name for name in names if not dealt[name].may_run_in(region.name)]:
+            for name in [name for name in region.starting_pods if not dealt[name].may_run_in(region.name)]:
                 counts = Counter([model.name for model in dealt.values()])
                 allowed = [model for model in models if model.may_run_in(region.name)]
                 dealt[name] = min(allowed, key=lambda model: counts[model.name] / model.share)
@@ -303,18 +353,50 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def has_real_engines(self) -> bool:
         """Says how pods are started and identified. To serve a request, ask its model's `abilities`."""
-        return self.rents_engines or self.discovers_engines or any(region.engines for region in self.regions)
+        return (
+            self.rents_engines or self.discovers_engines or any(region.engine_urls for region in self.regions)
+        )
 
     @cached_property
     def default_profile(self) -> Profile:
         """The profile that latency limits are stated in."""
         return self.profiles[DEFAULT_PROFILE]
 
-    def profile_of(self, region: str, role: str, model: ModelSpec | None = None) -> Profile:
+    def profile_of(self, region: str, role: str, model: ModelSpec | None = None, pod: str = "") -> Profile:
         if model and model.profile_name != DEFAULT_PROFILE:
             return model.profile
         place = self.region_named[region]
+        if place.pools and (pool := place.pool_named_in(pod)):
+            return self.profiles[pool.profile]
         return self.profiles[place.prefill_profile if role == "prefill" else place.decode_profile]
+
+    def size_of(self, region: str, pool: Pool | None, decode_share: float) -> float:
+        """How many pods of the region's decode profile one of that pool is worth. Loads are summed in those."""
+        unit = self.profile_of(region, "decode")
+        own = self.profiles[pool.profile] if pool else unit
+        return relative_speed(own, unit, self.objectives, decode_share)
+
+    def kv_kind_of(self, region: str, pod: str, model: ModelSpec | None = None) -> KvKind:
+        """Two pods of one model can exchange KV cache only if they have the same."""
+        profile, pool = (
+            self.profile_of(region, "decode", model, pod),
+            self.region_named[region].pool_named_in(pod),
+        )
+        return profile.kv_bytes_per_token, profile.layers, pool.kv_group if pool else ""
+
+    def listed_prices(self, region: str, role: str = "decode") -> dict[str, float]:
+        """By pool: the fleet file's dollars for one pod and hour."""
+        place, prices = self.region_named[region], {}
+        for name, pool in place.pool_named.items():
+            profile = self.profile_of(region, role, pod=place.pod_name(name, 0))
+            spot_usd = profile.spot_usd_per_hour * place.spot_price_factor
+            usual = {"reserved": 0.0, "spot": spot_usd, "on-demand": profile.on_demand_usd_per_hour}
+            prices[name] = usual[pool.market] if pool.usd_per_hour is None else pool.usd_per_hour
+        return prices
+
+    @cached_property
+    def has_pools(self) -> bool:
+        return any(region.pools for region in self.regions)
 
     def cells_in(self, region: str) -> int:
         """Counts a region's cells. They grow with it, to about twice their size at its quota."""
@@ -344,7 +426,11 @@ def _scale_region(region: Region, factor: float, cells: int) -> Region:
     def scale(pods: int) -> int:
         return max(round(pods * factor), 1) if pods else 0
 
-    pods = scale(region.pods)
+    pools = tuple(
+        replace(pool, pods=scale(pool.pods), max_pods=pool.max_pods and scale(pool.max_pods))
+        for pool in region.pools
+    )
+    pods = max(scale(region.pods), sum(pool.pods for pool in pools))
     decode_pods = min(pods, math.ceil(region.decode_pods * factor - 1e-9))
     return replace(
         region,
@@ -355,4 +441,5 @@ def _scale_region(region: Region, factor: float, cells: int) -> Region:
         min_prefill_pods=min(scale(region.min_prefill_pods), pods - decode_pods),
         min_decode_pods=min(scale(region.min_decode_pods), decode_pods),
         max_pods=region.max_pods and max(scale(region.max_pods), pods),
+        pools=pools,
     )

@@ -17,7 +17,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.config.catalog import regions_profiles
 from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
@@ -28,9 +27,11 @@ from lanternfall.config.fleet import (
     SCHEDULERS_PER_TRIO,
     STORE_COUNTS,
     Fleet,
+    Region,
 )
 from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
 from lanternfall.config.objectives import Objectives
+from lanternfall.config.pools import MAX_POOLS
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import FileVersion
 from lanternfall.config.tenants import Tenant
@@ -150,12 +151,15 @@ def problems(fleet: Fleet) -> Iterator[str]:
         for key in ("prefill_profile", "decode_profile"):
             if getattr(region, key) not in fleet.profiles:
                 yield f"`regions[{index}].{key}` names no profile: {getattr(region, key)}"
+        yield from _pool_problems(fleet, region, f"regions[{index}]")
         if region.geo in (ANY_GEO, "none", "null"):
             yield f"`regions[{index}].geo` cannot be {region.geo}, which means no geo; leave it out"
         if region.quota_pods and not any(model.may_run_in(region.name) for model in fleet.served_models):
             yield f"`regions[{index}]` has pods, but is in no model's `regions`"
         if region.quota_pods < max(region.pods, region.min_prefill_pods + region.min_decode_pods):
             yield f"`regions[{index}].max_pods` is below the region's starting or minimum size"
+    if sum(len(region.pool_named) for region in fleet.regions) > MAX_POOLS:
+        yield f"`regions` may have {MAX_POOLS} pools in all, and one that lists none counts as two"
     pairs = list(permutations(fleet.region_named, 2))
     for index, link in enumerate(fleet.links):
         if (link.source, link.target) not in pairs:
@@ -184,6 +188,32 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield f"`store_regions` names {name}, which is not in `regions`"
 
 
+def _pool_problems(fleet: Fleet, region: Region, place: str) -> Iterator[str]:
+    yield from _repeats(f"{place}.pools", (pool.name for pool in region.pools))
+    if region.pools and region.engines:
+        yield f"`{place}.engines` must move into a reserved pool, since the region has `pools`"
+    if region.pools and fleet.discovers_engines:
+        yield f"`{place}.pools` cannot be used with `discovers_engines`"
+    if (pods := sum(pool.pods for pool in region.pool_named.values())) > region.pods:
+        yield f"`{place}.pools` start with {pods} pods, so its `prefill_pods` and `decode_pods` must add up to that"
+    for index, listed in enumerate(region.pools):
+        key, pool = f"{place}.pools[{index}]", region.pool_named[listed.name]
+        if "pod" in pool.name.split("-"):
+            yield f"`{key}.name` cannot have the word `pod`, since it is part of its pods' names"
+        if pool.profile not in fleet.profiles:
+            yield f"`{key}.profile` names no profile: {pool.profile}"
+        if pool.is_reserved and not pool.pods:
+            yield f"`{key}` is reserved, so it needs `pods` or `engines`"
+        if pool.is_reserved and (pool.max_pods is not None or pool.price_command):
+            yield f"`{key}` is reserved, so it takes neither `max_pods` nor `price_command`"
+        if pool.engines and not (pool.is_reserved and pool.pods == len(pool.engines)):
+            yield f"`{key}.engines` is for a reserved pool, and must list a server for each of its pods"
+        if pool.pods > region.quota_of(pool):
+            yield f"`{key}.max_pods` is below the {pool.pods} pods that it starts with"
+        if not pool.is_reserved and pool.usd_per_hour == 0:
+            yield f"`{key}.usd_per_hour` must be above 0, unless its `market` is reserved"
+
+
 def _model_problems(fleet: Fleet) -> Iterator[str]:
     models = fleet.served_models
     for index, model in enumerate(models):
@@ -199,7 +229,15 @@ def _model_problems(fleet: Fleet) -> Iterator[str]:
         yield "`pod_doors` needs a fleet with one model, and no `models`"
     names = [name for model in models for name in (model.name, *set(model.adapters))]
     yield from _repeats("models", names)
-    shared = (regions_profiles(fleet) if fleet.models else fleet.profiles).values()
+    own = {
+        name
+        for each in fleet.regions
+        for name in (DEFAULT_PROFILE, each.prefill_profile, each.decode_profile)
+    }
+    only_own = (
+        fleet.models or fleet.has_pools
+    )  # A pool may differ, and then exchanges no KV cache with the rest.
+    shared = [profile for name, profile in fleet.profiles.items() if name in own or not only_own]
     if len({(profile.kv_bytes_per_token, profile.layers) for profile in shared}) > 1:
         yield "`profiles` that serve one model must agree on `kv_bytes_per_token` and `layers`"
     for alias, weights in fleet.aliases.items():
@@ -254,7 +292,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
     """A simulated pod among real ones would answer with another model's tokens."""
     for index, region in enumerate(fleet.regions):
         if fleet.rents_engines and region.engines:
-            yield f"`regions[{index}].engines` must be left out with `rents_engines`, which starts them all"
+            yield f"`regions[{index}].engines` must be left out with `rents_engines`, or move into a reserved pool"
         if (
             fleet.rents_engines
             and (region.prefill_pods or region.min_prefill_pods)
@@ -263,9 +301,9 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
             yield f"`regions[{index}]` can have no prefill pods without `engines_hand_off`"
         if fleet.discovers_engines and (fleet.rents_engines or fleet.controllers or region.engines):
             yield "`discovers_engines` needs `controllers = 0`, and neither `rents_engines` nor `engines`"
-        if not (fleet.rents_engines or fleet.discovers_engines) and len(region.engines) != region.pods:
+        if not (fleet.rents_engines or fleet.discovers_engines) and len(region.engine_urls) != region.pods:
             yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
-        for url in region.engines:
+        for url in region.engine_urls.values():
             try:
                 check_settings(url)
             except InputError as error:

@@ -24,6 +24,7 @@ _MEANING = "its revision, base model, window or KV cache, or the content of `tok
 # It begins the `startup_digest` of each release that honours geographies. A new field of a member would not do,
 # since an older scheduler drops it from the members that it passes on.
 KNOWS_GEOS = "g"
+KNOWS_POOLS = "p"  # Likewise. It comes next, and is no hexadecimal digit.
 _FIXED_KEYS = ("stores", "cache_shrink")
 
 
@@ -80,7 +81,11 @@ def digest(fleet: Fleet | dict[str, object]) -> str:
 
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
-    return KNOWS_GEOS + digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
+    return (
+        KNOWS_GEOS
+        + KNOWS_POOLS
+        + digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
+    )
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
@@ -137,5 +142,10 @@ def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
     for region in new.regions:
         if (before := old.region_named.get(region.name)) and before.geo not in (None, region.geo):
             yield f"the `geo` of {region.name}"
+        for pool in region.pools if before else ():
+            pod = region.pod_name(pool.name, 0)
+            is_changed = old.kv_kind_of(region.name, pod) != new.kv_kind_of(region.name, pod)
+            if is_changed and old.region_named[region.name].pool_named_in(pod):
+                yield f"the KV cache of the pool {pool.name} in {region.name}, unless it gets another name"
     if old.has_real_engines != new.has_real_engines:
         yield "whether its engines are real"

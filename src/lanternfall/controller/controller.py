@@ -32,7 +32,17 @@ from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
-from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
+from lanternfall.protocol.sizing import (
+    Demand,
+    Drain,
+    DrainPods,
+    FlexLoad,
+    Instance,
+    LaunchOrder,
+    Listing,
+    ListingPage,
+    Roster,
+)
 
 _log = logging.getLogger(__name__)
 
@@ -114,6 +124,8 @@ class Leader:
         return tuple(sorted({pod.order.region for pod in pods if pod.is_changing_model}))
 
     def on_listing(self, listing: Listing) -> None:
+        if owned := self._owned_pods():
+            listing = replace(listing, instances=[*listing.instances, *owned])
         self.fence, self.listing = listing.term, listing
         self.give_way_to(listing.term)
         if not self.leading or self._writing:
@@ -141,6 +153,18 @@ class Leader:
             self._write(state, listing)
         self.listed_s = now_s
 
+    def _owned_pods(self) -> list[Instance]:
+        """No provider lists the pods of a reserved pool's own engines. They count while they are members."""
+        return [
+            Instance(
+                LaunchOrder(name, region.name, "prefill" if member.role == "prefill" else "decode", False),
+                "running",
+            )
+            for region in self._fleet.regions
+            for name in (region.engine_urls if region.pools else ())
+            if (member := self._node.members.get(name))
+        ]
+
     def _for_listed_models(self, intents: Intents) -> Intents:
         """A pod that was changing to a model that has since been removed goes to the default one."""
         listed, default = self._fleet.model_named, self._fleet.default_model.name
@@ -160,7 +184,7 @@ class Leader:
         self._may_deal = plan.pools is None and _chooses_models(fleet)
         regions = [region for region in fleet.regions if region.name not in listing.unseen]
         sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
-        growth = {name: size.pods - observation.regions[name].rented.pods for name, size in sizes.items()}
+        growth = {n: sum(size.values()) - observation.regions[n].rented.pods for n, size in sizes.items()}
         pools = plan.pools or dealer.shares(growth)
         reconciler = self._reconciler(state, dealer)
         for region in regions:
@@ -186,16 +210,22 @@ class Leader:
             for pod, model in dealer.changes():
                 reconciler.change_model(pod, model)
         else:
-            listed = Counter({region: len(pods) for region, pods in self._inventory.by_region.items()})
+            listed = Counter([(pod.order.region, pod.pool) for pod in self._inventory.pods.values()])
             for pod, model in dealer.replacements():
                 region = self._fleet.region_named[pod.order.region]
                 if region.name not in listing.unseen:
-                    listed[region.name] += 1
-                    reconciler.replace(pod, model, has_room=listed[region.name] <= region.quota_pods)
+                    listed[region.name, pod.pool] += 1
+                    pods = {pool: listed[region.name, pool] for pool in region.pool_named.values()}
+                    has_room = sum(pods.values()) <= region.quota_pods and pods[pod.pool] <= region.quota_of(
+                        pod.pool
+                    )
+                    reconciler.replace(region, pod, model, has_room)
         return self._record(state, reconciler, self._doubts)
 
     def _dealer(self, now_s: float) -> Dealer:
-        return Dealer(self._fleet, self._telemetry, self._inventory, now_s, Weights())
+        return Dealer(
+            self._fleet, self._telemetry, self._inventory, now_s, Weights(), self._observer.pod_sizes()
+        )
 
     def _reconciler(self, state: State, dealer: Dealer) -> Reconciler:
         # Even with the store wiped, no name that the provider lists is used again.
@@ -276,7 +306,8 @@ def _chooses_models(fleet: Fleet) -> bool:
 
 def _may_record(fleet: Fleet, pod: Rented) -> bool:
     """A region with one scheduler may have too few other nodes for a trio of recorders."""
-    return any(pod.order.name == f"{each.name}-pod-0" for each in fleet.regions if each.schedulers == 1)
+    region = fleet.region_named[pod.order.region]
+    return region.schedulers == 1 and pod.order.name == next(iter(region.starting_pods), "")
 
 
 def _may_be_ended(pod: Rented, drained_s: float) -> bool:

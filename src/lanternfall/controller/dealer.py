@@ -7,7 +7,7 @@ quick changes allowed: that decides how many pods it has there.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -46,8 +46,15 @@ class Dealer:
     """
 
     def __init__(
-        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, now_s: float, weights: Weights
+        self,
+        fleet: Fleet,
+        telemetry: Telemetry,
+        inventory: Inventory,
+        now_s: float,
+        weights: Weights,
+        pod_sizes: Sequence[float] | float = 1.0,
     ) -> None:
+        """`pod_sizes` has each region's `RegionObservation.pod_size`."""
         self._telemetry = telemetry
         self._inventory = inventory
         self._weights = weights
@@ -59,6 +66,10 @@ class Dealer:
         self._ranks = telemetry.ranks_by_emptiness()
         self._listed = len(fleet.model_named)
 
+        settled = (
+            [pod for pods in inventory.settled.values() for pod in pods.values()] if fleet.has_pools else []
+        )
+        self._pod_sizes = np.multiply(telemetry.popularity.pod_sizes, pod_sizes)
         movable = self._settled("decode")
         others = [pod for pod in inventory.unsettled.values() if pod.role == "decode"]
         leaving = self._count([pod for pod in others if pod.phase == "leaving" and pod.takes_work])
@@ -90,8 +101,8 @@ class Dealer:
             movable=movable,
             fixed=coming,
             may_grow=np.ones_like(movable),
-            kept=np.zeros_like(movable),
-            pod_capacity=(1 + followers) * telemetry.popularity.pod_sizes,
+            kept=self._count([pod for pod in settled if pod.pool.engines and pod.role == "decode"]),
+            pod_capacity=(1 + followers) * self._pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
             lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
             bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions, movable),
@@ -232,7 +243,7 @@ class Dealer:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
         later, _ = self._without_those_that_wait(max(sum(growth.values()), 0))
         pods = later.movable + later.fixed
-        added = np.multiply([growth.get(r, 0) for r in self._regions], self._telemetry.popularity.pod_sizes)
+        added = np.multiply([growth.get(r, 0) for r in self._regions], self._pod_sizes)
         steps = added / later.pod_capacity
         free = replace(self._weights, change=0.0, churn=0.0, first_change=0.0, resize=0.0, gap=0.0)
         objective = Objective(
@@ -313,7 +324,9 @@ class Dealer:
         """Returns each cell's pods, ending with the one that would be missed least."""
         cells = defaultdict(list)
         pods = self._inventory.settled.get(group, {})
-        for name in sorted(pods, key=lambda name: -self._ranks.get(name, np.inf)):
+        for name in sorted(
+            pods, key=lambda name: (not pods[name].pool.engines, -self._ranks.get(name, np.inf))
+        ):
             cells[self._inventory.cell_of[name][1]].append(pods[name])
         return cells
 

@@ -7,6 +7,7 @@ unwanted ones can go yet. So capacity moves to a cheaper region by arriving ther
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -25,25 +26,77 @@ from lanternfall.controller.forecast import (
     Vector,
     pod_speed,
 )
-from lanternfall.controller.policy import BoundWork, Observation, Size, SizingPlan, lane_factor, recall
+from lanternfall.controller.policy import BoundWork, Observation, SizingPlan, Supply, lane_factor, recall
 from lanternfall.protocol.sizing import Prices
 
 _COARSE_STEPS = 24
+
+
+class PoolTable:
+    """Every region's pools, as one vector: each region's first, then each one's second, and so on."""
+
+    def __init__(self, observation: Observation, speeds: Vector) -> None:
+        regions = observation.regions
+        entries = sorted(
+            (place, column, region, name)
+            for column, region in enumerate(regions)
+            for place, name in enumerate(regions[region].supplies)
+        )
+        self.keys = [(region, name) for _, _, region, name in entries]
+        self._supplies = [regions[region].supplies[name] for region, name in self.keys]
+        # These two have a column for each region: 1 where a pool is in it, and the size of that pool's pods.
+        self.members = np.eye(len(regions))[[column for _, column, _, _ in entries]]
+        self.sizes = self.members * self.of(lambda each: each.size)[:, None]
+        self.speeds = self.sizes @ speeds  # In standard pods.
+        self.is_spot = self.of(lambda each: each.market == "spot")
+        self.is_reserved = self.of(lambda each: each.market == "reserved")
+
+    def of(self, figure: Callable[[Supply], float]) -> Vector:
+        return np.array([figure(each) for each in self._supplies], float)
+
+    def moves(self, step: int) -> Vector:
+        """Each takes pods from one pool, or none, to another, or none. The first is to stay, so that wins ties.
+
+        Pods of unlike size are also exchanged for about as much capacity, since either half of that alone would
+        only make the fleet short or dear.
+        """
+        each = np.eye(len(self.keys))
+        units = np.vstack([np.zeros(len(each)), each])
+        moves = [step * (units[:, None] - units[None]).reshape(-1, len(each))]
+        sizes = self.sizes.sum(axis=1)
+        old, new = np.nonzero(
+            (sizes[:, None] != sizes) * np.outer(1 - self.is_reserved, 1 - self.is_reserved)
+        )
+        for pods in (step, 2 * step, 3 * step):
+            added = np.ceil(pods * self.speeds[old] / self.speeds[new])
+            removed = np.floor(added * self.speeds[new] / self.speeds[old])
+            moves.append(added[:, None] * each[new] - removed[:, None] * each[old])
+        return np.vstack(moves)
+
+
+class Limits(NamedTuple):
+    low: Vector  # These two are by pool, and the rest by region.
+    high: Vector
+    fewest: Vector
+    most: Vector
+    floor: Vector  # The least capacity, in the region's mean pods.
 
 
 @dataclass(frozen=True)
 class Objective:
     """Drift plus V times cost, for many candidate fleets at once, and a search for the least.
 
-    A fleet is a vector of pod counts: each region's spot pods, then each region's on-demand pods. Every term is
-    in units of the cost of one standard pod at the base spot price.
+    A fleet is a vector of pod counts, by pool. Every term is in units of the cost of one standard pod at the base
+    spot price. A pool's capacity is its pods times their speed, so the pool with the cheapest work wins, unless
+    its reclaims would cost more in missed requests.
     """
 
+    pools: PoolTable
     cost: Vector  # V times price, for each pool.
     launch_cost: Vector  # Spread over the time for which a pod is expected to stay.
     retire_cost: Vector
     start: Vector  # The fleet that changes are counted from.
-    usable_pods: Vector  # The work that one pod of each region can carry.
+    usable_pods: Vector  # The work that a mean pod of each region can carry.
     unhealthy_pods: Vector  # By region: rented, but carrying nothing.
     local_pods: Vector  # Each region's demand, plus its queue spread over one slot.
     forwarding_weight: Vector
@@ -59,8 +112,8 @@ class Objective:
         penalty = (
             fleets @ self.cost + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
         )
-        spot, on_demand = fleets[:, : len(self.usable_pods)], fleets[:, len(self.usable_pods) :]
-        capacity = (spot + on_demand - self.unhealthy_pods).clip(min=0) * self.usable_pods
+        spot = (fleets * self.pools.is_spot) @ self.pools.sizes
+        capacity = (fleets @ self.pools.sizes - self.unhealthy_pods).clip(min=0) * self.usable_pods
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
         missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
@@ -70,27 +123,24 @@ class Objective:
         return value
 
 
-def minimise(objective: Objective, low: Vector, high: Vector, fewest: Vector, most: Vector) -> Vector:
+def minimise(objective: Objective, limits: Limits) -> Vector:
     """Descends from `objective.start` by adding, removing or moving pods, in ever smaller steps.
 
-    `low` and `high` bound each pool, `fewest` and `most` each region. Every term is convex, so where no such
-    move helps, little is left to gain.
+    Every term is convex, so where no such move helps, little is left to gain.
     """
-    units = np.vstack([np.zeros(len(low)), np.eye(len(low))])
-    # Each move takes a pod from one pool, or none, to another, or none. The first is to stay, so that wins ties.
-    moves = (units[:, None] - units[None]).reshape(-1, len(low))
+    table, (low, high, fewest, most, floor) = objective.pools, limits
 
     def breach(fleets: Vector) -> Vector:
-        pods = fleets[:, : len(most)] + fleets[:, len(most) :]
+        pods, lacking = fleets @ table.members, (floor - fleets @ table.sizes) / table.sizes.max(axis=0)
         pools = (low - fleets).clip(min=0) + (fleets - high).clip(min=0)
-        regions = (fewest - pods).clip(min=0) + (pods - most).clip(min=0)
-        total: Vector = pools.sum(axis=1) + regions.sum(axis=1)
+        regions = np.maximum(fewest - pods, lacking).clip(min=0) + (pods - most).clip(min=0)
+        total: Vector = (pools.sum(axis=1) + regions.sum(axis=1)).round(6)
         return total
 
     fleet = objective.start.clip(low, high)
     step = max(int(max(fleet.sum(), min(objective.shortfall.demand_pods, most.sum()))) // _COARSE_STEPS, 1)
     while step:
-        candidates = fleet + step * moves
+        candidates = fleet + table.moves(step)
         breaches = breach(candidates)
         candidates = candidates[breaches == breaches.min()]
         values = objective(candidates)
@@ -146,10 +196,12 @@ class Queues(Struct):
     def prices(self, fleet: Fleet, observation: Observation, speeds: list[float]) -> Prices:
         regions = list(zip(speeds, observation.regions.items(), strict=True))
         marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
+        if marginal_usd_per_hour == math.inf:  # Every pod is reserved.
+            marginal_usd_per_hour = fleet.default_profile.spot_usd_per_hour
         factors = {}
         for speed, (name, region) in regions:
             slot_pod_s = fleet.sizing.slot_s * max(region.rented.pods, 1)
-            listed = lane_factor(fleet, name, marginal_usd_per_hour * speed)
+            listed = lane_factor(fleet, name, marginal_usd_per_hour * speed / region.pod_size)
             factors[name] = listed * (1 + self.work_pod_s[name] / speed / slot_pod_s)
         unit_factor = marginal_usd_per_hour / fleet.default_profile.spot_usd_per_hour
         return Prices(0, factors, 1 + self.debt / _MAX_DEBT, unit_factor)
@@ -212,36 +264,40 @@ class DriftPlusPenalty:
         kept.queues.update(
             self._fleet, observation, kept.demand_forecast, kept.capacity.usable, speeds.tolist()
         )
-        rented = _pools([region.rented for region in regions])
-        serving = rented - _pools([region.booting for region in regions])
+        pools = PoolTable(observation, speeds)
+        rented = pools.of(lambda each: each.rented)
+        serving = rented - pools.of(lambda each: each.booting)
         later_pods, present_pods, surge_pods, kept_surge_pods = self._forecast(observation, kept)
-        later = self._objective(observation, kept, speeds, later_pods, surge_pods, rented)
+        later = self._objective(observation, kept, pools, speeds, later_pods, surge_pods, rented)
 
-        in_stock = np.array([region.spot_in_stock for region in regions])
         room = np.array([region.room_pods for region in regions])
-        high = rented + np.concatenate([room * in_stock, room])
-        most = np.array([region.rented.pods for region in regions]) + room
+        own_room = pools.of(lambda each: each.room)
+        high = rented + np.where(pools.is_reserved, own_room, np.minimum(own_room, pools.members @ room))
+        most = np.where(pools.is_reserved, high, rented) @ pools.members + room
         local = np.array(
             [self._local_floor_pods(kept, *each) for each in zip(observation.regions, speeds, strict=True)]
         )
-        fewest = np.maximum(self._fewest, local.round()).clip(max=most)
+        fewest = np.minimum(self._fewest, np.minimum(most, high @ pools.members))
+        floor = local.round().clip(max=np.minimum(most * pools.sizes.max(axis=0), high @ pools.sizes))
         # Until demand has been watched for a horizon, its absence proves nothing.
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += observation.elapsed_s
-        wanted = minimise(later, low, high, fewest, most)
+        wanted = minimise(later, Limits(np.where(pools.is_reserved, high, low), high, fewest, most, floor))
         if (wanted < serving).any():
-            now = self._objective(observation, kept, speeds, present_pods, kept_surge_pods, serving)
+            now = self._objective(observation, kept, pools, speeds, present_pods, kept_surge_pods, serving)
             now = replace(now, retire_cost=np.zeros_like(rented))
-            spot, on_demand = np.hsplit(serving, 2)
-            fewest = np.maximum(
-                fewest.clip(max=spot + on_demand), (_LOCAL_SLACK * local).round().clip(max=spot)
+            cheap = (serving * (pools.is_spot + pools.is_reserved)) @ pools.sizes
+            floor = np.maximum(
+                floor.clip(max=serving @ pools.sizes), (_LOCAL_SLACK * local).round().clip(max=cheap)
             )
-            needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
+            fewest = fewest.clip(max=serving @ pools.members)
+            needed = minimise(now, Limits(np.minimum(wanted, serving), serving, fewest, most, floor))
             wanted = np.where(wanted < serving, needed, wanted)
             wanted = self._gradually(observation, kept, serving, wanted)
-        spot, on_demand = np.hsplit(wanted.astype(int), 2)
-        sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(observation.regions)}
+        sizes: dict[str, dict[str, int]] = {name: {} for name in observation.regions}
+        for (name, pool), pods in zip(pools.keys, wanted, strict=True):
+            sizes[name][pool] = int(pods)
 
         gauges = {
             "debt": kept.queues.debt,
@@ -279,10 +335,11 @@ class DriftPlusPenalty:
         return wanted
 
     def _learn(self, observation: Observation, kept: _Memory) -> Vector:
-        """Updates every estimate, and returns the speed of each region's pods."""
+        """Updates every estimate, and returns the speed of each region's mean pod."""
         fleet, tuning, regions = self._fleet, self._tuning, observation.regions.values()
         loads = np.array([region.traffic.load_pods for region in regions])
         speeds = np.array([pod_speed(fleet, name, observation.decode_share) for name in observation.regions])
+        speeds *= [region.pod_size for region in regions]
         serving_pods = float(speeds @ [region.serving_pods for region in regions])
         # Load is a mean over the slot, so it is set against the larger of the fleets at the slot's two ends.
         utilisation = float(speeds @ loads) / max(serving_pods, kept.serving_pods, 1e-9)
@@ -355,33 +412,33 @@ class DriftPlusPenalty:
         self,
         observation: Observation,
         kept: _Memory,
+        pools: PoolTable,
         speeds: Vector,
         demand_pods: float,
         surge_pods: float,
         start: Vector,
     ) -> Objective:
-        tuning, fleet, regions = self._tuning, self._fleet, observation.regions.values()
+        tuning, fleet = self._tuning, self._fleet
         local = np.array(
             [kept.demand_forecast.demand_pods(name, self._horizon_s) for name in observation.regions]
         )
         # The room for a surge is best kept where the surge would arrive.
         in_a_surge = local * max(surge_pods / max(local.sum(), 1e-9), 1.0)
         queues = np.array([kept.queues.work_pod_s[name] for name in observation.regions])
-        prices = np.array(
-            [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
-        )
+        prices = pools.of(lambda each: each.usd_per_hour) * (1 - pools.is_reserved)
         cost = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
         usable_pods = kept.capacity.usable * speeds
-        spot_pods = start[: len(speeds)] * usable_pods
+        spot_pods = (start * pools.is_spot) @ pools.sizes * usable_pods
         cache_worth = kept.capacity.cache_worth(observation.decode_share)
         return Objective(
+            pools=pools,
             cost=cost,
             launch_cost=cost / tuning.tenure,  # A new pod is billed while it boots.
             # A pod's KV cache counts for a boot at most, or an unneeded pod could cost more to end than to keep.
             retire_cost=cost / tuning.tenure * (_DRAIN_BOOTS + min(cache_worth, 1.0)),
             start=start,
             usable_pods=usable_pods,
-            unhealthy_pods=np.array([region.unhealthy_pods for region in regions], float),
+            unhealthy_pods=pools.of(lambda each: each.unhealthy) @ pools.sizes,
             local_pods=in_a_surge + queues / self._slot_s,
             forwarding_weight=fleet.sizing.v * kept.capacity.forwarding_cost / local.clip(min=1),
             surge_pods=surge_pods,
@@ -400,7 +457,3 @@ class DriftPlusPenalty:
         pods_per_decode_pod = sum(r.pods for r in regions) / max(sum(r.decode_pods for r in regions), 1)
         floor_pods = work.models * pods_per_decode_pod * kept.capacity.usable
         return np.array(work.inside), max(work.share * fleet_pods, floor_pods)
-
-
-def _pools(sizes: list[Size]) -> Vector:
-    return np.array([size.spot for size in sizes] + [size.on_demand for size in sizes], float)

@@ -11,8 +11,8 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
-from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Sizing
+from lanternfall.config.pools import relative_speed
 from lanternfall.controller.policy import Observation, Traffic
 from lanternfall.protocol.sizing import prefills_for_s
 
@@ -79,7 +79,6 @@ def _is_overloaded(observation: Observation) -> bool:
 
 REWARMING_S = 100.0  # Until about half of lost KV cache has been computed again, or is no longer wanted.
 
-_REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little with the prompt.
 _PRIOR_USABLE = 0.96  # Simulated racks and servers both begin to miss at about this, or a little above.
 _MIN_TELLING_UTILISATION = 0.4  # Below this, misses have some cause that more pods would not cure.
 _MIN_TELLING_REQUESTS = 200  # In one slot. Fewer cannot show a miss rate of about one percent.
@@ -106,14 +105,8 @@ _MIN_TRIED_SHARE = 0.02
 
 def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
     """How many standard pods one of this region's is worth, for work of which `decode_share` is decode."""
-
-    def lane_s(profile: Profile) -> tuple[float, float]:
-        decode = profile.decode_load_s(1, _REFERENCE_TOKENS) / fleet.objectives.decode_room_s(profile)
-        return profile.prefill_s(_REFERENCE_TOKENS), decode
-
-    own, standard = fleet.profile_of(region, "decode"), fleet.default_profile
-    prefill, decode = np.divide(lane_s(own), lane_s(standard))
-    return float(own.lanes / standard.lanes / ((1 - decode_share) * prefill + decode_share * decode))
+    own = fleet.profile_of(region, "decode")
+    return relative_speed(own, fleet.default_profile, fleet.objectives, decode_share)
 
 
 class ForwardingRecord(Struct):

@@ -12,7 +12,8 @@ from typing import Literal, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.policy import Intents, Size
+from lanternfall.config.pools import Pool
+from lanternfall.controller.policy import Intents
 from lanternfall.controller.telemetry import CellKey, Silence, Telemetry
 from lanternfall.protocol.sizing import Instance, LaunchOrder, Listing, PodRole, Standing
 
@@ -32,6 +33,7 @@ _Value = TypeVar("_Value")
 @dataclass(frozen=True, slots=True)
 class Rented:
     order: LaunchOrder
+    pool: Pool
     phase: Phase
     role: PodRole  # The one that it has, or is changing to.
     model: str  # Likewise.
@@ -59,11 +61,6 @@ class Group(NamedTuple):
     role: PodRole
 
 
-def size_of(pods: Iterable[Rented]) -> Size:
-    spot = [pod.order.spot for pod in pods]
-    return Size(sum(spot), len(spot) - sum(spot))
-
-
 class Inventory:
     """It lives for one term. Its timers start again under a new leader, which then only waits longer."""
 
@@ -78,6 +75,7 @@ class Inventory:
         self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
         self.next_serial = 0  # Above that of every name that the provider has listed.
         self._telemetry = telemetry
+        self._regions = fleet.region_named
         self._default_model = fleet.default_model.name
         self._instances: list[Instance] = []
         self._listed: dict[str, Instance] = {}
@@ -124,9 +122,14 @@ class Inventory:
             and _DOUBTED_S < now_s - since_s < _GIVEN_UP_S
         }
         dead = [n for n, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S and n not in doubted]
-        retire = dict.fromkeys(name for name in [*intents.retire, *dead] if name in listed)
+        retire = dict.fromkeys(
+            n for n in [*intents.retire, *dead] if n in listed and not self._pool_of(listed[n].order).engines
+        )
 
-        pods = {o.name: Rented(o, "booting", o.role, o.model or self._default_model) for o in launch}
+        pods = {
+            o.name: Rented(o, self._pool_of(o), "booting", o.role, o.model or self._default_model)
+            for o in launch
+        }
         for name, instance in listed.items():
             phase = "leaving" if name in retire else self._phase(now_s, instance)
             pods[name] = self._describe(instance, phase, intents, name in doubted)
@@ -135,7 +138,8 @@ class Inventory:
 
         lost = self._lost(stirred.keys() - intents.retire, pods)
         for order in lost:
-            if order.name in listed or listing.endings.get(order.name) == "preempted":
+            is_taken = order.name in listed or listing.endings.get(order.name) == "preempted"
+            if is_taken and not self._pool_of(order).is_reserved:
                 self.preempted[order.region] += 1
         for name in stirred | pods:
             self._file(name, pods.get(name), name in turn)
@@ -181,6 +185,9 @@ class Inventory:
                     self.cell_of[name] = cell
         return changed
 
+    def _pool_of(self, order: LaunchOrder) -> Pool:
+        return self._regions[order.region].pool_of(order.name, spot=order.spot)
+
     def _standing(self, name: str) -> Standing | None:
         cell = self.cell_of.get(name)
         return self._rosters[cell][name] if cell else None
@@ -204,6 +211,7 @@ class Inventory:
         is_changing = name in intents.change and phase != "leaving" and not has_changed
         return Rented(
             order,
+            self._pool_of(order),
             phase,
             role=intents.turn.get(name) or last.role,
             model=intents.change[name] if is_changing else model,

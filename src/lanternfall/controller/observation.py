@@ -5,13 +5,22 @@ run away. So each is checked here, and the sizer's answer is bounded here, in th
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
+from statistics import fmean
 
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.controller.inventory import Inventory, Rented, size_of
-from lanternfall.controller.policy import Observation, PoolObservation, RegionObservation, Size, Traffic
+from lanternfall.config.pools import Pool
+from lanternfall.controller.inventory import Inventory, Rented
+from lanternfall.controller.policy import (
+    Observation,
+    PoolObservation,
+    RegionObservation,
+    Size,
+    Supply,
+    Traffic,
+)
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import Listing, Quote
 
@@ -19,6 +28,7 @@ _HEARD_FRACTION = 0.75
 PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
 _SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
 _MIN_STEP_PODS = 2
+_UNKNOWN_DECODE_SHARE = 0.5
 
 
 class Observer:
@@ -36,88 +46,143 @@ class Observer:
     ) -> None:
         self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
         self._last = last
-        self._sold_out_until_s: dict[str, float] = {}
+        self._sold_out_until_s: dict[tuple[str, str], float] = {}  # By region and pool.
         self.doubts: list[str] = []
         self.blind = False  # Some region's telemetry is rejected.
 
     def note_refusals(self, now_s: float, listing: Listing) -> None:
-        """Call before the inventory drops the orders that this listing refuses."""
+        """Call before the inventory drops the orders that this listing refuses.
+
+        A listed pool that cannot start even one pod is as good as sold out, or no other would be tried.
+        """
         for name, pod in self._inventory.unsettled.items():
-            if listing.endings.get(name) == "stock-out":
-                self._sold_out_until_s[pod.order.region] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+            ending, region = listing.endings.get(name), self._fleet.region_named[pod.order.region]
+            is_broken = (
+                ending in ("boot-failure", "quota")
+                and region.pools
+                and not any(
+                    each.pool == pod.pool and each.takes_work for each in self._inventory.staying(region.name)
+                )
+            )
+            if ending == "stock-out" or is_broken:
+                until_s = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+                self._sold_out_until_s[region.name, pod.pool.name] = until_s
 
     def observation(
         self, now_s: float, elapsed_s: float, listing: Listing, models: Iterable[str]
     ) -> Observation:
         self.doubts, self.blind = [], False
         regions = {}
+        decode_share = Observation(0, self._last).decode_share or _UNKNOWN_DECODE_SHARE
         pools: dict[str, dict[str, PoolObservation]] = {model: {} for model in models}
         for index, region in enumerate(self._fleet.regions):
             pods = self._inventory.staying(region.name)
+            sizes = {
+                n: self._fleet.size_of(region.name, p, decode_share) for n, p in region.pool_named.items()
+            }
+            working = [sizes[pod.pool.name] for pod in pods if pod.phase == "serving"]
+            pod_size = fmean(working or sizes.values())
             counts = Counter([pod.model for pod in pods])
             serving = Counter([pod.model for pod in pods if pod.takes_work])
             for model, pool in pools.items():
-                demand_pods = self._telemetry.popularity.of(model).recent_demand_pods[index]
+                demand_pods = self._telemetry.popularity.of(model).recent_demand_pods[index] / pod_size
                 pool[region.name] = PoolObservation(counts[model], serving[model], float(demand_pods))
             quote = self._quote(region, listing.quotes.get(region.name))
+            traffic = self._traffic(now_s, region, [p for p in pods if p.phase == "serving"], pod_size)
+            supplies = {
+                name: self._supply(now_s, region, pool, quote.by_pool[name], sizes[name] / pod_size)
+                for name, pool in region.pool_named.items()
+            }
             is_seen = region.name not in listing.unseen
+            supplies = supplies if is_seen else self._as_last_seen(region, supplies)
             regions[region.name] = RegionObservation(
-                traffic=self._traffic(now_s, region, [p for p in pods if p.phase == "serving"]),
-                rented=size_of(pods) if is_seen else self._as_last_seen(region),
-                # A pod that is changing model is no new order, and most are back within seconds.
-                booting=size_of(
-                    p for p in pods if is_seen and p.phase == "booting" and not p.is_changing_model
-                ),
+                traffic=traffic,
+                rented=_by_market(supplies, lambda each: each.rented),
+                booting=_by_market(supplies, lambda each: each.booting),
                 preempted_pods=self._inventory.preempted.pop(region.name, 0),
                 spot_usd_per_hour=quote.spot_usd_per_hour,
                 on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
-                spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
+                spot_in_stock=any(each.in_stock for each in supplies.values() if each.market == "spot"),
                 noticed_pods=self._inventory.open_but_leaving(region.name),
                 room_pods=self._room(region, len(pods)) if is_seen else 0,
                 unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
+                supplies=supplies,
+                pod_size=pod_size,
             )
         for model in sorted(set(self._inventory.mistaken.values())):
             self.doubts.append(f"{model}: a pod that was started for it runs another model")
         self._last = regions
         return Observation(elapsed_s, regions, pools)
 
-    def bound(self, region: Region, wanted: Size) -> Size:
-        seen = self._last[region.name]
-        rented = seen.rented
-        spot, on_demand = max(wanted.spot, 0), max(wanted.on_demand, 0)
-        if self.blind:
-            spot, on_demand = max(spot, rented.spot), max(on_demand, rented.on_demand)
-        if not seen.spot_in_stock:
-            spot = min(spot, rented.spot)
-        short = max(region.min_pods - spot - on_demand, 0)
-        if seen.spot_in_stock:
-            spot += short
-        else:
-            on_demand += short
-        spot = min(spot, rented.spot + seen.room_pods)
-        room = seen.room_pods - max(spot - rented.spot, 0)
-        return Size(spot, min(on_demand, rented.on_demand + room))
+    def pod_sizes(self) -> list[float]:
+        return [self._last[name].pod_size if name in self._last else 1.0 for name in self._fleet.region_named]
 
-    def _as_last_seen(self, region: Region) -> Size:
+    def bound(self, region: Region, wanted: Mapping[str, int]) -> dict[str, int]:
+        """Returns the pods that each pool is to have. A reserved pool is filled, whatever the sizer wants."""
+        seen, pods = self._last[region.name], {}
+        for name, supply in seen.supplies.items():
+            quota = region.quota_of(region.pool_named[name])
+            least = supply.rented * self.blind if supply.market != "reserved" else quota
+            pods[name] = min(max(wanted.get(name, 0), least), supply.rented + supply.room, quota)
+        for name in seen.choices:
+            supply = seen.supplies[name]
+            short = max(region.min_pods - sum(pods.values()), 0)
+            pods[name] = min(pods[name] + short, supply.rented + supply.room)
+        room = seen.room_pods
+        for name, supply in seen.supplies.items():
+            if supply.market != "reserved":
+                pods[name] = min(pods[name], supply.rented + room)
+                room -= max(pods[name] - supply.rented, 0)
+        return pods
+
+    def _supply(self, now_s: float, region: Region, pool: Pool, usd_per_hour: float, size: float) -> Supply:
+        everyone = self._inventory.by_region[region.name].values()
+        listed = [pod for pod in everyone if pod.pool.name == pool.name]
+        pods = [pod for pod in listed if pod.phase != "leaving"]
+        in_stock = now_s >= self._sold_out_until_s.get((region.name, pool.name), now_s) and not pool.engines
+        room = min(region.quota_of(pool) - len(listed), region.quota_pods - len(everyone))
+        return Supply(
+            pool.market,
+            usd_per_hour,
+            rented=len(pods),
+            # A pod that is changing model is no new order, and most are back within seconds.
+            booting=sum([pod.phase == "booting" and not pod.is_changing_model for pod in pods]),
+            unhealthy=sum([pod.is_unhealthy for pod in pods]),
+            room=max(room, 0) * in_stock,
+            in_stock=in_stock,
+            size=size,
+        )
+
+    def _as_last_seen(self, region: Region, supplies: dict[str, Supply]) -> dict[str, Supply]:
         """Taking its pods for gone would have them rented again, there or elsewhere."""
         self.doubts.append(f"{region.name}: the provider cannot say what is rented")
         self.blind = True
+        rented = {name: pool.pods for name, pool in region.pool_named.items()}
+        rented |= {name: each.rented for name, each in self._last_supplies(region).items()}
+        return {
+            name: replace(each, rented=rented[name], booting=0, room=0) for name, each in supplies.items()
+        }
+
+    def _last_supplies(self, region: Region) -> dict[str, Supply]:
         last = self._last.get(region.name)
-        return last.rented if last else Size(region.pods)
+        return last.supplies if last else {}
 
     def _room(self, region: Region, staying: int) -> int:
-        listed = len(self._inventory.by_region[region.name])
+        """A reserved pool keeps its part of the quota even while its pods are missing."""
+        listed = self._inventory.by_region[region.name].values()
+        rented = sum([not pod.pool.is_reserved for pod in listed])
+        reserved = sum([pool.pods for pool in region.pool_named.values() if pool.is_reserved])
         step = max(staying, _MIN_STEP_PODS, region.pods - staying)
-        return max(min(step, region.quota_pods - listed), 0)
+        return max(min(step, region.quota_pods - max(len(listed), rented + reserved)), 0)
 
-    def _traffic(self, now_s: float, region: Region, serving: list[Rented]) -> Traffic:
+    def _traffic(self, now_s: float, region: Region, serving: list[Rented], pod_size: float) -> Traffic:
         heard = sum([pod.standing is not None for pod in serving])
         if region.schedulers and not self._telemetry.hears_schedulers(now_s, region.name):
             reason = "no believable report from its schedulers"
         elif heard < _HEARD_FRACTION * len(serving):
             reason = f"believable reports from only {heard} of {len(serving)} pods"
         else:
-            return self._telemetry.traffic(now_s, region.name)
+            return self._telemetry.traffic(now_s, region.name).in_pods_of(pod_size)
         self.doubts.append(f"{region.name}: {reason}")
         self.blind = True
         last = self._last.get(region.name)
@@ -125,17 +190,18 @@ class Observer:
         return replace(last.traffic, refused_per_s=0, late_per_s=0, waiting_pod_s=0) if last else Traffic()
 
     def _quote(self, region: Region, quote: Quote | None) -> Quote:
-        profile = self._fleet.profile_of(region.name, "decode")
-        usual = Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)
-        if (
-            quote is not None
-            and is_believable(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
-            and is_believable(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
-        ):
-            return quote
+        usual, quoted = self._fleet.listed_prices(region.name), quote.by_pool if quote else {}
+        rented = [name for name, pool in region.pool_named.items() if not pool.is_reserved]
+        if all(is_believable(quoted.get(name, 0.0), usual[name]) for name in rented):
+            return Quote.of(region, usual | {name: quoted[name] for name in rented})
         self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
-        last = self._last.get(region.name)
-        return Quote(last.spot_usd_per_hour, last.on_demand_usd_per_hour) if last else usual
+        last = self._last_supplies(region)
+        return Quote.of(region, usual | {name: last[name].usd_per_hour for name in rented if name in last})
+
+
+def _by_market(supplies: dict[str, Supply], count: Callable[[Supply], int]) -> Size:
+    markets = "spot", "on-demand", "reserved"
+    return Size(*[sum(count(each) for each in supplies.values() if each.market == name) for name in markets])
 
 
 def is_believable(quoted_usd: float, usual_usd: float) -> bool:

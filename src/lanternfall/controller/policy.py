@@ -1,17 +1,21 @@
 """The interface of a sizing policy, and the state that the leader stores for it.
 
-A sizer only names pod counts. Checking its inputs, bounding its answer, choosing roles and carrying it all
-out safely are the controller's work, and the same for every sizer.
+A sizer only names a pod count for each pool. Checking its inputs, bounding its answer, choosing roles and
+carrying it all out safely are the controller's work, and the same for every sizer.
 
-Load is counted in *pods*: 1.0 keeps every lane of one pod busy.
+Load is counted in *pods*: 1.0 keeps every lane of one pod busy. Where a region's pools differ in speed, that is
+its mean pod.
 """
 
+import math
 from typing import Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.pools import Market
 from lanternfall.protocol.sizing import LaunchOrder, PodRole, Prices
 
 Memory = TypeVar("Memory", bound=Struct)
@@ -40,14 +44,41 @@ class Traffic(Struct, frozen=True):
     def missed_per_s(self) -> float:
         return self.refused_per_s + self.late_per_s
 
+    def in_pods_of(self, size: float) -> "Traffic":
+        return replace(
+            self,
+            load_pods=self.load_pods / size,
+            decode_load_pods=self.decode_load_pods / size,
+            waiting_pod_s=self.waiting_pod_s / size,
+        )
+
 
 class Size(Struct, frozen=True):
     spot: int
     on_demand: int = 0
+    reserved: int = 0
 
     @property
     def pods(self) -> int:
-        return self.spot + self.on_demand
+        return self.spot + self.on_demand + self.reserved
+
+
+class Supply(Struct, frozen=True):
+    """One of a region's pools. The counts are as in `RegionObservation`."""
+
+    market: Market
+    usd_per_hour: float
+    rented: int = 0
+    booting: int = 0
+    unhealthy: int = 0
+    room: int = 0  # The most that may be ordered now. The region's own room limits its rented pools too.
+    in_stock: bool = True
+    size: float = 1.0  # What one of its pods can do, in the region's mean pods.
+
+    @property
+    def rank(self) -> tuple[bool, float]:
+        """Spot comes first, and then the fewest dollars for the work done."""
+        return self.market != "spot", self.usd_per_hour / self.size
 
 
 class RegionObservation(Struct, frozen=True):
@@ -55,17 +86,31 @@ class RegionObservation(Struct, frozen=True):
     rented: Size  # Ordered, booting or serving; not those on their way out.
     booting: Size  # The part of `rented` that does not serve yet.
     preempted_pods: int  # Since the last observation.
-    spot_usd_per_hour: float
+    spot_usd_per_hour: float  # These three sum up `supplies` for an operator.
     on_demand_usd_per_hour: float
     spot_in_stock: bool
     noticed_pods: int = 0  # Not in `rented`, since the cloud is taking them back, but still taking work.
     # The most that may be ordered now. Pods on their way out still count against the quota.
     room_pods: int = 0
     unhealthy_pods: int = 0  # In `rented`, but ejected, silent or failed, and so not capacity.
+    supplies: dict[str, Supply] = {}  # By pool.
+    pod_size: float = 1.0  # Its mean pod, in pods of its decode profile.
 
     @property
     def lowest_usd_per_hour(self) -> float:
-        return min(self.spot_usd_per_hour, self.on_demand_usd_per_hour)
+        """For a mean pod's work. It is infinite if the region rents nothing."""
+        rented = [each for each in self.supplies.values() if each.market != "reserved"]
+        return min([each.usd_per_hour / each.size for each in rented], default=math.inf)
+
+    @property
+    def usd_per_hour(self) -> float:
+        return sum([each.rented * each.usd_per_hour for each in self.supplies.values()])
+
+    @property
+    def choices(self) -> list[str]:
+        """The rented pools that are in stock, with the best first."""
+        names = [name for name, each in self.supplies.items() if each.market != "reserved" and each.in_stock]
+        return sorted(names, key=lambda name: self.supplies[name].rank)
 
     @property
     def serving_pods(self) -> int:
@@ -121,7 +166,7 @@ class Observation(Struct, frozen=True):
 
 
 class SizingPlan(Struct, frozen=True):
-    sizes: dict[str, Size]
+    sizes: dict[str, dict[str, int]]  # By region and pool.
     prices: Prices = field(default_factory=lambda: NO_PRICES)  # The controller fills in the term.
     gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
     # By model and region, from a sizer that rents for each model by itself. No pod then changes model.
@@ -148,11 +193,13 @@ def recall(memory: bytes, kind: type[Memory]) -> Memory:
 
 
 class Fixed:
-    """The sizer that does not size: each region keeps the pods that it started with, on spot."""
+    """The sizer that does not size: each pool keeps the pods that it started with."""
 
     def __init__(self, fleet: Fleet) -> None:
         # Pods that are paid for anyway are equally cheap everywhere, so the plan steers no traffic.
-        self._plan = SizingPlan({region.name: Size(region.pods) for region in fleet.regions})
+        self._plan = SizingPlan(
+            {each.name: {name: pool.pods for name, pool in each.pool_named.items()} for each in fleet.regions}
+        )
 
     def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         return self._plan, b""
@@ -170,7 +217,7 @@ class Decision(Struct, frozen=True):
 
 
 class Snapshot(Struct, frozen=True):
-    """For the operator. Its size depends only on the number of regions."""
+    """For the operator. Its size depends only on the number of regions and pools."""
 
     leader: str = ""
     regions: dict[str, RegionObservation] = field(default_factory=dict)

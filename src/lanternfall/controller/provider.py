@@ -44,12 +44,7 @@ class Provider(Protocol):
 
 def list_prices(fleet: Fleet) -> dict[str, Quote]:
     """The fleet file's prices, for a provider that publishes none."""
-    quotes = {}
-    for region in fleet.regions:
-        profile = fleet.profile_of(region.name, "decode")
-        spot_usd_per_hour = profile.spot_usd_per_hour * region.spot_price_factor
-        quotes[region.name] = Quote(spot_usd_per_hour, profile.on_demand_usd_per_hour)
-    return quotes
+    return {each.name: Quote.of(each, fleet.listed_prices(each.name)) for each in fleet.regions}
 
 
 class EmulatedProvider:

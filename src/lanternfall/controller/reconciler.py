@@ -10,8 +10,9 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from lanternfall.config.fleet import Region
-from lanternfall.controller.inventory import Rented, size_of
-from lanternfall.controller.policy import Intents, RegionObservation, Size, Traffic
+from lanternfall.config.pools import Pool
+from lanternfall.controller.inventory import Rented
+from lanternfall.controller.policy import Intents, RegionObservation, Traffic
 from lanternfall.protocol.sizing import LaunchOrder, PodRole
 
 # The least and the usual number of decode pods, as multiples of those that decode would fill.
@@ -31,7 +32,7 @@ _SUREST = 3
 class _Kind(NamedTuple):
     """All that decides whether a pod may be retired."""
 
-    spot: bool
+    pool: Pool
     role: PodRole
     model: str
     sureness: int  # How sure it is to serve, up to `_SUREST`.
@@ -61,13 +62,13 @@ class _Stock:
 
     def add(self, pod: Rented) -> None:
         is_listed = pod.order.name not in self._ordered
-        self.kinds[
-            _Kind(pod.order.spot, pod.role, pod.model, _sureness(pod), pod.takes_work, is_listed)
-        ].append(pod)
+        self.kinds[_Kind(pod.pool, pod.role, pod.model, _sureness(pod), pod.takes_work, is_listed)].append(
+            pod
+        )
 
-    def count(self, role: PodRole, *, spot: bool | None = None, sureness: int = 0) -> int:
+    def count(self, role: PodRole, *, pool: Pool | None = None, sureness: int = 0) -> int:
         kinds = [kind for kind in self.kinds if kind.role == role and kind.sureness >= sureness]
-        return sum([len(self.kinds[kind]) for kind in kinds if spot in (None, kind.spot)])
+        return sum([len(self.kinds[kind]) for kind in kinds if pool in (None, kind.pool)])
 
     def excess(self, role: PodRole, shares: Mapping[str, int]) -> dict[str, float]:
         """Returns how many pods of that role each model has beyond its share, which is stated in decode pods."""
@@ -116,19 +117,19 @@ class Reconciler:
         self._changes[pod.order.name] = model
         self.actions.append(f"change {pod.order.name} from {pod.model} to {model}")
 
-    def replace(self, pod: Rented, model: str, has_room: bool) -> None:
+    def replace(self, region: Region, pod: Rented, model: str, has_room: bool) -> None:
         """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it."""
-        if self._is_needed(pod):
+        if self._is_needed(pod) or pod.pool.engines:
             return
         self._order_retirement(pod)
         if has_room:
-            self._order_launch(pod.order.region, pod.order.spot, pod.role, model)
+            self._order_launch(region, pod.pool, pod.role, model)
 
     def resize(
         self,
         region: Region,
         staying: list[Rented],
-        wanted: Size,
+        wanted: Mapping[str, int],
         seen: RegionObservation,
         shares: Mapping[str, int],
         are_shares_binding: bool,
@@ -138,36 +139,44 @@ class Reconciler:
         `shares` are the decode pods that each model should have, which decides the models of those that come and
         go. If they are binding, further pods are replaced to reach them.
         """
-        pods, rented, traffic = _Stock(staying, self._launches, self._ranks), size_of(staying), seen.traffic
-        usual = self._decode_pods(region, wanted.pods, traffic, _USUAL_DECODE)
+        pods, traffic = _Stock(staying, self._launches, self._ranks), seen.traffic
+        rooms = {name: supply.room for name, supply in seen.supplies.items()}
+        usual = self._decode_pods(region, sum(wanted.values()), traffic, _USUAL_DECODE)
         minimums, last_serial = _minimums(region), self._serial + seen.room_pods
         filled = math.ceil(traffic.decode_load_pods / _MAX_DECODE_FILL)
 
-        def retire(spot: bool | None, decode_pods: int, *, must: bool = False) -> None:
+        def retire(pool: Pool | None, decode_pods: int, *, must: bool = False) -> None:
             floors = minimums.copy()
             floors["decode"] = max(minimums["decode"], len(pods) > 1, decode_pods)
             role: PodRole = "decode" if pods.count("decode") > usual else "prefill"
-            self._retire(pods, spot, role, floors, shares, must=must)
+            self._retire(pods, pool, role, floors, shares, must=must)
 
-        def launch(spot: bool, role: PodRole) -> None:
-            excess = pods.excess(role, shares)
-            order = self._order_launch(region.name, spot, role, min(excess, key=excess.__getitem__))
-            pods.add(Rented(order, "booting", role, order.model))
+        def launch(pool: Pool | None, role: PodRole) -> None:
+            if pool := pool or next(
+                (region.pool_named[name] for name in seen.choices if rooms[name] > 0), None
+            ):
+                excess = pods.excess(role, shares)
+                order = self._order_launch(region, pool, role, min(excess, key=excess.__getitem__))
+                pods.add(Rented(order, pool, "booting", role, order.model))
+                rooms[pool.name] -= 1
 
-        changes = (True, wanted.spot - rented.spot), (False, wanted.on_demand - rented.on_demand)
-        for spot, change in changes:
+        changes = {
+            pool: wanted[name] - seen.supplies[name].rented for name, pool in region.pool_named.items()
+        }
+        for pool, change in changes.items():
             for _ in range(-change):
-                retire(spot, filled)
+                retire(pool, filled)
         for _ in range(len(pods) - region.quota_pods):  # It has been lowered.
             retire(None, 0, must=True)
-        for spot, change in changes:
+        for pool, change in changes.items():
             for _ in range(change):
                 # Pods that are kept only until these can take their place do not count.
-                others = min(pods.count("decode", spot=not spot), wanted.on_demand if spot else wanted.spot)
-                launch(spot, "decode" if pods.count("decode", spot=spot) + others < usual else "prefill")
-        while are_shares_binding and self._serial < last_serial and _is_uneven(pods.excess("decode", shares)):
-            retire(None, 0)
-            launch(seen.spot_in_stock, "decode")
+                kept = [min(pods.count("decode", pool=each), wanted[each.name]) for each in changes]
+                launch(pool, "decode" if sum(kept) < usual else "prefill")
+        for _ in range(last_serial - self._serial if are_shares_binding else 0):
+            if _is_uneven(pods.excess("decode", shares)):
+                retire(None, 0)
+                launch(None, "decode")
         if region.prefill_profile == region.decode_profile:  # Otherwise the roles are different machines.
             self._turn(region, list(pods), traffic)
 
@@ -176,7 +185,7 @@ class Reconciler:
         for role, minimum in minimums.items():
             short = minimum - roles[role]
             for _ in range(min(short, last_serial - self._serial)):
-                launch(seen.spot_in_stock, role)
+                launch(None, role)
             if minimum > pods.count(role) and short > 0 and len(pods) >= region.quota_pods:
                 self._retire(pods, None, role, minimums, shares)  # Only the other role has one to spare.
 
@@ -188,11 +197,11 @@ class Reconciler:
         least = _minimums(region)["decode"]
         return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
 
-    def _order_launch(self, region: str, spot: bool, role: PodRole, model: str) -> LaunchOrder:
-        order = LaunchOrder(f"{region}-pod-{self._serial}", region, role, spot, model)
-        self._launches[order.name] = order
+    def _order_launch(self, region: Region, pool: Pool, role: PodRole, model: str) -> LaunchOrder:
+        name = region.pod_name(pool.name, self._serial)
+        order = self._launches[name] = LaunchOrder(name, region.name, role, pool.market == "spot", model)
         self._serial += 1
-        self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'}) for {model}")
+        self.actions.append(f"launch {name} ({role}, {pool.market.replace('-', ' ')}) for {model}")
         return order
 
     def _is_needed(self, pod: Rented) -> bool:
@@ -206,14 +215,17 @@ class Reconciler:
     def _retire(
         self,
         pods: _Stock,
-        spot: bool | None,
+        pool: Pool | None,
         role: PodRole,
         floors: dict[PodRole, int],
         shares: Mapping[str, int],
         *,
         must: bool = False,
     ) -> None:
-        """Retires a pod that does not serve, or else the emptiest of the richest model."""
+        """Retires a pod that does not serve, or else the emptiest of the richest model.
+
+        With no `pool`, it is one of any rented pool.
+        """
         # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
         spare = {
             (r, n)
@@ -228,8 +240,9 @@ class Reconciler:
             return kind.takes_work, kind.role != role, -excess[kind.role].get(kind.model, math.inf), rank
 
         kinds = [
-            kind for kind, each in pods.kinds.items() if each and kind.is_listed and spot in (None, kind.spot)
+            kind for kind, each in pods.kinds.items() if each and kind.is_listed and not kind.pool.engines
         ]
+        kinds = [kind for kind in kinds if (kind.pool == pool if pool else not kind.pool.is_reserved)]
         kinds = [kind for kind in kinds if (kind.role, kind.sureness) in spare]
         if kinds := [kind for kind in kinds if not self._is_needed(pods.kinds[kind][-1])] or kinds * must:
             self._order_retirement(pods.kinds[min(kinds, key=reluctance)].pop())

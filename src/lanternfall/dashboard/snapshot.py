@@ -4,7 +4,7 @@ What nobody answered for is `None` or absent, never an old value: an operator mu
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -30,7 +30,7 @@ from lanternfall.dashboard.rates import (
 from lanternfall.dashboard.recent import RecentRequests
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
-from lanternfall.protocol.sizing import Instance, Listing
+from lanternfall.protocol.sizing import Instance, Listing, Quote
 from lanternfall.records.live import RecordsStatus
 from lanternfall.records.settling import SettlerStatus
 
@@ -87,6 +87,16 @@ class PodSnapshot(Struct, frozen=True):
     warnings: tuple[str, ...] = ()  # About its real engine, which serves all the same.
 
 
+class PoolSnapshot(Struct, frozen=True):
+    name: str
+    market: str
+    profile: str
+    pods: int  # With those that are booting or leaving.
+    quota_pods: int
+    usd_per_pod_hour: float | None
+    usd_per_hour: float | None  # A reserved pool is paid for whole.
+
+
 class RegionSnapshot(Struct, frozen=True):
     name: str
     cloud: str
@@ -95,6 +105,7 @@ class RegionSnapshot(Struct, frozen=True):
     schedulers: int  # Answering.
     spot_usd_per_hour: float | None
     on_demand_usd_per_hour: float | None
+    pools: list[PoolSnapshot] = []  # If it lists any.
 
 
 class LinkSnapshot(Struct, frozen=True):
@@ -163,7 +174,13 @@ class SnapshotBuilder:
         links = self._links(answers, seen)
         windows = [self._windows[name] for name in answers.snapshots]
         overall = figures(windows)
+        regions = [self._region(region, seen.get(region.name), answers) for region in self._fleet.regions]
         spent_usd, usd_per_s = self._spend(answers)
+        if spent_usd is None and all(
+            region.pools for region in regions
+        ):  # No cloud shows its bill, so add up the rent.
+            rents = [pool.usd_per_hour for region in regions for pool in region.pools]
+            usd_per_s = None if None in rents else sum(filter(None, rents)) / 3600
         good_per_s = overall.good_per_s
         self.requests.note(request for stats in answers.snapshots.values() for request in stats.requests)
         return ClusterSnapshot(
@@ -175,7 +192,7 @@ class SnapshotBuilder:
             account=answers.listing.account if answers.listing else None,
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
-            regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
+            regions=regions,
             links=links,
             controller=answers.controller,
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
@@ -239,9 +256,21 @@ class SnapshotBuilder:
             figures(self._windows[name] for name in schedulers),
             pods,
             len(schedulers),
-            quote.spot_usd_per_hour if quote else None,
-            quote.on_demand_usd_per_hour if quote else None,
+            (quote and quote.spot_usd_per_hour) or None,
+            (quote and quote.on_demand_usd_per_hour) or None,
+            _pools(region, names, quote) if region.pools else [],
         )
+
+
+def _pools(region: Region, pods: Iterable[str], quote: Quote | None) -> list[PoolSnapshot]:
+    counts, pools = Counter([region.pool_of(name, spot=True).name for name in pods]), []
+    for name, pool in region.pool_named.items():
+        price = quote.by_pool.get(name) if quote else None
+        usd = price and price * (pool.pods if pool.is_reserved else counts[name])
+        pools.append(
+            PoolSnapshot(name, pool.market, pool.profile, counts[name], region.quota_of(pool), price, usd)
+        )
+    return pools
 
 
 def _storage_troubles(answers: Answers) -> list[str]:

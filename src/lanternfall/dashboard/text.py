@@ -198,6 +198,14 @@ def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: boo
             _or_dash(region.spot_usd_per_hour, "{:,.2f}"),
         )
     console.print(pools)
+    listed = _table("Region", "Pool", "Market", "Profile", "Pods", "Pod $/h", "Pool $/h")
+    for region in regions:
+        for pool in region.pools:
+            pods = f"{pool.pods} of {pool.quota_pods}"
+            prices = [_or_dash(usd, "{:,.2f}") for usd in (pool.usd_per_pod_hour, pool.usd_per_hour)]
+            listed.add_row(region.name, pool.name, pool.market, pool.profile, pods, *prices)
+    if listed.row_count:
+        console.print(listed)
     decoding = [[pod.name for pod in region.pods if pod.streams] for region in regions]
     if any(decoding):
         console.print("Decoding now", style="bold")

@@ -446,7 +446,10 @@ class Pod(PodNode):
     def _could_serve_as(self, role: PodRole) -> bool:
         if not self.engine.capabilities.changes_role:
             return False
-        return self.config.fleet.profile_of(self.io.me.region, role, self.model).engine == self.profile.engine
+        me = self.io.me
+        return (
+            self.config.fleet.profile_of(me.region, role, self.model, me.name).engine == self.profile.engine
+        )
 
     def _wind_down(self) -> None:
         self.winding_down = True
@@ -458,7 +461,8 @@ class Pod(PodNode):
 
     def _holds_too_much_for(self, role: PodRole) -> bool:
         """A closed pod still sends KV cache to others, and cannot evict that meanwhile."""
-        memory_bytes = self.config.fleet.profile_of(self.io.me.region, role, self.model).memory_bytes
+        me = self.io.me
+        memory_bytes = self.config.fleet.profile_of(me.region, role, self.model, me.name).memory_bytes
         return min(self.engine.occupancy().held, 1.0) * self.profile.memory_bytes > memory_bytes
 
     def _change_role(self) -> None:

@@ -153,21 +153,36 @@ class Jobs:
         transfers_anywhere = capabilities.transfers and capabilities.crosses_links
         if self._engine.fault or not (transfers_anywhere or self._reaches_neighbours(downstream, offer)):
             return False
+        if pod.config.fleet.has_pools and any(
+            map(self._has_other_kv_cache, self._neighbours(downstream, offer))
+        ):
+            return False
         if offer.reply:
             return pod.open and pod.decodes and not would_be_stranded(pod, offer)
         return pod.open or not offer.route[0].computes
 
+    def _neighbours(self, downstream: str, offer: Offer) -> list[str]:
+        """The pods on either side of it, with which it would exchange KV cache."""
+        return [hop.pod for hop in offer.route[1:2]] + ([] if offer.reply else [downstream])
+
     def _reaches_neighbours(self, downstream: str, offer: Offer) -> bool:
-        """Whether its engine can exchange KV cache with the pods on either side of it."""
-        capabilities, names = self._engine.capabilities, [hop.pod for hop in offer.route[1:2]]
-        names += [] if offer.reply else [downstream]
+        capabilities = self._engine.capabilities
         return all(
-            capabilities.crosses_links if self._is_far(name) else capabilities.transfers for name in names
+            capabilities.crosses_links if self._is_far(name) else capabilities.transfers
+            for name in self._neighbours(downstream, offer)
         )
 
+    def _has_other_kv_cache(self, name: str) -> bool:
+        fleet, me, model, region = self._pod.config.fleet, self._io.me, self._pod.model, self._region_of(name)
+        own = fleet.kv_kind_of(me.region, me.name, model)
+        return region not in fleet.region_named or fleet.kv_kind_of(region, name, model) != own
+
     def _is_far(self, name: str) -> bool:
+        return self._region_of(name) not in ("", self._io.me.region)
+
+    def _region_of(self, name: str) -> str:
         """In a large fleet a pod of another cell may not be listed yet, but its name gives its region."""
-        return (self._pod.region_of(name) or name.rpartition("-pod-")[0]) not in ("", self._io.me.region)
+        return self._pod.region_of(name) or name.rpartition("-pod-")[0]
 
     def _is_inside(self, downstream: str, offer: Offer) -> bool:
         """Whether the content may be here, and at the one node to which this job would send KV cache or tokens."""

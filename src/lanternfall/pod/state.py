@@ -231,7 +231,7 @@ class PodNode(Node):
 
     @property
     def profile(self) -> Profile:
-        return self.config.fleet.profile_of(self.io.me.region, self.role, self.model)
+        return self.config.fleet.profile_of(self.io.me.region, self.role, self.model, self.io.me.name)
 
     @property
     def is_starved(self) -> bool:

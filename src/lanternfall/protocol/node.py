@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.config.settings import KNOWS_GEOS
+from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reference import Tokens, unpack_alphabet
 
@@ -42,6 +42,10 @@ class Member(Struct, frozen=True):
     def ignores_geos(self) -> bool:
         """Whether it runs a release from before geographies. A simulated node has no digest."""
         return bool(self.fleet_digest) and not self.fleet_digest.startswith(KNOWS_GEOS)
+
+    @property
+    def ignores_pools(self) -> bool:
+        return bool(self.fleet_digest) and KNOWS_POOLS not in self.fleet_digest
 
 
 @dataclass(frozen=True)
@@ -195,8 +199,8 @@ def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
         nodes += [(name, "scheduler", place) for name in scheduler_names(fleet, place)]
         if len(fleet.regions) > 1:
             nodes += [(f"{place}-gate-{n}", "link", place) for n in range(region.gates)]
-        for n in range(region.pods):
-            nodes.append((f"{place}-pod-{n}", "prefill" if n < region.prefill_pods else "decode", place))
+        for n, name in enumerate(region.starting_pods):
+            nodes.append((name, "prefill" if n < region.prefill_pods else "decode", place))
     for n in range(fleet.controllers):
         nodes.append((f"controller-{n}", "controller", fleet.regions[n % len(fleet.regions)].name))
     return nodes
@@ -209,7 +213,7 @@ def starting_model(fleet: Fleet, pod: str) -> ModelSpec:
 
 def engine_urls(fleet: Fleet) -> dict[str, str]:
     """Each real engine's URL, by the name of the pod that wraps it."""
-    return {f"{place.name}-pod-{n}": url for place in fleet.regions for n, url in enumerate(place.engines)}
+    return {pod: url for place in fleet.regions for pod, url in place.engine_urls.items()}
 
 
 def paced_regions(fleet: Fleet) -> list[str]:

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lanternfall.config.fleet import Region
+from lanternfall.config.pools import Market
 from lanternfall.protocol.message import Amount, Id, Message, Quantity, Seconds
 
 FRESH_S = 4.0  # A node whose last report is older counts as silent.
@@ -199,10 +201,24 @@ class Instance(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Quote(Struct, frozen=True, array_like=True, gc=False):
-    """For one pod of the region's decode profile. Unchecked: a price feed may say anything."""
+    """One region's dollars for a pod and hour. Unchecked: a price feed may say anything."""
 
-    spot_usd_per_hour: float
+    spot_usd_per_hour: float  # Both are the market's lowest, or 0 if no pool is rented in it.
     on_demand_usd_per_hour: float
+    pools: dict[str, float] = {}  # If the region lists any.
+
+    @classmethod
+    def of(cls, region: Region, prices: dict[str, float]) -> "Quote":
+        def lowest(market: Market) -> float:
+            return min(
+                [prices[n] for n, pool in region.pool_named.items() if pool.market == market], default=0.0
+            )
+
+        return cls(lowest("spot"), lowest("on-demand"), prices if region.pools else {})
+
+    @property
+    def by_pool(self) -> dict[str, float]:
+        return self.pools or {"spot": self.spot_usd_per_hour, "on-demand": self.on_demand_usd_per_hour}
 
 
 class AskListing(Message, tag="AskListing"):

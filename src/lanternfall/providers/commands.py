@@ -24,6 +24,7 @@ from msgspec import field as struct_field
 from lanternfall.config.cost_model import Positive
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.pools import Pool
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.provider import list_prices
 from lanternfall.controller.telemetry import Silence
@@ -112,7 +113,7 @@ class DesiredEngines(Struct):
     rentals: dict[str, EngineRental] = struct_field(default_factory=dict)
     endings: dict[str, Ending] = struct_field(default_factory=dict)
     stopped_at: dict[str, float] = struct_field(default_factory=dict)  # By pod.
-    # By region: how many starts have failed in a row, and when the last did.
+    # By region and listed pool: how many starts have failed in a row, and when the last did.
     failures: dict[str, tuple[int, float]] = struct_field(default_factory=dict)
 
     def latest_time(self) -> float | None:
@@ -128,7 +129,10 @@ class DesiredEngines(Struct):
         if (rental := self.rentals.get(name)) is None or rental.stage is RentalStage.STOPPING:
             return
         if ending == "boot-failure":
-            self.failures[rental.order.region] = self.failures.get(rental.order.region, (0, now))[0] + 1, now
+            self.failures[_source(rental.order)] = (
+                self.failures.get(_source(rental.order), (0, now))[0] + 1,
+                now,
+            )
         if rental.stage is RentalStage.ORDERED:
             del self.rentals[name]
         rental.stage, rental.staged_at = RentalStage.STOPPING, now
@@ -156,22 +160,23 @@ class DesiredEngines(Struct):
             elif rental.stage in (RentalStage.STARTING, RentalStage.BOOTING):
                 if name in found.healthy:
                     rental.stage, rental.staged_at = RentalStage.RUNNING, now
-                    self.failures.pop(rental.order.region, None)
+                    self.failures.pop(_source(rental.order), None)
                 elif (
                     now > max(rental.staged_at, rental.start_ends_by) + timeouts.boot_s
                     and found.silence_of(name) is not Silence.MAY_SERVE
                 ):
                     self.end(name, "boot-failure", now)
 
-    def adopt(self, members: Mapping[str, Member], now: float, unix_time: float) -> None:
+    def adopt(self, fleet: Fleet, members: Mapping[str, Member], now: float, unix_time: float) -> None:
         """Adopts running pods that the store has lost, and stops again those that should have gone."""
         for name, member in members.items():
             if (rental := self.rentals.get(name)) and rental.stage is RentalStage.ORDERED:
                 rental.stage, rental.staged_at = RentalStage.BOOTING, now  # The store has lost its `start`.
-            if rental or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
+            if rental or not (member.role in POD_ROLES and is_rented_name(fleet, name, member.region)):
                 continue
             role: PodRole = "prefill" if member.role == "prefill" else "decode"
-            order = LaunchOrder(name, member.region, role, spot=True)
+            pool = _listed_pool(fleet, name, member.region)
+            order = LaunchOrder(name, member.region, role, spot=not pool or pool.market == "spot")
             if name not in self.endings:
                 self.rentals[name] = EngineRental(order, unix_time, RentalStage.RUNNING, now)
             elif now > self.stopped_at.get(name, 0.0) + _MEMBERSHIP_LAPSES_S:
@@ -195,7 +200,7 @@ class DesiredEngines(Struct):
                 continue
             begun = [r for r in self.rentals.values() if r.stage is not RentalStage.ORDERED]
             has_room = sum(r.order.region == region.name for r in begun) < region.quota_pods
-            failures, failed_at = self.failures.get(region.name, (0, now))
+            failures, failed_at = self.failures.get(_source(rental.order), (0, now))
             backoff_s = min(_MIN_BACKOFF_S * 2 ** min(failures - 1, 10), _MAX_BACKOFF_S) if failures else 0.0
             if has_room and now >= failed_at + backoff_s:
                 rental.stage, rental.staged_at, rental.starter = RentalStage.STARTING, now, starter
@@ -236,9 +241,20 @@ def _decode(entry: StoreEntry) -> DesiredEngines:
     return msgspec.json.decode(entry.value or b"{}", type=DesiredEngines)
 
 
-def is_rented_name(name: str, region: str) -> bool:
+def _source(order: LaunchOrder) -> str:
+    """The region, and the pool if the name has one. One pool's failures must not hold up another's starts."""
+    return order.name.rpartition("-")[0].removesuffix("-pod")
+
+
+def _listed_pool(fleet: Fleet, name: str, region: str) -> Pool | None:
+    return fleet.region_named[region].pool_named_in(name) if region in fleet.region_named else None
+
+
+def is_rented_name(fleet: Fleet, name: str, region: str) -> bool:
     """Whether it is a name that the controller gives its pods."""
-    return bool(re.fullmatch(rf"{region}-pod-\d+", name))
+    pool = _listed_pool(fleet, name, region)
+    part = f"{pool.name}-" if pool and not pool.engines else ""
+    return bool(re.fullmatch(rf"{region}-pod-{part}\d+", name))
 
 
 class Commands(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -329,7 +345,7 @@ class CommandProvider:
                 node.members, node.silence_of, removed, healthy, dict(self._starts), set(self._stopped)
             )
             desired.observe(found, self._timeouts, now)
-            desired.adopt(node.members, now, unix_time)
+            desired.adopt(node.config.fleet, node.members, now, unix_time)
             for name in terminations:
                 desired.end(name, "ended", now)
             for order in launches:
@@ -408,7 +424,8 @@ class CommandProvider:
 
     async def _start(self, order: LaunchOrder) -> None:
         status = await self._run("start", self._commands.start, order)
-        is_sold_out = status == SOLD_OUT_STATUS and order.spot
+        is_listed = bool(_listed_pool(self._node.config.fleet, order.name, order.region))
+        is_sold_out = status == SOLD_OUT_STATUS and (order.spot or is_listed)
         self._starts[order.name] = None if status == 0 else "stock-out" if is_sold_out else "boot-failure"
 
     async def _stop(self, order: LaunchOrder) -> None:
@@ -419,12 +436,15 @@ class CommandProvider:
 
     async def _run(self, what: str, command: str, order: LaunchOrder) -> int | None:
         """Its exit status, or `None` if it took too long or could not be run."""
+        market = "spot" if order.spot else "on-demand"
+        pool = _listed_pool(self._node.config.fleet, order.name, order.region)
         env = self._env | {
             "LANTERNFALL_POD": order.name,
             "LANTERNFALL_REGION": order.region,
             "LANTERNFALL_ROLE": order.role,
             "LANTERNFALL_MODEL": order.model or self._node.config.fleet.default_model.name,
-            "LANTERNFALL_MARKET": "spot" if order.spot else "on-demand",
+            "LANTERNFALL_POOL": pool.name if pool else market,
+            "LANTERNFALL_MARKET": pool.market if pool else market,
         }
         log.info("running the %s command", what, extra={"pod": order.name})
         result = await run_command(command, self._directory, env, self._timeouts.command_s)

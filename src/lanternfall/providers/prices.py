@@ -1,8 +1,7 @@
 """Live prices for a real provider, from an operator's `price_command` and from `lanternfall prices set`.
 
-A price is for one pod and hour in a *pool*. A region has two pools, which are named after their markets. A price
-that was set goes before the command's, and that before the fleet file's. Each is believed only for a time, and
-only if it is near the fleet file's.
+A price is for one pod and hour in a rented pool. A price that was set goes before the command's, and that before
+the fleet file's. Each is believed only for a time, and only if it is near the fleet file's.
 """
 
 import asyncio
@@ -14,23 +13,25 @@ from collections.abc import Callable, Mapping
 from copy import copy
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.controller import Controller
+from lanternfall.config.pools import Pool
 from lanternfall.controller.observation import PRICE_RANGE, is_believable
-from lanternfall.controller.provider import Provider, list_prices
-from lanternfall.protocol.node import StoreEntry
+from lanternfall.controller.provider import Provider
+from lanternfall.protocol.node import Node, StoreEntry
 from lanternfall.protocol.sizing import LaunchOrder, Listing, Quote
 from lanternfall.providers.shell import run_command
 
 log = logging.getLogger(__name__)
 
+Owner = TypeVar("Owner", bound=Node)
+
 PRICES_KEY = "controller.prices"
-POOLS = SPOT, ON_DEMAND = "spot", "on-demand"
 STALE_RUNS = 10  # A command's price is believed for this many of its intervals.
 _COMMAND_S = 30.0
 _READ_STORE_S = 2.0
@@ -52,10 +53,14 @@ def decode_prices(content: bytes) -> SetPrices:
 
 
 def file_prices(fleet: Fleet) -> dict[str, dict[str, float]]:
-    """By region and pool."""
+    """By region and rented pool."""
     return {
-        region: {SPOT: quote.spot_usd_per_hour, ON_DEMAND: quote.on_demand_usd_per_hour}
-        for region, quote in list_prices(fleet).items()
+        region.name: {
+            name: usd
+            for name, usd in fleet.listed_prices(region.name).items()
+            if not region.pool_named[name].is_reserved
+        }
+        for region in fleet.regions
     }
 
 
@@ -68,7 +73,7 @@ def why_absurd(usd_per_hour: float, usual_usd_per_hour: float) -> str:
 
 @dataclass
 class PriceFeed:
-    """One region's `price_command`, which prints the price of its spot pool, and what that has printed."""
+    """One pool's `price_command`, and what that has printed."""
 
     command: str
     every_s: float
@@ -78,8 +83,10 @@ class PriceFeed:
     read_s: float = 0.0
     fault: str = ""  # Of the last run.
 
-    async def read(self, region: str, usual_usd_per_hour: float, now_s: Callable[[], float]) -> None:
-        own = {"LANTERNFALL_REGION": region, "LANTERNFALL_POOL": SPOT, "LANTERNFALL_MARKET": SPOT}
+    async def read(
+        self, region: str, pool: Pool, usual_usd_per_hour: float, now_s: Callable[[], float]
+    ) -> None:
+        own = {"LANTERNFALL_REGION": region, "LANTERNFALL_POOL": pool.name, "LANTERNFALL_MARKET": pool.market}
         result = await run_command(
             self.command, self.directory, {**os.environ, **self.env, **own}, _COMMAND_S, outlives_us=False
         )
@@ -92,7 +99,7 @@ class PriceFeed:
         if not fault:
             self.usd_per_hour, self.read_s = usd_per_hour, now_s()
         elif fault != self.fault:
-            facts = {"region": region, "output": result.output + result.errors}
+            facts = {"region": region, "pool": pool.name, "output": result.output + result.errors}
             log.error("the price command failed: %s", fault, extra=facts)
         self.fault = fault
 
@@ -101,16 +108,30 @@ class PricedProvider:
     """Puts live prices in another provider's listings. A standby reads them too, and so leads with them at once."""
 
     def __init__(
-        self, provider: Callable[[Controller], Provider], feeds: Mapping[str, PriceFeed], node: Controller
+        self,
+        provider: Callable[[Owner], Provider],
+        feeds: Mapping[str, PriceFeed],
+        node: Owner,
+        directory: Path = Path(),
+        env: Mapping[str, str] = {},
     ) -> None:
-        """`feeds` is by region, and the one under "" is for all others."""
-        self._provider, self._node = provider(node), node
+        """`feeds` are for the spot pools with no command of their own: by region, and under "" for all others.
+
+        The pools' own commands run in `directory`, with `env`.
+        """
+        self._provider, self._node, self._regions = provider(node), node, node.config.fleet.region_named
         self._usual = file_prices(node.config.fleet)
-        self._feeds = {
-            region: copy(feed) for region in self._usual if (feed := feeds.get(region) or feeds.get(""))
-        }
+        self._feeds: dict[tuple[str, str], PriceFeed] = {}  # By region and pool.
+        for region, place in self._regions.items():
+            for name, pool in place.pool_named.items():
+                if pool.price_command:
+                    self._feeds[region, name] = PriceFeed(
+                        pool.price_command, pool.price_every_s, directory, env
+                    )
+                elif pool.market == "spot" and (feed := feeds.get(region) or feeds.get("")):
+                    self._feeds[region, name] = copy(feed)
         self._set: SetPrices | None = None
-        self._tasks = [asyncio.create_task(self._follow_feed(region)) for region in self._feeds]
+        self._tasks = [asyncio.create_task(self._follow_feed(*key)) for key in self._feeds]
         self._read_s = -math.inf
 
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
@@ -131,27 +152,33 @@ class PricedProvider:
         if entry is not None:
             self._set = decode_prices(entry.value)
 
-    async def _follow_feed(self, region: str) -> None:
-        feed = self._feeds[region]
+    async def _follow_feed(self, region: str, pool: str) -> None:
+        feed, usual = self._feeds[region, pool], self._usual[region][pool]
         while True:
-            await feed.read(region, self._usual[region][SPOT], self._node.io.now_s)
+            await feed.read(region, self._regions[region].pool_named[pool], usual, self._node.io.now_s)
             await asyncio.sleep(feed.every_s)
 
     def _priced(self, listing: Listing) -> Listing:
         """A region whose prices are still being read has no quote, so the controller keeps to its last."""
         quotes, troubles = {}, list(listing.troubles)
-        for region in listing.quotes:
-            feed = self._feeds.get(region)
-            if self._set is not None and not (feed and feed.usd_per_hour is None and not feed.fault):
+        unread = {
+            region
+            for (region, _), feed in self._feeds.items()
+            if feed.usd_per_hour is None and not feed.fault
+        }
+        for region, quote in listing.quotes.items():
+            if self._set is not None and region not in unread:
                 given = self._set.get(region, {})
-                prices = [self._price(region, pool, given.get(pool), troubles) for pool in POOLS]
-                quotes[region] = Quote(*prices)
+                prices = {
+                    pool: self._price(region, pool, given.get(pool), troubles) for pool in self._usual[region]
+                }
+                quotes[region] = Quote.of(self._regions[region], quote.by_pool | prices)
         return replace(listing, quotes=quotes, troubles=tuple(troubles))
 
     def _price(self, region: str, pool: str, given: SetPrice | None, troubles: list[str]) -> float:
         usual = usd_per_hour = self._usual[region][pool]
         source, faults = "the fleet file's", []
-        if pool == SPOT and (feed := self._feeds.get(region)):
+        if feed := self._feeds.get((region, pool)):
             is_fresh = self._node.io.now_s() - feed.read_s <= STALE_RUNS * feed.every_s + _COMMAND_S
             if feed.usd_per_hour is not None and is_fresh:
                 usd_per_hour, source = feed.usd_per_hour, "its command's last"

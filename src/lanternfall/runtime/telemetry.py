@@ -192,11 +192,13 @@ def _of_controller(controller: Controller) -> Iterator[Metric]:
     for name, meaning, values in (
         ("spot_pods", "Spot pods, with booting ones.", {r: v.rented.spot for r, v in pools}),
         ("on_demand_pods", "On-demand pods, with booting ones.", {r: v.rented.on_demand for r, v in pools}),
+        ("reserved_pods", "Reserved pods, with booting ones.", {r: v.rented.reserved for r, v in pools}),
         ("booting_pods", "Pods rented but not yet serving.", {r: v.booting.pods for r, v in pools}),
         ("quota_pods", "The most pods it may rent.", {r: regions[r].quota_pods for r, _ in pools if r in regions}),
         ("load_pods", "Work, in fully busy pods.", {r: v.traffic.load_pods for r, v in pools}),
         ("queue_pod_seconds", "The work queue.", {r: snapshot.gauges.get(f"queue_pod_s/{r}", 0) for r, _ in pools}),
-        ("spot_usd_per_pod_hour", "The price of a spot pod.", {r: v.spot_usd_per_hour for r, v in pools}),
+        ("usd_per_hour", "What those pods cost.", {r: v.usd_per_hour for r, v in pools}),
+        ("spot_usd_per_pod_hour", "The lowest price of a spot pod.", {r: v.spot_usd_per_hour for r, v in pools}),
         ("on_demand_usd_per_pod_hour", "The on-demand price.", {r: v.on_demand_usd_per_hour for r, v in pools}),
     ):  # fmt: skip
         yield _gauge_by("pool", f"lanternfall_controller_{name}", meaning, values)

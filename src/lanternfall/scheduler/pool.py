@@ -101,12 +101,23 @@ class Pool:
         self.shedder = LoadShedder(state, shared.counters, node.io.rng, tenants)
         self.waiting_room = self.waiting_room_kind(self, shared, place)
         self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
-        # A decode pod's memory, by region. External engines declare none, and report a context window instead.
+        # The largest decode pod's memory, by region. External engines report a context window instead.
         fleet = state.fleet
         declared = [
             each.name for each in fleet.regions if each.quota_pods and not model.abilities.reports_limits
         ]
-        self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
+        blocks = {
+            name: [
+                memory_blocks(fleet.profiles[each.profile])
+                for each in fleet.region_named[name].pool_named.values()
+            ]
+            for name in declared
+        }
+        self.memory_blocks = {name: max(each) for name, each in blocks.items()}
+        # Of the pools that are smaller than another of their region. 0 if there is none.
+        self.least_memory_blocks = min(
+            [min(each) for each in blocks.values() if min(each) < max(each)], default=0
+        )
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._fleet_state = shared.fleet_state
         self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.

@@ -20,6 +20,7 @@ class _Report(NamedTuple):
     heard_s: float
     region: str
     lanes: int
+    sizes: tuple[float, float]  # Its pool's, for prefill and for decode. See `Fleet.size_of`.
     usage: Usage
 
 
@@ -40,14 +41,20 @@ class UsageDigest:
         self._work: dict[tuple[str, int, str], _Work] = defaultdict(_Work)  # By region, cell and model.
 
     def on_usage(self, now_s: float, pod: str, region: str, usage: Usage) -> None:
-        lanes = self._fleet.profile_of(region, usage.role).lanes
+        fleet, last = self._fleet, self._reports.get(pod)
+        lanes = fleet.profile_of(region, usage.role, pod=pod).lanes
+        if last:
+            sizes = last.sizes
+        else:
+            pool = fleet.region_named[region].pool_named_in(pod)
+            sizes = fleet.size_of(region, pool, 0.0), fleet.size_of(region, pool, 1.0)
         if (
             usage.prefill_lane_s + usage.decode_lane_s > 2 * lanes * (usage.uptime_s + _LUMP_S)
             or usage.queued_s > lanes * _MAX_WAITING_S
             or usage.held_fraction > 1.01
         ):
             return
-        if (last := self._reports.get(pod)) and last.usage.incarnation == usage.incarnation:
+        if last and last.usage.incarnation == usage.incarnation:
             gap_s = usage.uptime_s - last.usage.uptime_s
             if gap_s <= 0:  # Repeated, or overtaken by a later one.
                 return
@@ -55,10 +62,10 @@ class UsageDigest:
             decode_s = usage.decode_lane_s - last.usage.decode_lane_s
             if gap_s < FRESH_S and min(prefill_s, decode_s) >= 0 and prefill_s + decode_s < lanes * _LUMP_S:
                 work = self._work[region, usage.cell, usage.model]
-                work.prefill_pod_s += prefill_s / lanes
-                work.decode_pod_s += decode_s / lanes
+                work.prefill_pod_s += prefill_s / lanes * sizes[0]
+                work.decode_pod_s += decode_s / lanes * sizes[1]
         self.term = max(self.term, usage.term)
-        self._reports[pod] = _Report(now_s, region, lanes, usage)
+        self._reports[pod] = _Report(now_s, region, lanes, sizes, usage)
 
     def summarise(self, now_s: float) -> tuple[CellUsage, ...]:
         self._reports = {pod: last for pod, last in self._reports.items() if now_s - last.heard_s < FRESH_S}
@@ -82,7 +89,7 @@ class UsageDigest:
 def _roster(region: str, cell: int, models: dict[str, dict[str, _Report]]) -> Roster:
     names = defaultdict(list)
     for pods in models.values():
-        for pod, (_, _, _, usage) in pods.items():
+        for pod, (_, _, _, _, usage) in pods.items():
             names[
                 Standing(usage.role, usage.model, usage.draining, usage.draining and not usage.jobs)
             ].append(pod)
@@ -101,7 +108,7 @@ def _sum(work: _Work, pods: dict[str, _Report]) -> ModelUsage:
     return ModelUsage(
         work.prefill_pod_s,
         work.decode_pod_s,
-        queued_pod_s=sum([each.usage.queued_s / each.lanes for each in reports]),
-        held_pods=sum([each.usage.held_fraction for each in reports if each.usage.role == "decode"]),
+        queued_pod_s=sum([each.usage.queued_s / each.lanes * each.sizes[0] for each in reports]),
+        held_pods=sum([r.usage.held_fraction * r.sizes[1] for r in reports if r.usage.role == "decode"]),
         emptiest=tuple([pod for _, pod in nsmallest(_EMPTIEST, used)]),
     )

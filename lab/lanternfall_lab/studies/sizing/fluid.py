@@ -16,7 +16,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import pod_speed
 from lanternfall.protocol.message import Message
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model, starting_nodes
+from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, starting_model, starting_nodes
 from lanternfall.protocol.sizing import (
     CLOUD_NODE,
     AskRoster,
@@ -105,7 +105,11 @@ class FluidPod(Node):
     def step(self, busy: float, decode_share: float) -> None:
         self.age_s += STEP_S
         if self.draining_s is None:
-            busy_s = STEP_S * busy * self.config.fleet.profile_of(self.io.me.region, self.role).lanes
+            busy_s = (
+                STEP_S
+                * busy
+                * self.config.fleet.profile_of(self.io.me.region, self.role, pod=self.io.me.name).lanes
+            )
             self._prefill_s += busy_s * (1 - decode_share)
             self._decode_s += busy_s * decode_share
         elif self._next_role and self.draining_s >= _DRAINING_S:
@@ -271,6 +275,10 @@ class FluidFleet:
         assert isinstance(scheduler, FluidScheduler)
         return scheduler
 
+    def _size_of(self, pod: Member) -> float:
+        pool = self.fleet.region_named[pod.region].pool_named_in(pod.name)
+        return self.fleet.size_of(pod.region, pool, self.serving.decode_share)
+
     def _step(self) -> None:
         clock = self.cluster.clock
         clock.call_at(clock.now_s + STEP_S, self._step)
@@ -295,7 +303,7 @@ class FluidFleet:
         pods: dict[str, float] = dict.fromkeys(self._schedulers, 0.0)  # That serve, in standard pods.
         for pod in members:
             if pod.draining_s is None:
-                pods[pod.io.me.region] += self._speeds[pod.io.me.region]
+                pods[pod.io.me.region] += self._speeds[pod.io.me.region] * self._size_of(pod.io.me)
         coldness = self._coldness[name] = self._coldness[name] * math.exp(-STEP_S / model.warming_s)
         offered = {region: share * self.rates(region, self.cluster.clock.now_s) for region in pods}
         offered_per_s = sum(offered.values())

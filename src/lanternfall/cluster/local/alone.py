@@ -132,7 +132,7 @@ def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool
         raise InputError(f"--name {name} is one of the fleet's own nodes")
     if rented and (layout.nodes or role not in POD_ROLES):
         raise InputError("--rented is for the pods that a controller makes, with --kubernetes or --commands")
-    if fleet.rents_engines and role in POD_ROLES and is_rented_name(name, region) and not rented:
+    if fleet.rents_engines and role in POD_ROLES and is_rented_name(fleet, name, region) and not rented:
         raise InputError(f"--name {name} is for the controller's pods, which it may stop; choose another")
     own = starting_nodes(fleet)
     # Every region's link quotas allow for every controller, so those may run anywhere.

@@ -433,6 +433,10 @@ def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None
         raise InputError(
             f"{key} would be ignored by {min(older)}, which runs an older release; upgrade it first"
         )
+    if fleet.has_pools and (older := [member.name for member in members if member.ignores_pools]):
+        raise InputError(
+            f"`pools` would be ignored by {min(older)}, which runs an older release; upgrade it first"
+        )
 
 
 def _require_only_live_changes(changes: Sequence[str], obstacle: str) -> None:

@@ -26,7 +26,9 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
   const square = (pod) => html`<button data-pod="${pod.name}" title="${pod.name}: ${describe(pod)}"
     class="pod ${pod.activity} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
     style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
-  const row = ({ name, cloud, schedulers, figures, pods, totals, ...prices }) => {
+  const priced = (pool) => html`<small title="${pool.profile}, ${dollars(pool.usd_per_hour)} an hour in all">${pool.name}:
+    ${whole(pool.pods)} ${pool.market} at ${dollars(pool.usd_per_pod_hour)}</small>`;
+  const row = ({ name, cloud, schedulers, figures, pods, totals, pools = [], ...prices }) => {
     const all = podsIn([{ totals }]);
     // Pods stay in the order of their names, so that a square does not jump when its work changes.
     return html`<tr>
@@ -36,11 +38,12 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
       <td>${whole(totals.decoding)} of ${whole(podsIn([{ totals }], "serving", "slow"))}<small>${percent(totals.busy_fraction)} busy</small>
       ${tiered && html`<td>${percent(totals.host_fraction)}<small>full</small>`}
       <td>${number(figures.offered_per_s)}<small class="${(figures.good_fraction ?? 1) < 0.95 && "bad"}">${percent(figures.good_fraction)} good</small>
-      <td>${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`;
+      <td>${pools.length ? pools.map(priced)
+        : html`${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`}`;
   };
   draw("pools", html`<table class="stacks">
     <thead><tr><th>Region<th class="left">Pods<th title="Pods that hold streams now, of those that serve">Decoding
-      ${tiered && html`<th>Host memory`}<th>Requests/s<th>Spot, a pod-hour</thead>
+      ${tiered && html`<th>Host memory`}<th>Requests/s<th>${regions.some((region) => region.pools?.length) ? "Pools" : "Spot"}, a pod-hour</thead>
     <tbody>${regions.map(row)}</tbody></table>`);
   const button = (notice_s, label) => html`<button class="danger" data-preempt="${chosen?.name}"
     data-notice="${notice_s}" ${!chosen && "disabled"}>${label}</button>`;
@@ -53,7 +56,7 @@ function describe(pod) {
   const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${whole(pod.waiting)} waiting for prefill`,
     `${percent(pod.memory_fraction)} of GPU memory held`, ...(pod.host_fraction == null ? [] : [`host memory ${percent(pod.host_fraction)} full`])];
   const measured = isServing(pod) || pod.state === "leaving";
-  return [...(pod.model ? [pod.model] : []), pod.role === "decode" ? "may decode" : "prefill only", pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
+  return [...(pod.model ? [pod.model] : []), pod.role === "decode" ? "may decode" : "prefill only", pod.name.match(/-pod-(.+)-\d+$/)?.[1] ?? (pod.on_demand ? "on demand" : "spot"), pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
 }
 
 export function drawController({ controller }) {
@@ -64,14 +67,14 @@ export function drawController({ controller }) {
   }
   const { gauges, regions, decisions } = controller;
   const row = ([name, { traffic, rented, booting }]) => html`<tr><td>${name}
-    <td>${number(traffic.load_pods)}<td>${rented.spot}<td>${rented.on_demand}<td>${booting.spot + booting.on_demand}
+    <td>${number(traffic.load_pods)}<td>${rented.spot}<td>${rented.on_demand}<td>${rented.reserved ?? 0}<td>${sum(Object.values(booting))}
     <td>${number(gauges[`queue_pod_s/${name}`])}`;
   const decision = ({ slot, actions, doubts }) => html`<li><span class="dim">slot ${slot}</span>
     <span title="${actions.join("\n")}">${summarise(actions)}
       <span class="warn">${doubts.length > 0 && `Rejected inputs: ${doubts.join("; ")}`}</span>
       ${!actions.length && !doubts.length && "All inputs are accepted again"}</span>`;
   draw("controller", html`<div class="scrolls"><table class="stacks">
-    <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Booting
+    <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Reserved<th>Booting
       <th title="Work that the region has been too small for">Queue, pod·s</thead>
     <tbody>${Object.entries(regions).map(row)}</tbody></table>
     ${"debt" in gauges && html`<p class="dim" title="The debt grows while requests are refused or late, and buys headroom">
@@ -85,7 +88,7 @@ function summarise(actions) {
   if (actions.length <= 2) return actions.join("; ");
   const counts = new Map();
   for (const action of actions) {
-    const kind = action.replace(/ (\S+)-(?:pod|prefill|decode)-\d+/, " # in $1");
+    const kind = action.replace(/ (\S+)-(?:pod|prefill|decode)(-\S+)?-\d+/, " # in $1$2");
     counts.set(kind, (counts.get(kind) ?? 0) + 1);
   }
   return [...counts].map(([kind, many]) => kind.replace("#", whole(many))).join("; ");

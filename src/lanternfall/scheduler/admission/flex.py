@@ -109,7 +109,7 @@ class FlexQueue:
             # The fixed cost of an iteration is left out, since too low a figure only rents a little more.
             cached_tokens = min(placement.cached_tokens, tokens)
             work_s = pod.profile.work_s(tokens - cached_tokens, cached_tokens)
-            self._prefill_pod_s[pod.region.spec.name] += work_s / pod.profile.lanes
+            self._prefill_pod_s[pod.region.spec.name] += work_s / pod.profile.lanes * pod.size
 
     def review(self) -> None:
         """Called each second."""
@@ -202,5 +202,5 @@ class FlexQueue:
             pod = self._cluster_state.pods.get(stream.pods[0]) if stream.live else None
             if pod and stream.has_first_token:
                 tokens = len(stream.request.tokens) // TOKEN_BYTES + self._sequencer.position(stream)
-                pods[pod.region.spec.name] += pod.share_for(tokens)
+                pods[pod.region.spec.name] += pod.share_for(tokens) * pod.size
         return dict(pods)

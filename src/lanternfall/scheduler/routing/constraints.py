@@ -12,6 +12,7 @@ from lanternfall.protocol.serving import (
 from lanternfall.protocol.tokens import (
     HASH_BYTES,
     TOKEN_BYTES,
+    memory_blocks,
     reusable_blocks,
 )
 from lanternfall.scheduler.routing.plan import RoutingRequest
@@ -37,6 +38,12 @@ def routing_for(
     request = stream.request
     reusable = context.hashes[: reusable_blocks(context.tokens) * HASH_BYTES]
     avoid = _pods_to_avoid(stream, context)
+    if blocks := stream.pool.least_memory_blocks:
+        tokens = max(context.tokens + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
+        pods = stream.pool.cluster_state.pods.values() if room_tokens_in(blocks, urgency) < tokens else ()
+        avoid = avoid | {
+            pod.name for pod in pods if room_tokens_in(memory_blocks(pod.profile), urgency) < tokens
+        }
     routing = RoutingRequest(
         request, context.tokens, reusable, due_s - now_s, urgency, avoid, output_tokens, now_s
     )

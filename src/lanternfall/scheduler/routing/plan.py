@@ -87,13 +87,13 @@ class Planner:
     def plan_handover(self, routing: RoutingRequest, leaving: PodState, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
-        pool = region.decoders
+        pool = [pod for pod in region.decoders if pod.kv_kind == leaving.kv_kind]
         if leaving.is_server:  # The decode pool, or else the next in line, so that streams stay packed.
 
             def has_room(pod: PodState) -> bool:
                 return pod is not leaving and pod.usable and pod.has_room(routing.context_tokens)
 
-            drawn = self.draw_from_pool(region)
+            drawn = [pod for pod in self.draw_from_pool(region) if pod.kv_kind == leaving.kv_kind]
             pool = list(filter(has_room, drawn)) or list(islice(filter(has_room, pool), 1))
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]

@@ -136,7 +136,8 @@ class JointPlanner(PlanSearch):
     def _kv_owner_for(self, routing: RoutingRequest, overlap: OverlapScores, decode: PodState) -> PodState:
         """Picks a prefill server to keep a turn that is prefilled in place, in case the next finds no room."""
         holder = prefill_holder(routing, overlap, decode)
-        return holder or self.rng.choice(decode.region.light_pods or [decode])
+        owner = holder or self.rng.choice(decode.region.light_pods or [decode])
+        return owner if owner.kv_kind == decode.kv_kind else decode
 
     def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
         """Other servers of a remote region that would do nearly as well, if the prompt is short or cold."""
@@ -153,6 +154,7 @@ class JointPlanner(PlanSearch):
             other
             for other in self._up_to(_LAST_RESORTS, others)
             if other.usable and other not in (pod, option.decode) and other.name not in routing.avoid
+            if other.kv_kind == pod.kv_kind
             if other.current_role is CurrentRole.PREFILL or (is_short and not other.load.streams)
         ]
         return tuple([other.name for other in sorted(able, key=attrgetter("occupancy"))[:_ALTERNATES]])

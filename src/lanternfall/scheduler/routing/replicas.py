@@ -51,7 +51,7 @@ class ReplicaHolders:
         """Picks a holder at random, so that a lost pod's streams start again all over its region."""
         pods = decode.region.decoders if decode.load.replicates else []
         for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
-            if pod is not decode and pod.usable and pod.load.replicates:
+            if pod is not decode and pod.usable and pod.load.replicates and pod.kv_kind == decode.kv_kind:
                 return pod.name
         return ""
 

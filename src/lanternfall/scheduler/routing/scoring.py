@@ -412,4 +412,4 @@ def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState)
         is_unlike = one.model and other.model and one.model.kv_layout != other.model.kv_layout
         is_in_reach = one.crosses_links and other.crosses_links and not is_unlike
     is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
-    return is_in_reach and not is_cut
+    return is_in_reach and not is_cut and sender.kv_kind == receiver.kv_kind

@@ -207,7 +207,9 @@ class PlanSearch(Planner):
         options = []
         for prefill in prefills:
             region = prefill.pod.region
-            others = [decoder_in[region], last if last and last.region is region else None, *remote]
+            if (drawn := decoder_in[region]) and drawn.kv_kind != prefill.pod.kv_kind:
+                drawn = self._decoder_like(routing, prefill.pod)
+            others = [drawn, last if last and last.region is region else None, *remote]
             for decode in dict.fromkeys(self._decoders_for(routing, prefill, others)):
                 if (
                     decode
@@ -225,6 +227,8 @@ class PlanSearch(Planner):
         for pod in dict.fromkeys(pods):
             if pod.usable and pod.name not in routing.avoid:
                 near = overlap.by_region.get(pod.region)
+                if near and near[0].kv_kind != pod.kv_kind:
+                    near = [each for each in near if each.kv_kind == pod.kv_kind]
                 ways.append(fetched := price(routing, overlap, pod, near[0]) if near else None)
                 # A server that would stand idle until the prefix came may do better to compute it.
                 if not fetched or (pod.timing.idles_during_fetch and fetched.fetch.seconds > pod.wait_s):
@@ -232,6 +236,17 @@ class PlanSearch(Planner):
                 if remote and remote.region is not pod.region:
                     ways.append(price(routing, overlap, pod, remote))
         return [way for way in ways if way]
+
+    def _decoder_like(self, routing: RoutingRequest, prefill: PodState) -> PodState | None:
+        """A decode pod that can take its KV cache, in a region that has several kinds."""
+        region, tokens = prefill.region, routing.context_tokens
+
+        def able(pods: list[PodState]) -> list[PodState]:
+            like = [pod for pod in pods if pod.kv_kind == prefill.kv_kind and pod.has_room(tokens)]
+            return [pod for pod in like if self._decodes(routing, pod)]
+
+        pods = self._some(able(region.light_decoders)) or able(self._next_decoders(region))[:1]
+        return min(pods, key=attrgetter("decode_usd_per_s"), default=None)
 
     def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
         """A decode pod: the cheaper of two, or else another with room, or else one of the first on standby.

@@ -9,7 +9,7 @@ queue, which spreads work inside the region.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.objectives import Objectives, pays_to_split
+from lanternfall.config.pools import KvKind
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.pod_rows import unpack_row
@@ -45,6 +46,7 @@ _CRAWLING_STEP_S, _CRAWLING_TPOTS = 1.0, 10
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
 _MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
+_USUAL_DECODE_SHARE = 0.5  # Of all work.
 _KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including those heard from other regions.
 
 
@@ -72,7 +74,10 @@ class RegionState:
     hurried: list["PodState"] = field(default_factory=list)  # As in `Load`, unless most decoders are.
     decode_pool: list["PodState"] = field(default_factory=list)
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
-    split: Split = field(default_factory=Split)
+    split: Split = field(
+        default_factory=Split
+    )  # That of the kind of KV cache which most of its servers have.
+    splits: dict[KvKind, Split] = field(default_factory=dict)  # Each kind's, if it lists pools.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     servers_fill: float = 0.0  # How much of its decoders the servers' streams hold, by time or by memory.
     occupancy: float = 0.0
@@ -133,6 +138,8 @@ class PodState:
     adapters: Collection[str] = ()  # Those that it had when it was last open, even before a restart.
     profile: Profile = field(init=False)
     decode_room_s: float = field(init=False)  # Of one lane, with no slowdown.
+    kv_kind: KvKind = field(init=False)
+    size: float = 1.0  # As `Fleet.size_of` gives it.
     base_usd_per_lane_s: float = 0.0
     is_server: bool = (
         False  # It has one lane and can hand KV cache on, so its region gives it one job at a time.
@@ -396,9 +403,15 @@ class ClusterState:
         region.idle += weight * (idle - region.idle)
         excess = max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
         region.congestion = 1 + usable[0].timing.region_slope * excess
-        region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
+        typical_usd = (
+            self._usd_per_lane_s(region, None) if region.spec.pools else usable[0].base_usd_per_lane_s
+        )
+        region.usd_per_lane_s = typical_usd * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
-            pod.partner = decoders[index % len(decoders)] if decoders else None
+            like = (
+                [each for each in decoders if each.kv_kind == pod.kv_kind] if region.spec.pools else decoders
+            )
+            pod.partner = like[index % len(like)] if like else None
         self._weigh_regions()
 
     def _assign_roles(self, region: RegionState, weight: float) -> list[PodState]:
@@ -407,8 +420,10 @@ class ClusterState:
         # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
         able = [pod for pod in servers if not pod.is_too_slow] or servers
         heard_s = max([pod.heard_s for pod in able], default=0.0)
-        count = len(able) + sum([pod.is_server and not pod.load.decodes for pod in region.pods])
-        role_of = region.split.roles([pod.load for pod in able], count, region.prefill_idle, heard_s)
+        prefill_only = [pod for pod in region.pods if pod.is_server and not pod.load.decodes]
+        role_of: dict[str, CurrentRole] = {}
+        for group, count in _by_kv_kind(region, able, prefill_only):
+            role_of |= region.split.roles([pod.load for pod in group], count, region.prefill_idle, heard_s)
         if len(able) < len(servers):
             role_of |= {pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of}
         servers = [self.pods[name] for name in role_of]
@@ -425,6 +440,9 @@ class ClusterState:
         region.prefill_idle += weight * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
         too_few = 1 if region.split.is_bound_by_memory else _MIN_PREFILL_SERVERS
         region.has_prefill_pool = len(prefillers) > too_few
+        if len(region.splits) > 1:  # A kind with no server to spare for prefill must do its own.
+            kinds = {pod.kv_kind for pod in prefillers}
+            prefillers += [pod for pod in pool if pod.kv_kind not in kinds]
         return prefillers or region.pods
 
     def _weigh_regions(self) -> None:
@@ -459,7 +477,10 @@ class ClusterState:
         self._adapters.clear()
         pod.region.has_news = True
         spec = pod.region.spec
-        pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        role = "decode" if load.decodes else "prefill"
+        pod.profile = profile = self.fleet.profile_of(spec.name, role, pod=pod.name)
+        pod.kv_kind = self.fleet.kv_kind_of(spec.name, pod.name)
+        pod.size = self.fleet.size_of(spec.name, spec.pool_named_in(pod.name), _USUAL_DECODE_SHARE)
         pod.decode_room_s = pod.objectives.decode_room_s(profile)
         pod.is_server = (
             profile.lanes == 1
@@ -472,9 +493,14 @@ class ClusterState:
         self._set_price(pod)
 
     def _set_price(self, pod: PodState) -> None:
-        profile, spec = pod.profile, pod.region.spec
-        usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
-        pod.base_usd_per_lane_s = usd_per_s / profile.lanes
+        pod.base_usd_per_lane_s = self._usd_per_lane_s(pod.region, pod)
+
+    def _usd_per_lane_s(self, region: RegionState, pod: PodState | None) -> float:
+        """Rent is paid whatever a pod is sent, so the same work costs the same in each of a region's pools."""
+        spec = region.spec
+        unit = pod.profile if pod and not spec.pools else self.fleet.profile_of(spec.name, "decode")
+        usd_per_s = unit.spot_usd_per_hour * spec.spot_price_factor * region.price_factor / 3600
+        return usd_per_s * pod.size / pod.profile.lanes if pod else usd_per_s / unit.lanes
 
 
 def prefix_index_for(fleet: Fleet) -> PrefixIndex:
@@ -484,6 +510,21 @@ def prefix_index_for(fleet: Fleet) -> PrefixIndex:
     )
     pods = max(region.pods for region in fleet.regions)
     return PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+
+
+def _by_kv_kind(
+    region: RegionState, decoders: list[PodState], prefill_only: list[PodState]
+) -> Iterator[tuple[list[PodState], int]]:
+    """Servers hand streams on only to their own kind, so each kind has a decode pool of its own.
+
+    This gives each kind's decoders and size, ending with the largest, and makes its `split` the region's.
+    """
+    if not region.spec.pools:
+        yield decoders, len(decoders) + len(prefill_only)
+        return
+    for kind, count in reversed(Counter([pod.kv_kind for pod in decoders + prefill_only]).most_common()):
+        region.split = region.splits.setdefault(kind, Split())
+        yield [pod for pod in decoders if pod.kv_kind == kind], count
 
 
 def _add_far_pods(region: RegionState, far: list[PodState]) -> None:

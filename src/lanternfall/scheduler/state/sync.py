@@ -195,6 +195,7 @@ class StateSync:
         """Names pods to take a leaving pod's KV cache. It avoids the decode pool, which would soon evict it."""
         state = self._fleet_state.of_pod.get(sender)
         pods = [pod for pod in state.local.decoders if pod.usable and pod.load.transfers] if state else []
+        pods = [pod for pod in pods if state and pod.kv_kind == state.pods[sender].kv_kind]
         pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
         self._io.send(sender, CacheTargets([pod.name for pod in pods]))
 

@@ -1,0 +1,76 @@
+"""The controller chooses among a region's pools, on a fluid fleet."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Region, Sizing
+from lanternfall.config.pools import Pool
+from lanternfall_lab.emulation.events import Reclaim, SetPrice
+from tests.controller.rig import Rig
+
+OWNED = Pool(name="owned", market="reserved", pods=3)
+LARGE = Pool(name="large", market="spot", max_pods=30)
+SMALL = Pool(name="small", market="spot", profile="third", max_pods=60)
+DEAR = Pool(name="dear", market="on-demand", max_pods=30)
+
+
+def rig_of(*pools, sizer="dpp", demand_pods=9.0):
+    region = Region(name="us", cloud="aws", prefill_pods=0, decode_pods=12, pools=pools)
+    rig = Rig(
+        sizer,
+        demand_pods,
+        regions=(region,),
+        links=(),
+        stores=1,
+        boot_s=30,
+        profiles={"default": Profile(), "third": Profile(lanes=6, spot_usd_per_hour=150)},
+        sizing=Sizing(surge_share=0, preemptions_per_pod_hour=0),
+    )
+    rig.run(200)
+    return rig
+
+
+def pods(rig):
+    return Counter(each.order.name.split("-")[2] for each in rig.cloud.listing().instances)
+
+
+@pytest.mark.parametrize("sizer", ["dpp", "threshold"])
+def test_work_moves_to_the_pool_in_which_it_is_cheapest_and_none_is_missed(sizer):
+    rig = rig_of(OWNED, LARGE, SMALL, sizer=sizer)
+    assert not pods(rig)["small"]  # Its pods cost less, but not for what they do.
+    rig.cloud.apply(SetPrice(pool="large", factor=4))
+    rig.run(600)
+    assert (pods(rig)["owned"], pods(rig)["large"]) == (3, 0)
+    assert 6 * 3 <= pods(rig)["small"] <= 11 * 3
+    rig.cloud.apply(SetPrice(pool="large", factor=0.3))
+    rig.run(900)
+    assert pods(rig).keys() == {"owned", "large"}
+    assert rig.worst_good_share(1500) > 0.99
+
+
+@pytest.mark.parametrize("sizer", ["dpp", "threshold", "fixed"])
+def test_reserved_pods_are_never_retired_and_a_lost_one_is_replaced(sizer):
+    rig = rig_of(OWNED, LARGE, sizer=sizer, demand_pods=0.3)
+    rig.run(400)
+    assert {f"us-pod-owned-{n}" for n in range(3)} <= rig.pods.keys()
+    assert pods(rig)["large"] == (9 if sizer == "fixed" else 0)
+    rig.cloud.preempt(["us-pod-owned-1"], 0)
+    rig.run(60)
+    assert pods(rig)["owned"] == 3
+
+
+def test_a_pool_at_its_quota_or_sold_out_gives_way_to_the_next():
+    rig = rig_of(OWNED, replace(LARGE, max_pods=9), SMALL, DEAR, demand_pods=14.0)
+    assert pods(rig)["large"] == 9 and pods(rig)["small"] >= 6 and not pods(rig)["dear"]
+    rig.cloud.apply(Reclaim(region="us", fraction=1, for_s=900))
+    rig.run(200)
+    assert pods(rig).keys() == {"owned", "dear"} and rig.worst_good_share(20) > 0.99
+
+
+def test_a_reserved_pool_is_billed_whole_and_a_fleet_of_nothing_else_is_left_alone():
+    rig = rig_of(replace(OWNED, pods=12, usd_per_hour=300), demand_pods=20.0)
+    assert pods(rig) == {"owned": 12}
+    assert rig.cloud.bill_usd()["us"] == pytest.approx(12 * 300 * 200 / 3600)
