@@ -244,6 +244,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [moving-streams-on-vllm](moving-streams-on-vllm.md): streams leave a draining engine with their KV cache, or stay unharmed.
 - [continuing-a-reply](continuing-a-reply.md): a plugin that gives vLLM a lost reply as its own output, and offers that are safe for pods without it.
 - [the-shelf](the-shelf.md): real engines' KV cache across regions, through files in shared memory and the gate's credits.
+- [the-door](the-door.md): a cheaper path through vLLM's own routes, and why most of the gain was in waking its API server less often.
+- [what-a-pod-does-with-vllm](what-a-pod-does-with-vllm.md): the finer rules behind the manual's page on real engines.
 
 ## The code
 
