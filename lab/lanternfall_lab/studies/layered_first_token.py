@@ -104,14 +104,16 @@ def study(
     tokens: Annotated[str, typer.Option(help="The prompts' lengths.")] = "6000",
     runs: int = 3,
     mlp_width: Annotated[int, typer.Option(help="It sets the work for each byte of KV cache.")] = 4096,
+    spare_core: Annotated[bool, typer.Option(help="The engines, which take turns, share two cores.")] = False,
     tools: Path = Path(".peers"),
 ) -> None:
     rng, cores, flags = Random(), sorted(os.sched_getaffinity(0)), ["--enable-prompt-tokens-details"]
     with TemporaryDirectory() as folder, TemporaryDirectory(dir="/dev/shm") as shelf:
         model, log = write_model(Path(folder, "model"), _LAYERS, mlp_width), Path(folder, "log")
         settings = shelf_settings(Path(shelf))
+        own_cores = [f"{cores[0]},{cores[1]}"] * 2 if spare_core else cores[:2]
         with vllm_servers(
-            tools, model, log, flags, flags, cores=cores[:2], with_plugin=(0, 1), **settings
+            tools, model, log, flags, flags, cores=own_cores, with_plugin=(0, 1), **settings
         ) as pids:
             os.sched_setaffinity(0, cores[2:])
             profile = measured_profile(next(iter(pids)), rng)

@@ -61,6 +61,7 @@ def test_layers_cross_while_the_prompt_is_computed(world):
     assert (record["transport"], record["prefill_pod"]) == ("stream", FAR_POD)
     assert world.engines[1].shelf.loaded_tokens == 3000 // 128 * 128
     assert first_token_s < 2.3
+    assert max(len(call["prompt"]) for call in world.engines[0].calls) == 3000 // 128 * 128 + 1
 
 
 def test_each_message_has_exactly_the_bytes_that_its_credit_was_for(world):

@@ -41,11 +41,11 @@ def vllm_servers(
     model: Path,
     log: Path,
     *flags_of_each: list[str],
-    cores: Sequence[int] = (),
+    cores: Sequence[int | str] = (),
     with_plugin: Sequence[object] = (),
     **settings: str,
 ) -> Iterator[dict[str, int]]:
-    """Yields each one's URL and process id. With `cores`, each is kept to one of them.
+    """Yields each one's URL and process id. With `cores`, each is kept to its own, named as `taskset` takes them.
 
     Those whose numbers are in `with_plugin` have `lanternfall-vllm`, and the rest are stock.
     """

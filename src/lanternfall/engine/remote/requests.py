@@ -144,6 +144,7 @@ class EngineRequests:
                 tokens, offer.root, export=is_last, adapter=offer.adapter, offloads=offloads
             )
         is_layered = offer.route[0].layered or not offer.route[0].computes
+        tokens = tokens[: sequence.outgoing.needed_tokens * TOKEN_BYTES]
         async with sequence.outgoing.saving(len(tokens) // TOKEN_BYTES, is_layered=is_layered) as order:
             return await self._client.save(tokens, offer.root, order, offer.adapter, offloads)
 

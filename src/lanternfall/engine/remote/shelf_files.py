@@ -79,6 +79,8 @@ class OutgoingFile(ShelfFile, ByteSource):
     def __init__(self, spec: ShelfSpec, domain: bytes, tokens: range, omitted_bytes: int) -> None:
         super().__init__(spec, domain, tokens, omitted_bytes)
         self._next_token = tokens.start
+        # The receiver computes a partly filled last block, so the sender need not. One token makes a hit whole.
+        self.needed_tokens = tokens.stop - tokens.stop % spec.block_tokens + 1
         self._export = b""
 
     @asynccontextmanager
