@@ -159,6 +159,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-engines-own-answer](the-engines-own-answer.md): sampling across a failover, a seed that kills vLLM, and Hugging Face's prompts.
 - [relayed-replies](relayed-replies.md): tools and grammars through a failover, and an adapter that leaked into other replies.
+- [images-in-chat](images-in-chat.md): how an image's hash gets into the tokens, why its KV cache stays put, and what large bodies cost.
 - [the-engine-makes-the-prompt](the-engine-makes-the-prompt.md): why our own rendering could not be proved right, and what the engine's costs.
 - [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
 - [one-path-for-every-dialect](one-path-for-every-dialect.md): Responses and Messages as translations of a chat, how their streams resume, and what they cost.

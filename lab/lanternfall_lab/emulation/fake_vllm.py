@@ -23,7 +23,7 @@ from aiohttp import web
 
 from lanternfall.engine.remote.client import ASK_HEADER, PROCESS_HEADER
 from lanternfall.engine.vllm.plugin import HIT_FIRST
-from lanternfall_lab.emulation import fake_plugin, fake_shelf
+from lanternfall_lab.emulation import fake_images, fake_plugin, fake_shelf
 from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
@@ -46,6 +46,7 @@ def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
     rng, context, tokens = Random(body.get("seed")), list(body["prompt"]), list[int]()
     settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
     context[0] += (body.get("model") == "adapter") + body.get("weights", 0)
+    context[0] += sum([checksum for _, checksum in body.get("images", ())])
     while not (tokens and ending_of(body, tokens)[0]):
         noise: tuple[object, ...] = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
         if body.get("presence_penalty") or body.get("rounds_prefills"):  # It matters where the prompt ends.
@@ -86,7 +87,9 @@ def whole_choice_for(body: dict[str, Any], tokens: list[int], tool: str = "weath
 
 
 def _words_of(body: dict[str, Any]) -> list[str]:
-    said = [str(message.get("content")) for message in body.get("messages", ())] or [body["prompt"]]
+    said = [fake_images.text_of(message.get("content")) for message in body.get("messages", ())] or [
+        body["prompt"]
+    ]
     return " ".join(said).split()
 
 
@@ -224,7 +227,7 @@ class FakeVllm:
         self.caches_replies = True  # A model with sliding windows keeps few of those blocks.
 
     async def start(self, port: int = 0) -> str:
-        app = web.Application(client_max_size=2**23)
+        app = web.Application(client_max_size=2**26)
         app.add_routes(
             [web.get("/{page:.*}", self._get), web.post("/v1/{chat:(chat/)?}completions", self._complete)]
         )
@@ -358,7 +361,9 @@ class FakeVllm:
             return web.json_response(_error("This model's maximum context length is less."), status=400)
         limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
         parser: Any = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
-        return web.json_response({"token_ids": self.prompt_for(body), "sampling_params": limit} | parser)
+        prompt, images = self.prompt_for(body), _images_in(body)
+        features = {"features": fake_images.features_of(prompt, images) if images else None}
+        return web.json_response({"token_ids": prompt, "sampling_params": limit} | parser | features)
 
     def _answer_greeting(self, body: dict[str, Any]) -> web.Response:
         if body.get("min_tokens"):
@@ -446,6 +451,8 @@ class FakeVllm:
                     _error("No chats.", code=self.chats_fail_with), status=self.chats_fail_with
                 )
             given = body.get("kv_transfer_params", {}).pop("prompt_token_ids", None)
+            if images := _images_in(body):
+                body["images"], given = images, None
             body["prompt"] = given if given and self.takes_chat_tokens else self.prompt_for(body)
             if is_trial and not body.get("stream"):
                 return self._answer_greeting(body)
@@ -480,6 +487,8 @@ class FakeVllm:
         prompt, is_probe = body["prompt"] + body.get("delivered", []), body["prompt"] == [0]
         if "delivered" in body and "prompt_tokens" in body.get("kv_transfer_params", {}):
             return web.json_response(_error("A continuation cannot be used with a hand-off."), status=400)
+        assert max(prompt) < 2**31, "a mark for an image has reached an engine"
+        prompt = fake_images.as_cached(prompt, body.get("images", []))
         await self._fetch(body)
         ends = range(self.block_tokens, len(prompt), self.block_tokens)
         rank = int(http.headers.get(_RANK, next(self._turns) % self.ranks))
@@ -610,6 +619,7 @@ class FakeVllm:
         # Another prompt's KV spoils it.
         tokens = self.reply_to(body, self._next_quirk() + fetched - len(body["prompt"]))
         self.replies.append(tokens)
+        cached_prompt = fake_images.as_cached(body["prompt"], body.get("images", []))
         with suppress(ConnectionError):
             if "messages" in body:
                 opening = {"index": 0, "delta": {"role": "assistant", "content": ""}}
@@ -619,7 +629,7 @@ class FakeVllm:
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s if count > replayed else self.replay_token_s)
                 self.made_tokens += max(count - max(start, replayed), 0)
-                self._cache_reply(int(http.headers.get(_RANK, 0)), body["prompt"], tokens, start, count)
+                self._cache_reply(int(http.headers.get(_RANK, 0)), cached_prompt, tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 choice = _as_shown(choice_for(body, tokens, start, count, self.spelling), body)
@@ -640,6 +650,13 @@ class FakeVllm:
             await send({"choices": [], "usage": usage})
             await writer.drain()
         return response
+
+
+def _images_in(body: dict[str, Any]) -> list[tuple[str, int]]:
+    try:
+        return fake_images.images_in(body)
+    except ValueError as error:
+        raise web.HTTPBadRequest(text=json.dumps(_error(str(error)))) from None
 
 
 def _as_shown(choice: dict[str, Any], body: dict[str, Any]) -> dict[str, Any]:

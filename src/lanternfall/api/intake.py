@@ -17,7 +17,7 @@ from lanternfall.api.http.headers import client_request_id, deadline_ms_of, may_
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import Fields, read_fields
-from lanternfall.api.options.conversation import with_system_messages_joined
+from lanternfall.api.options.conversation import images_in, with_system_messages_joined
 from lanternfall.api.options.engines import (
     body_to_render,
     hides_reasoning,
@@ -36,6 +36,7 @@ from lanternfall.api.prompt.building import (
     tokenize_chat,
     truncated,
 )
+from lanternfall.api.prompt.images import checked_image_chat
 from lanternfall.api.prompt.long_words import has_more_tokens
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
@@ -140,19 +141,25 @@ class Preprocessor:
         account: Account | None,
         dialect: Dialect | None,
         model: ApiModel | None = None,
-    ) -> tuple[ApiModel, Render | None]:
+    ) -> tuple[ApiModel, Render | None, Callable[[], bytes] | None]:
         """Returns the request's model, and what one of its engines must render if the prompt is text.
 
         It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
+        For a chat with images, it also returns the work that checks them and makes its `image_chat`.
         """
         options, model, _, habits = self._read(http, account, dialect, model)
         residency = self._residency_of(account, options, model)
         if dialect:
             refuse_other_routes_fields(options, dialect.is_chat)
+        check_images, takes_images = None, "image" in model.spec.inputs
         if (dialect and dialect.is_chat) or options.messages is not None:
-            messages_of(options), template_inputs(options)
+            messages, _ = messages_of(options, takes_images=takes_images), template_inputs(options)
+            if takes_images and images_in(messages):
+                domain = account.cache_domain if account else ""
+                root = self._root_of(domain, options.cache_salt, model.adapter, model.spec.salt, residency)
+                check_images = partial(checked_image_chat, options, root)
         elif not isinstance(one_prompt(options.prompt), str):
-            return model, None
+            return model, None, None
         window_tokens = self._models.window_tokens(model)
         if b"last-event-id" not in http.headers:
             # The engine would refuse such a limit in words that no client knows, before it counted the prompt.
@@ -166,8 +173,11 @@ class Preprocessor:
         most_tokens = self._most_to_tokenize(model)
         if len(body) > most_tokens and has_more_tokens(model.tokenizer.encoder, body.decode(), most_tokens):
             raise prompt_too_long(field, None, window_tokens)
-        return model, Render(
-            0, body, bool(dialect and dialect.is_chat), model.spec.name, habits=habits, residency=residency
+        is_chat = bool(dialect and dialect.is_chat)
+        return (
+            model,
+            Render(0, body, is_chat, model.spec.name, habits=habits, residency=residency),
+            check_images,
         )
 
     def _read(
@@ -242,6 +252,7 @@ class Preprocessor:
         *,
         model: ApiModel | None = None,
         is_guess: bool = False,
+        image_chat: bytes = b"",
     ) -> ParsedRequest:
         """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
         chat, headers = dialect.is_chat, http.headers
@@ -259,6 +270,8 @@ class Preprocessor:
         )
         tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
         refuse_other_routes_fields(options, chat)
+        if image_chat:
+            options.needs_relay = True  # Only the engine's chat route takes images.
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         is_cut_to_fit = options.truncate_prompt_tokens == -1
@@ -331,6 +344,7 @@ class Preprocessor:
             has_default_deadline=has_default_deadline,
             may_defer=options.service_tier == "flex" and may_defer(http),
             residency=residency,
+            image_chat=image_chat,
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         options.return_token_ids &= not terms.hides_reasoning
@@ -368,7 +382,7 @@ class Preprocessor:
             has_events=options.stream or is_resumable,
             repeats_reply=options.stream and dialect.repeats_reply,
             tries_known=max(resume_token.stem.rank, tries) if resume_token else -1,
-            held_bytes=len(tokens) + max(extra_bytes - _USUAL_EXTRA_BYTES, 0),
+            held_bytes=len(tokens) + len(image_chat) + max(extra_bytes - _USUAL_EXTRA_BYTES, 0),
         )
 
     def _is_signed_over(self, terms: _ReplyTerms, http: HttpRequest, account: Account) -> bool:

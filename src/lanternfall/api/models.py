@@ -154,6 +154,7 @@ class ModelDirectory:
     def review_windows(self) -> None:
         """Called each second, since engines report theirs. A model that has none yet may turn out to have any."""
         self.largest_window_tokens = max(map(self.window_tokens, self.loaded), default=0)
+        self.takes_images = any("image" in model.spec.inputs for model in self.loaded)
 
     def _tag(self, models: Collection[ApiModel]) -> None:
         with self._tagging:

@@ -15,7 +15,7 @@ DEADLINE_ERROR = {
 MAX_EVENTS_KEPT = 1024  # Then only their text is.
 DRAINING_CODE = b'"scheduler_draining"'
 TOO_LARGE_ERROR = {
-    "message": "The body is over 16 MiB. If it is text, the prompt is too long.",
+    "message": "The body is over 32 MiB. If it is text, the prompt is too long.",
     "code": "body_too_large",
 }
 SPOILED = "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped."

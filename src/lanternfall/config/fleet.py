@@ -21,6 +21,7 @@ from lanternfall.config.models import (
     MAX_MODELS,
     TOP_LEVEL_KEYS,
     Aliases,
+    Inputs,
     Lineage,
     Model,
     ModelSpec,
@@ -216,6 +217,7 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # that it has a parser. Turn on: for an engine that has one and does not show it.
     # See journal/the-engine-makes-the-prompt.md.
     engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
+    inputs: Inputs = ("text",)  # As in `Model`.
     # Gain: pages of those origins can call the API from a browser. Why off: such a page holds a key. Turn on: for
     # your own web applications. See journal/one-path-for-every-dialect.md.
     cors_origins: tuple[

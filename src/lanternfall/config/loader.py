@@ -172,6 +172,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield from _engine_problems(fleet)
     elif any(model.adapters or model.engines_parse_reasoning for model in fleet.served_models):
         yield "`adapters` and `engines_parse_reasoning` need real engines"
+    elif any("image" in model.inputs for model in fleet.served_models):
+        yield "`inputs` can have `image` only with real engines"
     elif fleet.kv_crosses_regions:
         yield "`kv_crosses_regions` is for real engines: simulated ones need no such setting"
     yield from _unmeetable_objectives(fleet)

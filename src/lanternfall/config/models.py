@@ -1,7 +1,7 @@
 """The models that a fleet serves."""
 
 from hashlib import sha256
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
@@ -24,6 +24,7 @@ _FIRST_POOL_PODS = 4
 ModelName = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f]{1,256}\Z")]
 # For each name that clients use: the models or adapters that it stands for, each with its weight.
 Aliases = dict[ModelName, dict[str, NotNegative]]
+Inputs = tuple[Literal["text", "image"], ...]
 
 
 class Model(Struct, frozen=True, kw_only=True):
@@ -41,6 +42,9 @@ class Model(Struct, frozen=True, kw_only=True):
     chat_template: str | None = None  # The path of a Jinja template.
     adapters: tuple[str, ...] = ()  # The LoRA adapters that clients may name.
     engines_parse_reasoning: bool = False  # Whether its engines are said to run with a reasoning parser.
+    # `image`. Gain: its chats may have images, and bodies 32 MiB. Why off: its engines must have a vision model and
+    # `--enable-scale-out`. Turn on: for such a model. See journal/images-in-chat.md.
+    inputs: Inputs = ("text",)
     # The profile of every pod that runs it. With the default one, each region's own profiles apply.
     profile_name: str = field(default=DEFAULT_PROFILE, name="profile")
     # The most tokens in a prompt and its reply. By default, 128,000 on simulated pods, or else the engines' window.
@@ -71,6 +75,7 @@ TOP_LEVEL_KEYS = (
     "chat_template",
     "adapters",
     "engines_parse_reasoning",
+    "inputs",
 )
 
 

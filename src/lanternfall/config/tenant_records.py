@@ -32,7 +32,9 @@ SETTINGS = (
 def first_restriction(tenants: Collection[Tenant], models: Collection[Model]) -> str:
     """Names a setting in use that release 0.3.1 would ignore, if there is one."""
     keys = [f"a tenant's `{key}`" for key in RESTRICTIONS if any(getattr(each, key) for each in tenants)]
-    return keys[0] if keys else "a model's `regions`" if any(each.regions for each in models) else ""
+    keys += ["a model's `regions`" for each in models if each.regions]
+    keys += ["a model's `inputs`" for each in models if "image" in each.inputs]
+    return keys[0] if keys else ""
 
 
 def is_no_value(text: str) -> bool:

@@ -96,9 +96,8 @@ class Front:
             return Routed(
                 self._quotas.probes, lambda connection, _: connection.respond(200, b""), is_urgent=True
             )
-        http.window_tokens = (
-            MAX_CONTEXT_TOKENS if any(credentials) else 0
-        )  # Only schedulers know the fleet's.
+        if any(credentials):  # Only schedulers know the fleet's limits.
+            http.window_tokens, http.takes_images = MAX_CONTEXT_TOKENS, True
         http.style = _REPLY_STYLES.get(path, PLAIN_STYLE)
         relay = partial(self._relay, caller, path in _REPLY_STYLES)
         return Routed(self._quotas.probes if path == b"/health" else quota, relay, keeps_body=True)

@@ -386,8 +386,8 @@ class Pod(PodNode):
         self.reporter.wake_for_new_listeners()
 
     def _on_offer_piece(self, scheduler: str, piece: OfferPiece) -> None:
-        if offer := self._offer_assembler.add(scheduler, piece):
-            self.handlers[Offer](scheduler, offer)
+        if whole := self._offer_assembler.add(scheduler, piece):
+            self.on_message(scheduler, whole)
 
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)

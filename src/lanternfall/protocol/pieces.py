@@ -1,7 +1,8 @@
 """Carries what is too large for one message on a link between regions.
 
 A sender's quota on a link guarantees room for one prompt of `DEFAULT_CONTEXT_TOKENS` at an instant. A longer one
-is sent in pieces, which the quota spreads over time. If any piece is lost, so is the offer.
+is sent in pieces, which the quota spreads over time. If any piece is lost, so is the offer. Images go in
+pieces within a region too, so that other messages to their pod pass between them.
 """
 
 from collections.abc import Iterator
@@ -16,7 +17,7 @@ from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.message import Id, Message
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.residency import Residency
-from lanternfall.protocol.serving import Offer
+from lanternfall.protocol.serving import Offer, Render
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _PIECE_BYTES = 2**18
@@ -24,6 +25,7 @@ _MAX_PIECES = 64
 _MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
 _QUEUED_S, _FULL_S = 0.5, 1.0  # The most of the link's queue that later pieces fill, and that first ones do.
 _QUOTA_SHARE = 0.8
+_LOCAL_BYTES_PER_S, _LOCAL_QUEUED_S = 250e6, 0.004  # For a sender that paces itself where there is no link.
 
 
 class OfferPiece(Message, tag="OfferPiece"):
@@ -36,22 +38,25 @@ class OfferPiece(Message, tag="OfferPiece"):
 
 def for_a_link(offer: Offer) -> list[Message]:
     """Returns the messages that carry the offer to another region."""
-    so_far_tokens = len(offer.reply.so_far) // TOKEN_BYTES if offer.reply else 0  # It carries those twice.
-    if offer.context_tokens + so_far_tokens <= DEFAULT_CONTEXT_TOKENS:
+    reply = offer.reply
+    more_tokens = (len(reply.so_far) + len(reply.image_chat)) // TOKEN_BYTES if reply else 0
+    if offer.context_tokens + more_tokens <= DEFAULT_CONTEXT_TOKENS:
         return [offer]
-    content = msgpack.encode(offer)
-    starts = range(0, len(content), _PIECE_BYTES)
-    return [
-        OfferPiece(offer.attempt, index, len(starts), content[start : start + _PIECE_BYTES], offer.residency)
-        for index, start in enumerate(starts)
-    ]
+    return pieces_of(offer, offer.attempt)
+
+
+def pieces_of(message: Offer | Render, name: int) -> list[Message]:
+    content = memoryview(msgpack.encode(message))
+    size_bytes = max(_PIECE_BYTES, -(-len(content) // _MAX_PIECES))
+    parts = [content[start : start + size_bytes] for start in range(0, len(content), size_bytes)]
+    return [OfferPiece(name, at, len(parts), bytes(part), message.residency) for at, part in enumerate(parts)]
 
 
 class OfferAssembler:
     def __init__(self) -> None:
         self._unfinished: dict[tuple[str, int], dict[int, bytes]] = {}
 
-    def add(self, sender: str, piece: OfferPiece) -> Offer | None:
+    def add(self, sender: str, piece: OfferPiece) -> Offer | Render | None:
         """Returns the offer once all of its pieces have come, in any order."""
         key = sender, piece.attempt
         pieces = self._unfinished.setdefault(key, {})
@@ -62,7 +67,7 @@ class OfferAssembler:
             return None
         del self._unfinished[key]
         try:
-            return msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer)
+            return msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer | Render)
         except ValueError:
             return None
 
@@ -81,8 +86,9 @@ class PieceSender:
     So pieces are made only as they can go, which also leaves room on the link for the node's other streams.
     """
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, *, paces_locally: bool = False) -> None:
         self._node, self._io = node, node.io
+        self._local_bytes_per_s = _LOCAL_BYTES_PER_S * paces_locally
         # By region: when the link will have carried what it was given, and what waits for it, by attempt.
         self._sent_by_s: dict[str, float] = {}
         self._waiting: dict[str, dict[int, _Unsent]] = {}
@@ -104,7 +110,10 @@ class PieceSender:
 
     def has_room_at_s(self, region: str) -> float:
         now_s = self._io.now_s()
-        return max(self._sent_by_s.get(region, now_s) - _QUEUED_S, now_s)
+        return max(self._sent_by_s.get(region, now_s) - self._queued_s(region), now_s)
+
+    def _queued_s(self, region: str) -> float:
+        return _LOCAL_QUEUED_S if region == self._io.me.region else _QUEUED_S
 
     def cancel(self, attempt: int) -> None:
         for waiting in self._waiting.values():
@@ -133,15 +142,15 @@ class PieceSender:
                 sent_by_s = max(self._sent_by_s.get(region, now_s), now_s)
                 sent_by_s = self._sent_by_s[region] = sent_by_s + len(msgpack.encode(piece)) / bytes_per_s
             piece = unsent.next_piece = next(unsent.pieces, None)
-            if sent_by_s > now_s + _QUEUED_S:
+            if sent_by_s > now_s + self._queued_s(region):
                 break
         return piece is None
 
     def _bytes_per_s(self, region: str) -> float:
-        """Zero if there is no link on the way. A core does not know whether it sends as a guest."""
+        """Zero for no limit. A core does not know whether it sends as a guest."""
         fleet = self._node.config.fleet
         if not (link := fleet.link_between.get((self._io.me.region, region))):
-            return 0.0
+            return self._local_bytes_per_s
         quotas = [LinkQuotas(fleet, link).sender_quota(role) for role in (self._io.me.role, "guest")]
         rates = [quota.bytes_per_s - 2 * quota.burst_bytes for quota in quotas if quota.bytes_per_s]
         return _QUOTA_SHARE * min(rates, default=0.0)

@@ -158,6 +158,7 @@ class Request:
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
     group: PromptGroup | None = None
     residency: Residency | None = None  # If it is bound. Its `root` then depends on that.
+    image_chat: bytes = b""  # The JSON of its messages, if they have images. See `protocol.images`.
     allowed_s: float = field(init=False)  # From its first try's arrival to its deadline.
     give_up_s: float = field(init=False)  # When it is ended with an error. That is alike for every resume.
     heartbeat_s: float = field(init=False)  # The longest that a running scheduler promises to stay silent.

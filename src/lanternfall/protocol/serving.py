@@ -122,6 +122,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     has_stops: bool = False
     leaves_room: bool = False  # Its tenant may not have the last part of the pod.
     restore_seed: int | None = None  # With this, an engine that is able may restore it: see `restoring`.
+    image_chat: bytes = b""  # As in `Request`.
 
     @property
     def is_restored(self) -> bool:
@@ -371,6 +372,7 @@ class Render(Message, tag="Render"):
     is_shared: bool = False  # The fleet has several tenants.
     habits: TemplateHabits | None = None  # Those that the body was made for, if it depends on any.
     residency: Residency | None = None
+    image_chat: bytes = b""  # As in `Request`. It replaces the body's messages, whose images are empty.
 
 
 class Rendered(Message, tag="Rendered"):

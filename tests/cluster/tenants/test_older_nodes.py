@@ -5,12 +5,14 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.settings import publish
 from lanternfall.config.errors import InputError
+from lanternfall.config.models import Model
 from lanternfall.config.settings import startup_digest
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Member
 from tests.cluster.tenants.rig import FLEET, TenantWorld, edit
 
 OLD = Member("old-pod", "decode", "here", 1, fleet_digest="0123456789abcdef")
+SEES = ("text", "image")
 
 
 @pytest.mark.parametrize("settings", [{"geos": "eu"}, {"models": "lanternfall"}, {"may_act_for": "true"}])
@@ -32,3 +34,11 @@ def test_a_publication_is_refused(settings):
     publish._require_known_restrictions(fleet, [replace(OLD, fleet_digest=startup_digest(fleet))])
     with pytest.raises(InputError, match="would be ignored by old-pod"):
         publish._require_known_restrictions(fleet, [OLD])
+
+
+@pytest.mark.parametrize(
+    "keys", [{"inputs": SEES}, {"models": (Model(name="a"), Model(name="b", inputs=SEES))}]
+)
+def test_a_model_with_images_is_not_published(keys):
+    with pytest.raises(InputError, match="`inputs` would be ignored by old-pod"):
+        publish._require_known_restrictions(replace(FLEET, **keys), [OLD])

@@ -20,6 +20,7 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.remote.cache_index import CacheIndex
 from lanternfall.engine.vllm import kv_events
 from lanternfall.engine.vllm.kv_events import BlockIndex
+from lanternfall.protocol.images import mark
 from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from tests.api.rig import eventually
 from tests.engine.vllm.rig import wrapping
@@ -257,3 +258,27 @@ async def test_a_prompt_stays_in_the_index_when_a_sliding_window_leaves_its_firs
     )
     await eventually(lambda: "no full attention" in caplog.text)
     await rig.shows(4)
+
+
+@pytest.mark.parametrize("start", [0, 14, 200])
+async def test_blocks_with_an_image_are_known_by_its_hash_and_never_by_its_placeholders(rig, start):
+    def event_with(image, first=0):
+        event = stored(0, first)
+        for block in range(max(start // SIZE, first), 32):
+            keys = event["extra_keys"][block - first] or []
+            event["extra_keys"][block - first] = [[image, start - block * SIZE], *keys]
+        return msgspec.convert(event, kv_events.BlockStored)
+
+    def prompt_with(image):
+        mark(tokens := array("I", packed(0)).tolist(), image, start, range(512))
+        return array("I", tokens).tobytes()
+
+    def blocks_of(prompt):
+        return len(rig.cache_index.prefix(HASHER.chain(ROOT, prompt))) // BLOCK_BYTES
+
+    rig.index.note_prompt(ROOT, prompt_with("dog"))
+    rig.index.apply(event_with("cat", first=16))  # Its parent is not known.
+    assert not len(rig.cache_index)
+    rig.index.apply(event_with("cat"))
+    found = [blocks_of(each) for each in (prompt_with("cat"), prompt_with("dog"), packed(0))]
+    assert found == [4, start // 128, start // 128]

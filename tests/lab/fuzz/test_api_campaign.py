@@ -29,6 +29,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_BACKLOGS,
     SEEDS_OF_HANDOVERS,
     SEEDS_OF_HITS,
+    SEEDS_OF_IMAGES,
     SEEDS_OF_MOVES,
     SEEDS_OF_ODD_ENGINES,
     SEEDS_OF_OUTAGES,
@@ -94,6 +95,12 @@ def test_every_promise_is_kept_while_streams_move_off_draining_pods():
 def test_every_promise_is_kept_on_engines_with_mamba_layers_or_another_frontend():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_ODD_ENGINES[:6]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+
+
+def test_every_promise_is_kept_to_chats_with_images():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_IMAGES[:8]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    assert sum(report.seen["replies about images"] for report in reports) > 40
 
 
 def test_every_promise_is_kept_while_replies_are_continued_by_the_plugin():

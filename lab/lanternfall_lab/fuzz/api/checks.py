@@ -50,7 +50,7 @@ def _may_start_at(client: Client, starts: set[int]) -> bool:
         return True
     if RESTORED in starts and may_differ(client):
         return True
-    is_plain = not client.body.keys() & {"seed", "logprobs", "tools"}
+    is_plain = not client.body.keys() & {"seed", "logprobs", "tools"} and not client.image_url
     return is_plain and (may_differ(client) or 0 in starts)
 
 

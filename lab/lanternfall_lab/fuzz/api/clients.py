@@ -79,6 +79,7 @@ class Client:
     gives_up: float = 0.05  # The chance of that, after each broken connection.
     dialect: str = ""  # The path that it calls, if not that of completions.
     text: str = ""  # Its message there. The `prompt` of `body` is then the tokens that this will become.
+    image_url: str = ""  # It follows that text.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
     events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
@@ -179,7 +180,7 @@ class Client:
             self.deadline_s = self.tried_s + self.allowed_s
         in_reach = [each for each in sorted(self.world.servers) if self.world.can_reach(self.name, each)]
         scheduler = rng.choice(in_reach or self.world.schedulers)
-        body = body_for(self.dialect, self.text, self.body) if self.dialect else self.body
+        body = body_for(self.dialect, self.text, self.body, self.image_url) if self.dialect else self.body
         target = f"POST {self.dialect or '/v1/completions'}"
         event_s = self._token_times_s[position - 1] if position else self.deadline_s - self.allowed_s
         connection = Connection(

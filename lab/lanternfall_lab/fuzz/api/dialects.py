@@ -18,13 +18,17 @@ def _require(condition: object, problem: str) -> None:
         raise OutOfOrder(problem)
 
 
-def body_for(path: str, text: str, options: Event) -> Event:
+def body_for(path: str, text: str, options: Event, image_url: str = "") -> Event:
     """Returns a request with one message, and a chat's other options."""
     body = {name: value for name, value in options.items() if name not in ("prompt", "stream_options")}
     if path == MESSAGES:
-        body["messages"] = [{"role": "user", "content": text}]
+        image = {"type": "image", "source": {"type": "base64", "data": image_url.partition(",")[2]}}
+        content = [{"type": "text", "text": text}, image] if image_url else text
+        body["messages"] = [{"role": "user", "content": content}]
     else:
-        body |= {"input": text, "max_output_tokens": body.pop("max_tokens")}
+        parts = [{"type": "input_text", "text": text}, {"type": "input_image", "image_url": image_url}]
+        said = [{"role": "user", "content": parts}] if image_url else text
+        body |= {"input": said, "max_output_tokens": body.pop("max_tokens")}
     return body
 
 

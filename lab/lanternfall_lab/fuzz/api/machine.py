@@ -9,6 +9,7 @@ import sys
 import time
 from base64 import b64decode
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from functools import partialmethod
 from types import SimpleNamespace
@@ -22,6 +23,7 @@ from lanternfall.api import server
 from lanternfall.api.http import connection, sockets
 from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.intake import Preprocessor
+from lanternfall.api.prompt import workers
 from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
 from lanternfall.records.log import Pages
@@ -68,6 +70,7 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (connection, "unsent_bytes", Pipe.get_write_buffer_size),
         (sockets, "unsent_bytes", Pipe.get_write_buffer_size),
         (Preprocessor, "parse", parse),
+        (workers, "ThreadPoolExecutor", lambda _: SimpleNamespace(submit=_run_at_once)),
         (Orphans, "adopt", lambda *_: None),
         (server, "listen", _listen_nowhere),
         (aiohttp, "TCPConnector", lambda **_: Connector(limit=0, force_close=True)),
@@ -86,6 +89,15 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         for owner, name, replacement in replacements:
             stack.enter_context(patch.object(owner, name, replacement))
         yield
+
+
+def _run_at_once(work: Callable[[], object]) -> Future[object]:
+    job = Future[object]()
+    try:
+        job.set_result(work())
+    except Exception as error:
+        job.set_exception(error)
+    return job
 
 
 async def _listen_nowhere(*_: Any, **__: Any) -> tuple[Any, int]:

@@ -8,6 +8,7 @@ from functools import partial
 from itertools import permutations
 from random import Random
 from typing import NamedTuple
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
 from lanternfall.records.spool import SpoolLimits
+from lanternfall_lab.emulation import fake_images
 from lanternfall_lab.emulation.fake_vllm import prompt_for
 from lanternfall_lab.fuzz.api import bills, checks, shelves
 from lanternfall_lab.fuzz.api.callers import Caller, draw_caller
@@ -65,6 +67,8 @@ SEEDS_OF_OUTAGES = range(310_000_000, 311_000_000)
 _UNBORN_S = 120
 # One pod has most of each prompt, so attempts have different hits. Prefill is slow enough for clients to leave.
 SEEDS_OF_HITS = range(380_000_000, 381_000_000)
+# Most clients send an image, which may travel in pieces. Half have the plugin, and a third hand KV cache off.
+SEEDS_OF_IMAGES = range(72_000_000, 73_000_000)
 _MORE_TOKENS_FOR_HITS, _SLOW_PREFILL_MS = 400, 4
 _SMALL_SPOOL = SpoolLimits(segment_bytes=2000, memory_bytes=12_000)
 _HOLES_SHOW_WITHIN_S = 70
@@ -173,6 +177,14 @@ def give_dialect(client: Client) -> None:
         body["prompt"] = memoryview(tokens).cast("I").tolist()
 
 
+def give_image(client: Client) -> None:
+    file = fake_images.picture(client.text, side=client.rng.choice((8, 8, 100, 400)))
+    client.image_url = fake_images.data_url(file)
+    text = fake_images.text_of([{"text": client.text}, {"image_url": client.image_url}])
+    client.body["prompt"] = prompt = prompt_for(client.body | {"prompt": text})
+    client.world.images[prompt[0]] = [crc32(file)]
+
+
 def install_plugin(world: World, rng: Random) -> None:
     share = rng.choice((1.0, 1.0, 0.5))
     for engine in world.engines:
@@ -211,7 +223,14 @@ def mix(world: World, rng: Random, clients: list[Client], pace: Pace) -> list[Ca
 
 def run_api_seed(seed: int) -> SeedReport:
     needs_engines = any(
-        seed in seeds for seeds in (SEEDS_OF_MOVES, SEEDS_OF_PLUGINS, SEEDS_OF_ODD_ENGINES, SEEDS_OF_SHELVES)
+        seed in seeds
+        for seeds in (
+            SEEDS_OF_IMAGES,
+            SEEDS_OF_MOVES,
+            SEEDS_OF_PLUGINS,
+            SEEDS_OF_ODD_ENGINES,
+            SEEDS_OF_SHELVES,
+        )
     )
     engines = ENGINES[0 if seed in SEEDS_OF_HITS else max(seed % len(ENGINES), needs_engines)]
     draw = partial(draw_fleet, has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS)
@@ -221,7 +240,7 @@ def run_api_seed(seed: int) -> SeedReport:
         while len(fleet.regions) < 2:
             fleet = draw(rng)
         fleet = shelves.with_reason_to_cross(fleet)
-    if seed in SEEDS_OF_MOVES or (seed in SEEDS_OF_PLUGINS and seed % 3 == 1):
+    if seed in SEEDS_OF_MOVES or ((seed in SEEDS_OF_PLUGINS or seed in SEEDS_OF_IMAGES) and seed % 3 == 1):
         fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
     if seed in SEEDS_OF_BACKLOGS and seed % 4 == 0:
         region = replace(fleet.regions[0], schedulers=1)
@@ -234,6 +253,8 @@ def run_api_seed(seed: int) -> SeedReport:
     if seed in SEEDS_OF_HITS:
         profile = replace(fleet.default_profile, prefill_b_ms=_SLOW_PREFILL_MS)
         fleet = replace(fleet, profiles={DEFAULT_PROFILE: profile})
+    if seed in SEEDS_OF_IMAGES:
+        fleet = replace(fleet, inputs=("text", "image"))
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
@@ -244,7 +265,7 @@ def run_api_seed(seed: int) -> SeedReport:
     if seed in SEEDS_OF_BACKLOGS or seed in SEEDS_OF_OUTAGES:
         world.spool_limits = _SMALL_SPOOL
     world.is_log_away = seed in SEEDS_OF_OUTAGES and seed % 2 == 0
-    if seed in SEEDS_OF_PLUGINS:
+    if seed in SEEDS_OF_PLUGINS or (seed in SEEDS_OF_IMAGES and seed // 4 % 2):
         install_plugin(world, Random(f"plugin {seed}"))
     if seed in SEEDS_OF_ODD_ENGINES:
         make_engines_odd(world, Random(f"engines {seed}"))
@@ -271,10 +292,13 @@ async def _story(report: SeedReport, world: World) -> None:
         clients
         if report.seed in SEEDS_OF_DIALECTS
         or report.seed in SEEDS_OF_ODD_ENGINES
+        or report.seed in SEEDS_OF_IMAGES
         or (has_plugin and report.seed % 3 == 2)
         else ()
     ):
         give_dialect(client)
+        if report.seed in SEEDS_OF_IMAGES and client.rng.random() < 0.8:
+            give_image(client)
     is_mixed = report.seed >= FIRST_MIXED_SEED
     callers = mix(world, rng, clients, pace) if is_mixed else []
     for client in clients if report.seed in SEEDS_OF_HITS else ():
@@ -326,6 +350,7 @@ async def _story(report: SeedReport, world: World) -> None:
     finals = await read_all_finals(world, rng)
     await asyncio.gather(*(client.look_up() for client in clients))
     for client in clients:
+        report.seen["replies about images"] += bool(client.image_url and client.usage)
         _note(report, client, checks.judge(client, is_late=client in late))
     purchases = [checks.purchase_of(client) for client in clients]
     for caller in callers:

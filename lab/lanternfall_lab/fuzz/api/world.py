@@ -105,6 +105,7 @@ class World:
         self.engines = [WatchedVllm(pod, self.witness) for pod in engine_urls(fleet)]
         # Each prompt with the whole reply that an engine set out to make, by its first token.
         self.texts: dict[int, list[list[int]]] = defaultdict(list)
+        self.images: dict[int, list[int]] = {}  # By a prompt's first token: the checksums of its images.
         self.model_of_text: dict[tuple[int, ...], str] = {}
         # For each text, the lengths of the prompts from which it was made. A move with its KV cache counts as 0.
         self.starts_of_text: dict[tuple[int, ...], set[int]] = defaultdict(set)
@@ -288,6 +289,8 @@ class World:
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
             repeated = self._repeated_after(body["prompt"]) if has_moved else body.get("delivered", [])
             reply = [*repeated, *tokens, fake_vllm.EOS][: body["max_tokens"]]
+        if [checksum for _, checksum in body.get("images", ())] != self.images.get(body["prompt"][0], []):
+            return reply  # It is about other images than its client sent, so no checker may find it.
         self.texts[body["prompt"][0]].append(body["prompt"] + reply)
         self.model_of_text[*body["prompt"], *reply] = body["model"]
         start = RESTORED if body.get("delivered") else 0 if has_moved else len(body["prompt"])

@@ -29,6 +29,7 @@ from lanternfall.api.options.conversation import (
     call_fields,
     check_callers,
     described,
+    image_fields,
     text_parts,
     tool_choice_of,
     tool_fields,
@@ -81,9 +82,22 @@ class _ToolReference(Struct, tag="tool_reference"):
     tool_name: str
 
 
+class _ImageSource(Struct, frozen=True):
+    type: str = ""
+    data: str = ""
+
+
+class _Image(Struct, tag="image"):
+    source: _ImageSource = _ImageSource()
+
+    def as_part(self, place: str) -> Fields:
+        """Any other source has no URL, and is refused as one that would have to be fetched."""
+        return image_fields(f"data:;base64,{self.source.data}" if self.source.type == "base64" else "", place)
+
+
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
-    content: str | list[TextualBlock | _ToolReference] | None = None
+    content: str | list[TextualBlock | _Image | _ToolReference] | None = None
     is_error: bool | None = None
     status: Literal["completed", "failed"] | None = None
     toolset_name: None = None
@@ -91,7 +105,7 @@ class _ToolResult(Struct, tag="tool_result"):
 
 class _Message(Struct):
     role: Literal["user", "assistant", "system"]
-    content: str | list[TextualBlock | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
+    content: str | list[TextualBlock | _Image | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
     clear_at: Literal["never"] | None = None
     output_config: None = None
 
@@ -198,14 +212,16 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
     role, content = message.role, message.content
     if isinstance(content, str):
         return _instructions(content) if role == "system" else [{"role": role, "content": content}]
-    texts, thoughts, calls, results = list[TextBlock](), list[str](), list[Fields](), list[Fields]()
+    parts, thoughts, calls, results = list[Fields](), list[str](), list[Fields](), list[Fields]()
     for place, block in enumerate(content):
         field = f"messages[{number}].content[{place}]"
         match block:
             case TextBlock():
-                texts += [block] * bool(block.text)
+                parts += text_parts([block.text]) * bool(block.text)
             case DocumentBlock() | SearchResultBlock() if role == "user":
-                texts.append(TextBlock(text_of(block, field)))
+                parts += text_parts([text_of(block, field)])
+            case _Image() if role == "user":
+                parts.append(block.as_part(field))
             case _Thinking() | _RedactedThinking() if role == "assistant":
                 thoughts += [block.thinking] if isinstance(block, _Thinking) else []
             case _ToolUse() if role == "assistant":
@@ -215,13 +231,13 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
             case _:
                 raise invalid(f"{field}.type", f"does not suit the role `{role}`")
     if role == "system":
-        return _instructions(texts)
+        return _instructions([TextBlock(each["text"]) for each in parts])
     said = {
-        "content": texts[0].text if len(texts) == 1 else text_parts([each.text for each in texts]) or None,
+        "content": parts[0].get("text", parts) if len(parts) == 1 else parts or None,
         "reasoning": "".join(thoughts) if thoughts else None,
         "tool_calls": calls or None,
     }
-    return [*results, {"role": role} | without_nulls(said)] if texts or role == "assistant" else results
+    return [*results, {"role": role} | without_nulls(said)] if parts or role == "assistant" else results
 
 
 def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
@@ -229,15 +245,19 @@ def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
     text = "\n".join(
         text_of(each, f"{field}.content[{place}]")
         for place, each in enumerate(blocks)
-        if not isinstance(each, _ToolReference)
+        if not isinstance(each, _Image | _ToolReference)
     )
     if result.is_error or result.status == "failed":  # A chat has no field for it.
         text = f"Error: {text}"
     names = [each.tool_name for each in blocks if isinstance(each, _ToolReference)]
     references = [[{"type": "tool_reference", "name": name} for name in names]] if names else []
-    return [
+    first, *rest = [
         {"role": "tool", "tool_call_id": result.tool_use_id, "content": each} for each in (text, *references)
     ]
+    images = [
+        each.as_part(f"{field}.content[{at}]") for at, each in enumerate(blocks) if isinstance(each, _Image)
+    ]
+    return [first, *[{"role": "user", "content": images}] * bool(images), *rest]
 
 
 def _chat_tool(tool: _Tool, number: int) -> Fields:

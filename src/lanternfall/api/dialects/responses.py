@@ -16,7 +16,7 @@ from lanternfall.api.options.conversation import (
     call_fields,
     check_callers,
     described,
-    text_parts,
+    image_fields,
     tool_choice_of,
     tool_fields,
 )
@@ -37,7 +37,7 @@ _REFUSED = CHAT_ONLY | {
     ),
     "access_programs": Refused("there are none", ({},)),
     "context_management": Refused("the server never edits a conversation", ([],)),
-    "image": Refused("only text is served"),
+    "image": Refused("send an `input_image` in `input`"),
 }
 _REFUSED_IN_REASONING = {
     "context": Refused("the chat template decides which earlier reasoning the model sees", ("auto",)),
@@ -91,9 +91,13 @@ class _Refusal(Struct, tag="refusal"):
 _Part = _Text | _InputText | _OutputText | _ReasoningText | _SummaryText | _Refusal
 
 
+class _Image(Struct, tag="input_image"):
+    image_url: str | None = None  # One that names a `file_id` has none.
+
+
 class _Message(Struct, tag="message"):
     role: str
-    content: str | list[_Part]
+    content: str | list[_Part | _Image]
     status: str | None = None
     # These are a chat's. Here a call and its result are items of their own.
     tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
@@ -128,7 +132,7 @@ class _CustomCall(Struct, tag="custom_tool_call"):
 
 class _CallOutput(Struct, tag="function_call_output"):
     call_id: str
-    output: str | list[_Part]
+    output: str | list[_Part | _Image]
 
 
 class _CustomCallOutput(_CallOutput, tag="custom_tool_call_output"):
@@ -261,10 +265,12 @@ def _chat_messages(body: _Body) -> list[Fields]:
 
     for number, item in enumerate(body.input):
         match item:
-            case _Message(role="assistant"):
+            case _Message(role="assistant") if not _has_images(item.content):
                 turn_without("content")["content"] = "".join(_texts(item.content))
             case _Message():
-                messages.append({"role": item.role, "content": _chat_content(item.content)})
+                messages.append(
+                    {"role": item.role, "content": _chat_content(item.content, f"input[{number}].content")}
+                )
             case _Reasoning() if item.encrypted_content and not item.content:
                 raise unsupported(f"input[{number}].encrypted_content", "only its maker can read it")
             case _Reasoning():
@@ -273,20 +279,30 @@ def _chat_messages(body: _Body) -> list[Fields]:
                 call = call_fields(item.call_id, _chat_name(item.namespace, item.name), item.arguments)
                 turn_without("").setdefault("tool_calls", []).append(call)
             case _CallOutput():
-                messages.append(
-                    {"role": "tool", "content": _chat_content(item.output), "tool_call_id": item.call_id}
-                )
+                output = _chat_content(item.output, f"input[{number}].output")
+                messages.append({"role": "tool", "content": output, "tool_call_id": item.call_id})
             case _ItemReference():
                 raise unsupported(f"input[{number}].id", _NOT_STORED)
     return messages
 
 
-def _texts(content: str | list[_Part]) -> list[str]:
+def _has_images(content: str | list[_Part | _Image]) -> bool:
+    return isinstance(content, list) and _Image in map(type, content)
+
+
+def _texts(content: str | list[Any]) -> list[str]:
     return [content] if isinstance(content, str) else [part.text for part in content]
 
 
-def _chat_content(content: str | list[_Part]) -> str | list[Fields]:
-    return content if isinstance(content, str) else text_parts(_texts(content))
+def _chat_content(content: str | list[_Part | _Image], place: str) -> str | list[Fields]:
+    if isinstance(content, str):
+        return content
+    return [
+        image_fields(part.image_url or "", f"{place}[{index}]")
+        if isinstance(part, _Image)
+        else {"type": "text", "text": part.text}
+        for index, part in enumerate(content)
+    ]
 
 
 def _chat_name(namespace: str | None, name: str) -> str:

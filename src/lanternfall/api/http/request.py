@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
 from lanternfall.api.errors import ApiError, ErrorFormat
+from lanternfall.api.options.sizes import max_body_bytes
 from lanternfall.api.tenants.quotas import Quota
 
 if TYPE_CHECKING:
@@ -39,8 +40,13 @@ class HttpRequest:
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
     window_tokens: int = 0  # The largest that it could be for, which limits its body. Set when it is routed.
+    takes_images: bool = False  # Whether any model that it could be for does. Likewise.
     style: ResponseStyle = PLAIN_STYLE  # Set when it is routed.
     keyring_changes: int = -1  # `Keyring.changes`, when its key was found.
+
+    @property
+    def max_body_bytes(self) -> int:
+        return max_body_bytes(self.window_tokens, self.takes_images)
 
     @property
     def head_held_bytes(self) -> int:

@@ -1,6 +1,6 @@
 """The messages and tools of a chat, as vLLM's chat route takes them."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, ClassVar, Literal
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -36,8 +36,18 @@ class _ToolReference(Struct, tag="tool_reference", gc=False):
     text: str = field(name="name")
 
 
-# As in vLLM, a template is shown each of these as text.
-Part = str | TextPart | _InputText | _OutputText | _Thinking | _Refusal | _ToolReference
+class _ImageUrl(Struct, gc=False):
+    url: str
+
+
+class ImagePart(Struct, tag="image_url", gc=False):
+    image_url: str | _ImageUrl = ""
+    place: Annotated[str, Meta(max_length=100)] = ""  # In the client's body, for errors. A dialect sets it.
+    text: ClassVar[None] = None
+
+
+# As in vLLM, a template is shown each of these but an image as text.
+Part = str | TextPart | _InputText | _OutputText | _Thinking | _Refusal | _ToolReference | ImagePart
 
 
 class Function(Struct):
@@ -97,6 +107,18 @@ class ChatMessage(Struct):
         return [text for text in texts if text is not None]
 
 
+def images_in(messages: list[ChatMessage]) -> list[ImagePart]:
+    """Gives each its `place`."""
+    images = []
+    for number, message in enumerate(messages):
+        if type(message.content) is list:
+            for index, part in enumerate(message.content):
+                if type(part) is ImagePart:
+                    part.place = part.place or f"messages[{number}].content[{index}]"
+                    images.append(part)
+    return images
+
+
 def arguments_of(call: ToolCall) -> dict[str, Any]:
     """Templates want them as an object. As in vLLM, any that are not one become an empty one."""
     arguments = call.function.arguments
@@ -119,6 +141,10 @@ def with_system_messages_joined(messages: list[Fields]) -> list[Fields]:
 
 def text_parts(texts: list[str]) -> list[Fields]:
     return [{"type": "text", "text": text} for text in texts]
+
+
+def image_fields(url: str, place: str) -> Fields:
+    return {"type": "image_url", "image_url": url, "place": place}
 
 
 def call_fields(call_id: str, name: str, arguments: str) -> Fields:

@@ -11,7 +11,9 @@ An engine is never sent a body as it came. It knows keys that we do not, and som
 is cut down to the keys that were checked, and a field that is passed on may name no file and no address.
 """
 
+from collections.abc import Callable
 from hashlib import blake2s
+from itertools import repeat
 from typing import Any
 
 import msgspec
@@ -19,16 +21,18 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from lanternfall.api.errors import invalid
+from lanternfall.api.options.conversation import ImagePart
 from lanternfall.api.options.fields import LABELS, NO_SEED, ON_ENGINE_LOSS, RequestOptions
 from lanternfall.protocol.sampling import Passthrough, Sampling
 
 _MAX_PASSTHROUGH_BYTES = 2**20  # The fields are kept while the reply runs, and go with every offer.
 _OF_THE_PROMPT = ("messages", "add_special_tokens", "truncate_prompt_tokens", "truncation_side")
+_NO_IMAGE = {"type": "image_url"}
 _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
 
 
 def body_to_render(options: RequestOptions) -> bytes:
-    """What a real engine needs in order to make the prompt."""
+    """What a real engine needs in order to make the prompt, but for any images."""
     unread = {
         *LABELS,
         ON_ENGINE_LOSS,
@@ -39,21 +43,29 @@ def body_to_render(options: RequestOptions) -> bytes:
     } - options.passed_on.keys()
     fields = {name: value for name, value in options.given.items() if name not in unread}
     if options.messages is not None:
-        fields["messages"] = _checked_part(fields["messages"], options.messages)
+        fields["messages"] = _checked_part(fields["messages"], options.messages, lambda _: _NO_IMAGE)
     return msgspec.json.encode(fields)
 
 
-def _checked_part(value: Any, checked: Any) -> Any:
+def image_chat_of(options: RequestOptions, write_image: Callable[[ImagePart], Any]) -> bytes:
+    return msgspec.json.encode(_checked_part(options.given["messages"], options.messages, write_image))
+
+
+def _checked_part(value: Any, checked: Any, write_image: Callable[[ImagePart], Any]) -> Any:
     """`value` without the keys that were skipped in making `checked` from it."""
+    if type(checked) is ImagePart:
+        return write_image(checked)
     if isinstance(checked, Struct):
         known = dict(zip(checked.__struct_encode_fields__, astuple(checked), strict=True))
         tag = checked.__struct_config__.tag_field
         return {
-            name: _checked_part(value[name], known.get(name))
+            name: _checked_part(value[name], known.get(name), write_image)
             for name in value
             if name in known or name == tag
         }
-    return list(map(_checked_part, value, checked)) if isinstance(checked, list) else value
+    return (
+        list(map(_checked_part, value, checked, repeat(write_image))) if isinstance(checked, list) else value
+    )
 
 
 def hides_reasoning(options: RequestOptions, *, parses_reasoning: bool) -> bool:

@@ -10,7 +10,7 @@ import numpy as np
 
 from lanternfall.api.errors import ApiError
 
-MIN_BODY_LIMIT_BYTES = 4 * 2**20
+MIN_BODY_LIMIT_BYTES, IMAGES_BODY_LIMIT_BYTES = 4 * 2**20, 32 * 2**20
 _BYTES_PER_TOKEN = 16  # Four times what prose has, for escapes and for the JSON around it.
 # An agent's history has a bracket or a colon for about every ten tokens.
 _MIN_BRACKETS, _TOKENS_PER_BRACKET = 150_000, 4
@@ -21,8 +21,12 @@ _ALL_DIGITS_ALIKE = bytes.maketrans(b"123456789", b"0" * 9)
 _SLICE_BYTES = 2**17
 
 
-def max_body_bytes(window_tokens: int) -> int:
-    return max(MIN_BODY_LIMIT_BYTES, _BYTES_PER_TOKEN * window_tokens)
+def max_body_bytes(window_tokens: int, takes_images: bool = False) -> int:
+    return (
+        IMAGES_BODY_LIMIT_BYTES
+        if takes_images
+        else max(MIN_BODY_LIMIT_BYTES, _BYTES_PER_TOKEN * window_tokens)
+    )
 
 
 def body_too_large(limit_bytes: int) -> ApiError:
@@ -62,7 +66,11 @@ class _Structure:
         """A parser agrees on where strings are, up to the first byte that it would refuse."""
         is_inside, escape = False, b""
         for start in range(0, len(text), _SLICE_BYTES):
-            piece = (escape + text[start : start + _SLICE_BYTES]).replace(b"\\\\", b"").replace(b'\\"', b"")
+            piece = escape + text[start : start + _SLICE_BYTES]
+            if is_inside and b'"' not in piece and not piece.endswith(b"\\"):  # As in an image.
+                escape = b""
+                continue
+            piece = piece.replace(b"\\\\", b"").replace(b'\\"', b"")
             escape = b"\\" * piece.endswith(b"\\")
             runs = piece.split(b'"')
             self._count(b" ".join(runs[is_inside::2]), len(runs) - 1)

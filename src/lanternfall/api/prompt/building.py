@@ -5,10 +5,10 @@ from typing import Any
 
 from jinja2 import TemplateError
 
-from lanternfall.api.errors import invalid
+from lanternfall.api.errors import invalid, unsupported
 from lanternfall.api.models import ApiModel
 from lanternfall.api.options.body import convert
-from lanternfall.api.options.conversation import ChatMessage
+from lanternfall.api.options.conversation import ChatMessage, ImagePart, images_in
 from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.long_words import TooManyTokens, check_long_words
 from lanternfall.api.prompt.template import Moment, template_inputs
@@ -66,7 +66,7 @@ def tokenize_chat(
         raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
 
-def messages_of(options: RequestOptions) -> list[ChatMessage]:
+def messages_of(options: RequestOptions, *, takes_images: bool = False) -> list[ChatMessage]:
     if options.messages is None:
         raise invalid("messages", "is required", "missing_parameter")
     for number, message in enumerate(options.messages):
@@ -74,6 +74,11 @@ def messages_of(options: RequestOptions) -> list[ChatMessage]:
             raise invalid(f"messages[{number}].role", "is too long")
         if message.content is None and message.role not in ("assistant", "tool"):
             raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
+        if type(message.content) is list and not takes_images and ImagePart in map(type, message.content):
+            place = images_in(options.messages)[0].place
+            raise unsupported(
+                f"{place}.type", "this model takes only text, and no images, audio, video or files"
+            )
     return options.messages
 
 

@@ -31,6 +31,7 @@ from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.api.window import OVERFLOW, overflow, prompt_too_long
+from lanternfall.protocol.pieces import PieceSender, pieces_of
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Render, Rendered
 
@@ -200,6 +201,7 @@ _MIN_RESUME_WAIT_S = 0.1  # One that comes late may still be owed the end of a r
 _AWAIT_PODS_S, _POLL_S = 1.0, 0.05
 _MAX_FAILURES = 4
 _RENDER_S_PER_BYTE = 5e-6  # Twice what the costliest text took. A pod is given that much longer to answer.
+_IMAGES_S = 3.0  # And this much, for images.
 _LONG_BODY_BYTES, _LONG_POLL_S = 16 * 1024, 0.01
 _ALWAYS_RENDERED_BYTES = 200_000  # They take an engine about 0.2 s.
 _MOST_BYTES_PER_TOKEN = 8  # About twice what prose has.
@@ -242,6 +244,7 @@ class EngineRendering:
         self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
         self._answers: dict[int, asyncio.Queue[Rendered]] = {}
         self._jobs: dict[tuple[int, str], _Job] = {}  # By the id of the `Render`, and the pod.
+        self._pieces = PieceSender(scheduler, paces_locally=True)
         scheduler.handlers[Rendered] = self._on_rendered
 
     async def parse(
@@ -253,26 +256,34 @@ class EngineRendering:
         model: ApiModel | None = None,
     ) -> ParsedRequest:
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        model, ask = await work(partial(self._preprocessor.to_render, http, account, dialect, model))
+        model, ask = await self._to_render(connection, work, http, account, dialect, model)
         parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
         if ask is None:
             return await work(parsed)
-        if resumed := self._preprocessor.resumed_id(http, account):
+        if not (resumed := self._preprocessor.resumed_id(http, account)):
+            await self._await_server(
+                connection, account.name, ask, self._preprocessor.time_left_s(http, account)
+            )
+        elif not ask.image_chat:
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
             # to be alive, and keeps the date that a template printed before midnight.
             with suppress(ApiError):
                 return await work(parsed)
-        else:
-            await self._await_server(
-                connection, account.name, ask, self._preprocessor.time_left_s(http, account)
-            )
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
         answer = await self._render(connection, account.name, ask, wait_s, resumed.id if resumed else "")
         if answer.habits:
             model.template.habits = answer.habits
             return await self.parse(connection, http, account, dialect, model)
-        return await work(partial(parsed, rendered=answer.prompt))
+        return await work(partial(parsed, rendered=answer.prompt, image_chat=ask.image_chat))
+
+    async def _to_render(
+        self, connection: HttpConnection, work: Callable[..., Any], *request: Any
+    ) -> tuple[ApiModel, Render | None]:
+        model, ask, check_images = await work(partial(self._preprocessor.to_render, *request))
+        if check_images:
+            ask.image_chat = await self._task_pool.work(connection, INLINE_BODY_BYTES + 1, check_images)
+        return model, ask
 
     async def preview(
         self, connection: HttpConnection, http: HttpRequest, account: Account | None, dialect: Dialect | None
@@ -280,7 +291,7 @@ class EngineRendering:
         work, rendered = self._worker(connection, http), None
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
-        model, ask = await work(partial(self._preprocessor.to_render, http, account, dialect))
+        model, ask = await self._to_render(connection, work, http, account, dialect)
         if ask:
             ask = msgspec.structs.replace(ask, only_counts=True)
             render = partial(self._render, connection, account.name if account else "", ask, _MAX_WAIT_S)
@@ -372,7 +383,7 @@ class EngineRendering:
     ) -> Rendered:
         asked: list[str] = []
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
-        quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
+        quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES or bool(ask.image_chat)
         while not connection.closing:
             if is_long and self._has_half_of_pods(quota, ask):
                 await asyncio.sleep(_LONG_POLL_S)
@@ -390,9 +401,9 @@ class EngineRendering:
                 await asyncio.sleep(_POLL_S)
                 continue
             asked.append(pod)
-            wait_s = timeout_s + len(ask.body) * _RENDER_S_PER_BYTE
-            self._jobs[ask.id, pod] = _Job(quota, pod, is_long, time.monotonic() + wait_s)
-            self._scheduler.io.send(pod, ask)
+            wait_s = timeout_s + len(ask.body) * _RENDER_S_PER_BYTE + _IMAGES_S * bool(ask.image_chat)
+            job = self._jobs[ask.id, pod] = _Job(quota, pod, is_long, time.monotonic() + wait_s)
+            await self._send(job, ask, wait_s)
             try:
                 answer = await asyncio.wait_for(self._answers[ask.id].get(), wait_s)
             except TimeoutError:
@@ -413,6 +424,19 @@ class EngineRendering:
                 await asyncio.sleep(_POLL_S * failures)
             had_pod_s = time.monotonic()
         raise replace(errors.HUNG_UP)
+
+    async def _send(self, job: _Job, ask: Render, wait_s: float) -> None:
+        """The time for an answer counts from the last piece."""
+        if len(ask.image_chat) <= _LONG_BODY_BYTES:
+            self._scheduler.io.send(job.pod, ask)
+            return
+        self._pieces.send(job.pod, self._scheduler.region_of(job.pod), ask.id, iter(pieces_of(ask, ask.id)))
+        try:
+            while self._pieces.is_sending(ask.id):
+                job.until_s = time.monotonic() + wait_s
+                await asyncio.sleep(_LONG_POLL_S)
+        finally:
+            self._pieces.cancel(ask.id)
 
     def _usable_pods(self, model: str, residency: Residency | None = None) -> list["PodState"]:
         """A draining pod will do."""

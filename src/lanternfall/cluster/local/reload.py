@@ -114,7 +114,7 @@ def _restriction_in_force(setup: Setup) -> str:
     tenants = TenantDirectory(fleet)
     for path in setup.directory("tenants").glob(f"*{SUFFIX}"):
         tenants.merge(map(decode_record, DiskCopy(path, setup.secret).read() or ()))
-    return first_restriction(tenants.in_force.values(), fleet.models)
+    return first_restriction(tenants.in_force.values(), fleet.served_models)
 
 
 def with_stand_ins(inheritance: Inheritance, state: Path) -> Inheritance:

@@ -429,7 +429,7 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
 
 def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None:
     older = [member.name for member in members if member.ignores_geos]
-    if older and (key := first_restriction(fleet.tenants, fleet.models)):
+    if older and (key := first_restriction(fleet.tenants, fleet.served_models)):
         raise InputError(
             f"{key} would be ignored by {min(older)}, which runs an older release; upgrade it first"
         )

@@ -85,6 +85,7 @@ class Generation(NamedTuple):
     sends_seed: bool = True
     repeated: bytes = b""  # The delivered tokens with which its outputs must begin.
     restores: bool = False  # The engine is to take those as its own output, and give them out at once.
+    image_chat: bytes = b""  # As in `Request`. The engine is then sent this, and never the prompt's tokens.
 
     @property
     def context(self) -> bytes:

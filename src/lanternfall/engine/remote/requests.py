@@ -31,6 +31,7 @@ from lanternfall.engine.remote.sequence import (
     needs_seed,
     sampling_of,
 )
+from lanternfall.protocol.images import has_marks
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.reply import ENGINE_DIED, Delta
 from lanternfall.protocol.sampling import Passthrough
@@ -158,6 +159,8 @@ class EngineRequests:
         if end_tokens < (sequence.cached_blocks + 1) * BLOCK_TOKENS:
             return
         tokens = sequence.tokens[: (end_tokens + 1) * TOKEN_BYTES]
+        if has_marks(tokens):
+            return  # Token ids cannot name an image, so the request for the reply prefills the rest.
         answer = await self._prefill(sequence, tokens, is_last=False)
         sequence.note_request(end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens[: end_tokens * TOKEN_BYTES])

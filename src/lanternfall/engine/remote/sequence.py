@@ -307,6 +307,7 @@ class Continuation:
             sampling,
             repeated=self._unverified,
             restores=reply.is_restored,
+            image_chat=reply.image_chat,
         )
 
     @property

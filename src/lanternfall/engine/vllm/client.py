@@ -3,7 +3,7 @@
 Every prompt goes as token ids, so that the engine runs exactly the prompt that was routed, chunked and handed off.
 That holds for a passthrough chat too, whose grammar and parsers are the engine's: vLLM's chat route takes a
 tokenised prompt in `kv_transfer_params`. An engine that does not, as with the Rust frontend, is sent the chat's
-own messages. Either way, the prompt that it reports is checked.
+own messages, as is any engine for a chat with images. Either way, the prompt that it reports is checked.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ import logging
 import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, nullcontext, suppress
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -65,6 +65,7 @@ from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_Call = tuple[aiohttp.ClientResponse, Callable[[], None]]  # What `_guarded_call` yields.
 
 TOO_LARGE = EngineFailure(
     400, "reply_too_large", "The reply's JSON is over 24 MiB. Ask for fewer logprobs or tokens."
@@ -360,7 +361,7 @@ class VllmClient(EngineClient):
 
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """vLLM says nothing until an unstreamed reply ends, so a one-token request shows when the prefill has."""
-        prompt, salt, sampling = generation.prompt, generation.salt, generation.sampling
+        prompt, sampling = generation.prompt, generation.sampling
         model, warmed = await self._model_for(generation.adapter, generation.offloads), None
         answers, lines = list[Answer](), b""
         if sampling.passthrough and sampling.passthrough.chat and may_have_grammar(sampling.passthrough):
@@ -371,7 +372,7 @@ class VllmClient(EngineClient):
             cold_tokens = BLOCK_TOKENS if handoff else len(prompt) // TOKEN_BYTES
             async with self._turn(cold_tokens) as end_turn:
                 if self.caches_prefixes and (not index or self._would_split(cold_tokens, sampling)):
-                    result = await self._one_token(prompt, salt, model, handoff)
+                    result = await self._warm(choice, prompt, model)
                     warmed = warmed or result
                 if not index:
                     yield Output([], ends_prefill=True)
@@ -432,7 +433,7 @@ class VllmClient(EngineClient):
         async def ask() -> bytes:
             reasoning = ReasoningFilter(passthrough)
             options = options_for(generation) | model | reasoning.options
-            async with self._complete(prompt, generation.salt, options, passthrough) as (body, check_cache):
+            async with self._ask(generation._replace(handoff=None), options) as (body, check_cache):
                 data = reasoning.apply(bytes(await body.read()))
                 check_cache()
                 return data
@@ -484,7 +485,7 @@ class VllmClient(EngineClient):
         yield endings[-1]._replace(cached_tokens=endings[0].cached_tokens, delta=delta)
 
     async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
-        prompt, salt, passthrough = generation.prompt, generation.salt, generation.sampling.passthrough
+        prompt, passthrough = generation.prompt, generation.sampling.passthrough
         model = await self._model_for(generation.adapter, generation.offloads)
         is_prompt_checked = not (passthrough and passthrough.chat)
         # With a hand-off the engine computes only the prompt's last token.
@@ -499,7 +500,9 @@ class VllmClient(EngineClient):
                 wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
-                warmed = await self._one_token(context[: sent_tokens * TOKEN_BYTES], salt, model)
+                warmed = await self._warm(
+                    generation._replace(handoff=None), context[: sent_tokens * TOKEN_BYTES], model
+                )
             elif generation.wants_hit_first and not (generation.handoff or may_hit):
                 warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()
@@ -512,10 +515,7 @@ class VllmClient(EngineClient):
                 options |= plugin.fields_for(
                     generation, grammar_first=reasoning.needs_plugin, has_door=has_door
                 )
-            async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
-                events,
-                check_cache,
-            ):
+            async with self._ask(generation, options) as (events, check_cache):
                 if reasoning.needs_plugin and not self.trial.continues:
                     raise EngineError("it was restarted without its plugin")
                 yield Output(
@@ -623,6 +623,20 @@ class VllmClient(EngineClient):
         finally:
             self._takes_requests.set()
 
+    async def _warm(self, generation: Generation, tokens: bytes, model: dict[str, Any]) -> PrefillResult:
+        """Prefills those of its tokens greedily. A chat with images can be prefilled only whole."""
+        if not generation.image_chat:
+            return await self._one_token(tokens, generation.salt, model, generation.handoff)
+        async with self._ask(generation, _ONE_GREEDY_TOKEN | STREAMED | model) as (events, check_cache):
+            *_, last = [Answer()] + [answer async for answer, _ in answers_in(events)]
+            check_cache()
+        self.last_token_s = time.monotonic()
+        return PrefillResult(None, self._hit_of(last))
+
+    def _ask(self, generation: Generation, options: dict[str, Any]) -> AbstractAsyncContextManager[_Call]:
+        prompt, salt, passthrough = generation.prompt, generation.salt, generation.sampling.passthrough
+        return self._complete(prompt, salt, options, passthrough, generation.handoff, generation.image_chat)
+
     async def _one_token(
         self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
     ) -> PrefillResult:
@@ -647,7 +661,8 @@ class VllmClient(EngineClient):
         options: dict[str, Any],
         passthrough: Passthrough | None = None,
         handoff: Handoff | None = None,
-    ) -> AsyncIterator[tuple[aiohttp.ClientResponse, Callable[[], None]]]:
+        image_chat: bytes = b"",
+    ) -> AsyncIterator[_Call]:
         """Asks for a completion of that prompt, and yields what `_guarded_call` does."""
 
         def body_with(cache_salt: str) -> bytes:
@@ -660,7 +675,9 @@ class VllmClient(EngineClient):
                 limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
                 body["kv_transfer_params"] = Raw(msgspec.json.encode(params | limit))
             if passthrough:
-                body = passthrough_body(passthrough, body, needs_messages=self.chat_route.needs_messages)
+                body = passthrough_body(
+                    passthrough, body, image_chat, needs_messages=self.chat_route.needs_messages
+                )
             return msgspec.json.encode(body)
 
         await self._takes_requests.wait()

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from lanternfall.config.engines import EngineEndpoints
 from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.protocol.images import mark
 from lanternfall.protocol.tokens import BLOCK_BYTES, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 
 log = logging.getLogger(__name__)
@@ -34,7 +35,7 @@ class BlockStored(Struct, tag=True):
     lora_id: int | None = None
     medium: str | None = None
     lora_name: str | None = None
-    extra_keys: list[list[Any] | None] | None = None  # A prompt's first block has the cache salt here.
+    extra_keys: list[list[Any] | None] | None = None  # Each block's images, and then a first one's salt.
     group_idx: int | None = None
     kv_cache_spec_kind: str | None = None
 
@@ -243,9 +244,12 @@ class BlockIndex:
         return group == self._group
 
     def _store(self, event: BlockStored) -> None:
+        is_whole = 0 < len(event.token_ids) == event.block_size * len(event.block_hashes)
+        if not is_whole or event.lora_id or event.lora_name:
+            return
+        has_images = _mark_images(event)
         tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
-        is_whole = size_bytes > 0 and len(tokens) == size_bytes * len(event.block_hashes)
-        if not is_whole or event.lora_id or event.lora_name or not (at := self._start_of(event, tokens)):
+        if not (at := self._start_of(event, tokens, has_images=has_images)):
             return
         all_hashes, all_tokens = [], at.tail + tokens
         for index, block_hash in enumerate(event.block_hashes):
@@ -261,14 +265,16 @@ class BlockIndex:
             all_hashes.append(hashes)
         self._cache_index.add(b"".join(all_hashes), all_tokens, self._subscribers, is_tracked=True)
 
-    def _start_of(self, event: BlockStored, tokens: bytes) -> BlockPosition | None:
+    def _start_of(self, event: BlockStored, tokens: bytes, *, has_images: bool) -> BlockPosition | None:
         if event.parent_block_hash is None:
             root = _root_in(event, self._era.hex())
         elif parent := self._blocks.get(event.parent_block_hash):
             return parent.end
         else:
             root = None
-        return BlockPosition(root, b"") if root else self._find(tokens, event)
+        if root:
+            return BlockPosition(root, b"")
+        return None if has_images else self._find(tokens, event)  # Placeholders would match any image's.
 
     def _find(self, tokens: bytes, event: BlockStored) -> BlockPosition | None:
         for root, prompt in self._recent:
@@ -288,10 +294,26 @@ class BlockIndex:
                 self._cache_index.remove(block.hashes)
 
 
+def _mark_images(event: BlockStored) -> bool:
+    """Marks its tokens as the pod marked the prompt. A block names each image in it, and where that begins."""
+    starts, has_images = range(0, len(event.token_ids), event.block_size), False
+    for start, keys in zip(starts, event.extra_keys or (), strict=False):
+        for key in keys or ():
+            match key:
+                case [str(image), int(offset)]:
+                    mark(event.token_ids, image, start + offset, range(start, start + event.block_size))
+                    has_images = True
+    return has_images
+
+
 def _root_in(event: BlockStored, era: str) -> bytes | None:
     """`None` for another client's request, and for a version of vLLM that does not give the salt."""
     match event.extra_keys:
-        case [[str(salt)], *_] if len(salt) == 2 * HASH_BYTES + len(era) and salt.endswith(era):
+        case [[*images, str(salt)], *_] if (
+            all(isinstance(each, list) for each in images)
+            and len(salt) == 2 * HASH_BYTES + len(era)
+            and salt.endswith(era)
+        ):
             try:
                 return bytes.fromhex(salt)[:HASH_BYTES]
             except ValueError:

@@ -20,12 +20,13 @@ from string import ascii_lowercase
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
 from lanternfall.engine.remote.errors import NEEDS_RENDER, EngineAway, EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Tokenized
+from lanternfall.protocol.images import mark
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
 from lanternfall.protocol.serving import Render
@@ -42,16 +43,28 @@ _GREETING = [{"role": "user", "content": "Hello."}]
 _NONSENSE_TEXTS, _NONSENSE_WORDS, _NONSENSE_LETTERS = 24, 2000, 5
 _OVER_THE_WINDOW = "maximum context length"
 _TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
+_IGNORES_IMAGES = EngineFailure(400, "engine_rejected", "The engine left the images out of the prompt.")
+_NO_ROUTE = (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND)  # It is off, or the engine is too old.
 
 
 class _Limit(Struct):
     max_tokens: int | None = None
 
 
+class _Placeholders(Struct):
+    offset: int
+
+
+class _Features(Struct):
+    mm_hashes: dict[str, list[str]] = {}
+    mm_placeholders: dict[str, list[_Placeholders]] = {}
+
+
 class _RenderAnswer(Struct):
     token_ids: list[int]
     sampling_params: _Limit
     reasoning_parser_kwargs: Any = None
+    features: _Features | None = None
 
 
 class _Count(Struct):
@@ -135,6 +148,9 @@ class Renderer:
         body.pop("model", None)  # Adapters share the base model's tokenizer and template.
         body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
         await self._fill_word_caches(known)
+        if ask.image_chat:
+            body["messages"] = Raw(ask.image_chat)
+            return await self._with_images(body, marks=not ask.only_counts)
         if not ask.is_for_chat_route:
             return RenderedPrompt(_packed(await self._tokenize(body)))
         if known.has_render_route:
@@ -144,7 +160,7 @@ class Renderer:
                 if ask.only_counts and _OVER_THE_WINDOW in error.failure.message:
                     with suppress(EngineError):  # Only this route checks the window.
                         return await self._by_tokenize_route(body, known)
-                if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
+                if error.status not in _NO_ROUTE:
                     raise
                 known.has_render_route = False
         return await self._by_tokenize_route(body, known)
@@ -167,8 +183,23 @@ class Renderer:
                     log.warning("timing may show which words the engine has been sent: %s", error)
                     known.nonsense_texts = _NONSENSE_TEXTS
 
-    async def _by_render_route(self, body: Body) -> RenderedPrompt:
+    async def _with_images(self, body: Body, *, marks: bool) -> RenderedPrompt:
+        """Only the render route says where the images are. Unless told, it returns their tensors too."""
+        try:
+            return await self._by_render_route(body | {"return_mm_kwargs": False}, marks=marks)
+        except EngineError as error:
+            if error.status in _NO_ROUTE:
+                raise EngineError("a chat with images needs its render route", NEEDS_RENDER) from None
+            raise
+
+    async def _by_render_route(self, body: Body, *, marks: bool = False) -> RenderedPrompt:
         answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
+        if marks:
+            shown, tokens = answer.features or _Features(), answer.token_ids
+            if not (images := shown.mm_hashes.get("image")):
+                raise EngineError("it left a chat's images out of its prompt", _IGNORES_IMAGES)
+            for image, run in zip(images, shown.mm_placeholders["image"], strict=True):
+                mark(tokens, image, run.offset, range(len(tokens)))
         max_tokens = self._unless_window(answer.sampling_params.max_tokens, len(answer.token_ids))
         return RenderedPrompt(
             _packed(answer.token_ids), max_tokens, answer.reasoning_parser_kwargs is not None

@@ -11,6 +11,7 @@ from msgspec import Raw, Struct
 
 from lanternfall.engine.remote.client import PROBE_SALT, Generation
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, error_from
+from lanternfall.protocol.images import equals_but_for_marks
 from lanternfall.protocol.reply import Delta, StopReason
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED
@@ -127,11 +128,13 @@ def may_have_grammar(passthrough: Passthrough) -> bool:
 
 
 def passthrough_body(
-    passthrough: Passthrough, ours: dict[str, Any], *, needs_messages: bool
+    passthrough: Passthrough, ours: dict[str, Any], image_chat: bytes = b"", *, needs_messages: bool
 ) -> dict[str, Any]:
     """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
     body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
-    if passthrough.chat and needs_messages:
+    if image_chat:
+        body["messages"] = Raw(image_chat)
+    if passthrough.chat and (needs_messages or image_chat):
         del body["prompt"]
     elif passthrough.chat:
         params = body.get("kv_transfer_params")
@@ -141,7 +144,7 @@ def passthrough_body(
 
 
 def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
-    if reported != memoryview(prompt).cast("I").tolist():
+    if not equals_but_for_marks(prompt, reported or []):
         raise EngineError("its chat route did not report the prompt that was routed")
 
 

@@ -50,7 +50,7 @@ class Offers:
         self._lag = shared.lag
         self._pod_health = shared.pod_health
         self._hasher = PrefixHasher(shared.node.config.secret)
-        self._pieces = PieceSender(shared.node)
+        self._pieces = PieceSender(shared.node, paces_locally=True)
         self._long_offers: defaultdict[str, deque[_LongOffer]] = defaultdict(deque)  # By region.
 
     def make(
@@ -122,7 +122,7 @@ class Offers:
             pod.offered_s = now_s
             if pod.load.is_resting:
                 self._pod_health.question(pod)
-        if region.is_local or len(pieces := for_a_link(offer)) == 1:
+        if (region.is_local and not stream.request.image_chat) or len(pieces := for_a_link(offer)) == 1:
             self._io.send(route[0].name, offer)
             self._await_answer(stream, pending, offer, route, now_s)
             return
@@ -240,6 +240,7 @@ class Offers:
             names_a_sample=request.names_a_sample,
             has_stops=request.has_stops,
             leaves_room=decode.timing.leaves_room,
+            image_chat=request.image_chat,
         )
 
     def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:

@@ -99,7 +99,11 @@ class Planner:
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         targets = [pod for pod in targets if pod.name not in routing.avoid]
         targets = [pod for pod in targets if not pod.is_cut_from(leaving, routing.now_s)]
-        if not (targets and leaving.load.transfers) or region in routing.evacuated:
+        if (
+            not (targets and leaving.load.transfers)
+            or region in routing.evacuated
+            or routing.request.image_chat
+        ):
             return None
         target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.slowdown)
         target.add_stream(routing.context_tokens)

@@ -84,6 +84,8 @@ class PlanSearch(Planner):
         return region.decoders
 
     def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
+        if routing.request.image_chat:
+            return self._plan_in_place(routing, overlap)
         cluster_state = self.cluster_state
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
         if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
@@ -105,6 +107,30 @@ class PlanSearch(Planner):
             options = self._options(routing, overlap, pods, across=across)
         if not options and (rest := self._last_resorts(routing, pods)):
             options = self._options(routing, overlap, rest, across=False)
+        return self._choose(routing, overlap, options)
+
+    def _plan_in_place(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
+        """KV cache moves by token ids, which cannot name an image. So one pod both prefills and decodes."""
+        pods: list[PodState | None] = [*islice(filter(attrgetter("load.decodes"), overlap.blocks), 4)]
+        for region in self.cluster_state.regions.values():
+            pods += [
+                self._decoder(routing, region),
+                *self._some(region.decoders),
+                *self._some(region.light_pods),
+            ]
+        options = [
+            option
+            for pod in dict.fromkeys(pods)
+            # A decode pool takes no long prefill, so a server outside it may have to keep the stream.
+            if pod
+            and (
+                PlanSearch._decodes(self, routing, pod)
+                if pod.current_role is CurrentRole.PREFILL
+                else self._decodes(routing, pod)
+            )
+            if (prefill := self.pricing.prefill(routing, overlap, pod, None))
+            if (option := self.pricing.join(routing, overlap, prefill, pod))
+        ]
         return self._choose(routing, overlap, options)
 
     def _last_resorts(self, routing: RoutingRequest, tried: list[PodState]) -> list[PodState]:

@@ -1,0 +1,82 @@
+"""Checks a chat's images, and writes each as the one kind of URL that an engine may be sent.
+
+Only a file's header is read, which shows its format and its size. The engine decodes the pixels, and refuses a
+file that is damaged. The media type that a client names is ignored, since it is often wrong.
+"""
+
+import warnings
+from dataclasses import dataclass
+from hashlib import sha256
+from io import BytesIO
+
+import pybase64
+from msgspec import Raw
+from PIL import Image, UnidentifiedImageError
+
+from lanternfall.api.errors import invalid, unsupported
+from lanternfall.api.options.body import Fields
+from lanternfall.api.options.conversation import ImagePart
+from lanternfall.api.options.engines import image_chat_of
+from lanternfall.api.options.fields import RequestOptions
+from lanternfall.protocol.images import image_id
+
+MAX_IMAGES = 100
+MAX_PIXELS, MAX_TOTAL_PIXELS = 8192 * 8192, 400_000_000  # An engine holds four bytes for each.
+_FORMATS = ("PNG", "JPEG", "WEBP", "GIF")
+_MAX_PREFIX_CHARACTERS = 256
+
+warnings.simplefilter("error", Image.DecompressionBombWarning)  # Or it would log, and open the file.
+
+
+def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
+    """Returns the chat's `Request.image_chat`. Even a small file may be slow to open, so call this on a thread."""
+    if options.truncate_prompt_tokens is not None or options.add_special_tokens:
+        name = "add_special_tokens" if options.add_special_tokens else "truncate_prompt_tokens"
+        raise unsupported(name, "the chat has images")
+    return image_chat_of(options, _ImageChecker(root).engine_part)
+
+
+@dataclass
+class _ImageChecker:
+    """Counts the images of one request against the limits."""
+
+    root: bytes
+    images: int = 0
+    pixels: int = 0
+
+    def engine_part(self, part: ImagePart) -> Fields:
+        self.images += 1
+        if self.images > MAX_IMAGES:
+            raise invalid(part.place, f"is one image too many: a request may have {MAX_IMAGES}")
+        file = _file_in(part)
+        pixels = _pixels_in(file, part.place)
+        self.pixels += pixels
+        if pixels > MAX_PIXELS or self.pixels > MAX_TOTAL_PIXELS:
+            rule = f"an image may have {MAX_PIXELS:,}, and a request {MAX_TOTAL_PIXELS:,}"
+            raise invalid(part.place, f"has too many pixels: {rule}", "image_too_large")
+        url = Raw(b'"data:image/*;base64,%b"' % pybase64.b64encode(file))
+        uuid = image_id(sha256(file).digest(), self.root)
+        return {"type": "image_url", "image_url": {"url": url}, "uuid": uuid}
+
+
+def _file_in(part: ImagePart) -> bytes:
+    url = part.image_url if isinstance(part.image_url, str) else part.image_url.url
+    prefix = url[: url.find(",", 0, _MAX_PREFIX_CHARACTERS) + 1].lower()
+    if not (prefix.startswith("data:") and prefix.endswith(";base64,")):
+        raise unsupported(part.place, "nothing is fetched, so send the image itself, in base64")
+    try:
+        return pybase64.b64decode(url[len(prefix) :])
+    except ValueError as error:
+        raise invalid(part.place, f"is not valid base64: {error}", "invalid_image") from None
+
+
+def _pixels_in(file: bytes, place: str) -> int:
+    try:
+        with Image.open(BytesIO(file), formats=_FORMATS) as image:
+            return image.width * image.height
+    except (Image.DecompressionBombError, Image.DecompressionBombWarning):
+        return MAX_PIXELS + 1
+    except UnidentifiedImageError:
+        raise invalid(place, "is not a whole PNG, JPEG, WebP or GIF file", "invalid_image") from None
+    except (OSError, ValueError) as error:
+        raise invalid(place, f"is a damaged image: {error}", "invalid_image") from None

@@ -1,0 +1,242 @@
+"""Chats with images, on stand-ins for vLLM. `tests/real/test_images.py` compares replies with a real model's."""
+
+import json
+import re
+import struct
+import zlib
+from base64 import b64encode, encodebytes
+from zlib import crc32
+
+import pytest
+from PIL import Image
+
+from lanternfall.api.prompt import images
+from lanternfall.protocol.pieces import OfferPiece
+from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
+from lanternfall_lab.emulation.fake_images import PLACEHOLDERS, data_url, picture
+from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, body_for
+from tests.api.dialects import CHAT
+from tests.api.rig import TENANTS, eventually
+from tests.api.test_front import Cutter
+from tests.api.test_front import start_front as start_front
+from tests.engine.vllm.test_front import content_of
+from tests.engine.vllm.test_real_engine_paths import SERVER, cached_tokens
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+
+SEES = {"inputs": ("text", "image")}
+CAT, DOG = picture("cat"), picture("dog")
+OPTIONS = {"temperature": 0, "max_tokens": 5, "stream": True, "return_token_ids": True}
+URL = "http://127.0.0.1:9/cat.png"
+
+
+def chat(*urls, before="Look:", after="What is it?", **more):
+    pictures = [
+        {"type": "image_url", "image_url": {"url": url, "detail": "low"}, "uuid": "a"} for url in urls
+    ]
+    parts = [{"type": "text", "text": before}, *pictures, {"type": "text", "text": after}]
+    body = {"messages": [{"role": "user", "content": parts}], "stream_options": {"include_usage": True}}
+    return body | OPTIONS | more
+
+
+def asking(path, url, **more):
+    return chat(url, **more) if path == CHAT else body_for(path, "Look:", OPTIONS | more, url)
+
+
+def seen_by(rig):
+    """The images of the last call. It forgets all calls."""
+    last = rig.calls[-1]
+    for engine in rig.engines:
+        engine.calls = []
+    return [checksum for _, checksum in last["images"]]
+
+
+async def error_for(site, body, path=""):
+    response = (await site.open(body, path=path)).response
+    assert response.status_code == 400
+    return response.json()["error"]
+
+
+def png_of_size(width, height):
+    """Only its header is true."""
+    head = b"IHDR" + struct.pack(">IIBBBBB", width, height, 8, 2, 0, 0, 0)
+    return CAT[:12] + head + struct.pack(">I", zlib.crc32(head)) + CAT[33:]
+
+
+@pytest.mark.parametrize("path", [CHAT, MESSAGES, RESPONSES])
+async def test_each_route_takes_an_image_and_counts_its_tokens(rig, path):
+    site = await rig.start(**SEES)
+    heard = await (await site.open(asking(path, data_url(CAT)), path=path)).until()
+    counts = re.findall(r'"(?:prompt|input)_tokens": (\d+)', json.dumps(heard.events))
+    assert int(counts[-1]) == len(rig.calls[-1]["prompt"]) > PLACEHOLDERS
+    assert seen_by(rig) == [crc32(CAT)]
+
+
+async def test_a_tools_result_may_have_an_image(rig):
+    site = await rig.start(**SEES)
+    image = {"type": "image", "source": {"type": "base64", "data": b64encode(CAT).decode()}}
+    result = {"type": "tool_result", "tool_use_id": "a", "content": [{"type": "text", "text": "Done"}, image]}
+    said = [{"role": "user", "content": "Look"}, {"role": "user", "content": [result]}]
+    await (await site.open(OPTIONS | {"messages": said}, path=MESSAGES)).until()
+    assert [each["role"] for each in rig.calls[-1]["messages"]] == ["user", "tool", "user"]
+    assert seen_by(rig) == [crc32(CAT)]
+    output = [{"type": "input_image", "image_url": data_url(DOG)}]
+    items = [said[0], {"type": "function_call_output", "call_id": "a", "output": output}]
+    await (await site.open({"input": items, "max_output_tokens": 5}, path=RESPONSES)).until()
+    assert seen_by(rig) == [crc32(DOG)]
+
+
+async def test_prompts_share_blocks_only_as_far_as_their_images_agree(rig):
+    site, hashes = await rig.start(**SEES), []
+    submit = site.core.submit
+    site.core.submit = lambda request: (hashes.append(request.hashes), submit(request))[1]
+    hits = [
+        cached_tokens(await site.run(chat(*map(data_url, files), before="word " * 200)))
+        for files in ([CAT], [DOG], [CAT], [CAT, DOG])
+    ]
+    cat, dog, again, both = ({each[at : at + 8] for at in range(0, len(each), 8)} for each in hashes)
+    assert (len(cat), len(cat & dog), len(cat & both)) == (3, 1, 3)
+    assert (cat, hits[0], hits[2]) == (again, 0, 384)
+    assert hits[1] <= 128
+
+
+async def test_tenants_share_no_image_in_an_engine_and_a_client_cannot_name_one(rig):
+    site = await rig.start(**SEES, tenants=TENANTS)
+    for tenant in TENANTS[:2]:
+        await site.run(chat(data_url(CAT)), tenant.name)
+    names = {name for call in rig.calls for name, _ in call["images"]}
+    assert len(names - {"a"}) == 2
+
+
+@pytest.mark.parametrize("profile", [{}, {"profile": SERVER}])
+@pytest.mark.parametrize("prefill_pods", [0, 1])
+async def test_no_kv_cache_of_an_image_is_moved_or_prefilled_by_its_tokens(rig, prefill_pods, profile):
+    rig.set_all(has_connector=True)
+    site = await rig.start(prefill_pods, hands_off=True, **SEES, **profile)
+    for file in (CAT, DOG, CAT):
+        heard = await site.run(chat(data_url(file), before="word " * 2500, after="more " * 1000))
+        assert not any("kv_transfer_params" in call for call in rig.calls)
+        assert all("images" in call or len(call["prompt"]) <= 2500 for call in rig.calls)
+        assert (len(heard.tokens), seen_by(rig)) == (5, [crc32(file)])
+
+
+@pytest.mark.parametrize("has_plugin", [False, True])
+@pytest.mark.parametrize("fault", ["death", "drain"])
+async def test_a_stream_outlives_its_engine(rig, has_plugin, fault):
+    rig.set_all(has_plugin=has_plugin, has_connector=True)
+    site, body = await rig.start(hands_off=True, **SEES), chat(data_url(CAT), max_tokens=60)
+    await eventually(lambda: len(site.core.pool.cluster_state.local.decoders) == 2)
+    whole = (await site.run(body)).tokens
+    assert seen_by(rig) == [crc32(CAT)]
+    rig.set_all(token_s=0.05)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.tokens) > 3)
+    busy = next(number for number, engine in enumerate(rig.engines) if engine.calls)
+    if fault == "death":
+        vars(rig.engines[busy]).update(breaks_after=40, dies_as_it_breaks=True)
+    else:
+        rig.pods[busy].on_message("world", Drain(term=0, within_s=NOTICE_MIGRATIONS_S))
+    assert (await heard.until()).tokens == whole
+    taken_up = rig.engines[1 - busy].calls
+    assert any("delivered" in call for call in taken_up) == has_plugin
+    assert all(call["images"][0][1] == crc32(CAT) for call in taken_up)
+
+
+async def test_a_resume_must_have_the_same_image(rig):
+    rig.set_all(token_s=0.02)
+    site, body = await rig.start(**SEES), chat(data_url(CAT), max_tokens=40)
+    first = await (await site.open(body)).until(lambda heard: heard.tokens)
+    await first.response.aclose()
+    event_id = first.marks[-1][0]
+    other = await rig.sites[1].open(chat(data_url(DOG), max_tokens=40), last_event_id=event_id)
+    assert other.response.status_code == 400
+    rest = await rig.sites[1].run(body, last_event_id=event_id)
+    assert first.tokens + rest.tokens == (await site.run(body)).tokens
+
+
+async def test_the_front_resumes_a_chat_with_a_large_image_which_travels_in_pieces(rig, start_front):
+    async def ask(url):
+        response = await site.http.post(url + CHAT, json=body, headers={"Authorization": "Bearer ada"})
+        return content_of(response.raise_for_status().content)
+
+    site, cutter, sizes = await rig.start(**SEES), Cutter(), []
+    for pod in rig.pods:
+        take = pod.handlers[OfferPiece]
+        pod.handlers[OfferPiece] = lambda name, piece, take=take: (
+            sizes.append(len(piece.content)),
+            take(name, piece),
+        )
+    rig.http, body = site.http, chat(data_url(picture("photo", side=2100)), max_tokens=28)
+    front, direct = await start_front(await cutter.start(site.url)), await ask(site.url)
+    cutter.left_bytes = 1500
+    assert await ask(front.url) == direct
+    assert sum(sizes) > 4 * 2**24 and max(sizes) < 600_000
+    cutter.server.close()
+
+
+async def test_files_are_read_as_people_save_and_send_them(rig):
+    site, turned = await rig.start(**SEES), Image.Exif()
+    turned[0x0112] = 6
+    files = [
+        picture(1, kind="JPEG", exif=turned, progressive=True),
+        picture(2, kind="WEBP"),
+        picture(3, kind="GIF"),
+    ]
+    for file in [CAT, CAT + b"a trailer", *files]:
+        lines = encodebytes(file).decode()
+        for url in (
+            data_url(file, "application/octet-stream"),
+            data_url(file, "image/jpg;name=a.jpg").replace("data:", "DATA:"),
+            f"data:image/png;base64,{lines}",
+            "data:;base64," + lines.replace("\n", "\r\n"),
+        ):
+            await site.run(chat(url, max_tokens=1))
+            assert seen_by(rig) == [crc32(file)]
+
+
+REFUSED = {
+    "nothing is fetched": [
+        URL,
+        "file:///etc/passwd",
+        f"{URL}?data:image/png;base64,",
+        "data:image/png,abc",
+        "",
+    ],
+    "not valid base64": [data_url(CAT) + "é", "data:image/png;base64,abcde"],
+    "PNG, JPEG, WebP or GIF": [data_url(each) for each in (b"", b"<svg/>", picture(1, kind="BMP"), CAT[:9])],
+    "too many pixels": [data_url(png_of_size(side, side)) for side in (8193, 11_000, 2**31 - 1)],
+}
+
+
+async def test_a_bad_image_is_refused_with_its_cause_and_reaches_no_engine(rig):
+    site = await rig.start(**SEES)
+    for cause, urls in REFUSED.items():
+        for url in urls:
+            error = await error_for(site, chat(url))
+            assert (cause in error["message"], error["param"]) == (True, "messages[0].content[1]"), url
+    for urls in ([data_url(CAT)] * (images.MAX_IMAGES + 1), [data_url(png_of_size(8000, 8000))] * 7):
+        assert (await error_for(site, chat(*urls)))["param"] == f"messages[0].content[{len(urls)}]"
+    assert (await error_for(site, chat(data_url(CAT), truncate_prompt_tokens=9)))[
+        "code"
+    ] == "unsupported_parameter"
+    by_url = [{"role": "user", "content": [{"type": "image", "source": {"type": "url", "url": URL}}]}]
+    assert (
+        "nothing is fetched" in (await error_for(site, OPTIONS | {"messages": by_url}, MESSAGES))["message"]
+    )
+    assert (await error_for(site, asking(RESPONSES, URL), RESPONSES))["param"] == "input[0].content[1]"
+    assert (await site.open(chat("x" * 2**25))).response.status_code == 413
+    assert not any(engine.renders for engine in rig.engines)
+
+
+async def test_a_file_that_was_cut_short_is_refused_in_the_engines_words(rig):
+    error = await error_for(await rig.start(**SEES), chat(data_url(picture(1, side=50)[:-900])))
+    assert "truncated" in error["message"]
+
+
+@pytest.mark.parametrize("path", [CHAT, MESSAGES, RESPONSES])
+async def test_a_model_that_declares_no_images_refuses_them(rig, path):
+    error = await error_for(await rig.start(), asking(path, data_url(CAT)), path)
+    assert "takes only text" in error["message"]
+
+
+async def test_engines_with_no_render_route_say_which_flag_they_lack(rig):
+    rig.set_all(has_render_route=False)
+    assert "--enable-scale-out" in (await error_for(await rig.start(**SEES), chat(data_url(CAT))))["message"]
