@@ -72,8 +72,11 @@ class Site:
         )
 
     async def learn_replies(self, engine: str, engine_key: str = "none") -> None:
-        """Also waits until every scheduler can serve."""
         self._expected = {prompt: await reply_of(engine, engine_key, "tiny", prompt) for prompt in _PROMPTS}
+        await self.learn_key()
+
+    async def learn_key(self) -> None:
+        """Also waits until every scheduler can serve."""
         self.key = dict(line.split("=") for line in (await self.lanternfall("keys")).split())["API_KEY"]
         if "LANTERNFALL_TLS" in str(self.ready("scheduler")[0].spec):
             certificate = b64decode(self.plane.get("secret", "lanternfall-tls")["data"]["tls.crt"])

@@ -30,13 +30,13 @@ async def test_a_quiet_round_lists_nothing_and_a_restart_of_the_server_loses_not
 
         lists, snapshot, spent_ms = [], pool._api.snapshot, []
         monkeypatch.setattr(pool._api, "snapshot", lambda *what: lists.append(what) or snapshot(*what))
-        for _ in range(7):
+        for _ in range(20):
             await asyncio.sleep(1)
             began_s = time.process_time()
             await pool.round(1, (), ())
             spent_ms.append(1000 * (time.process_time() - began_s))
         print(
-            f"A quiet round took {statistics.median(spent_ms):.1f} ms of CPU, and at most {max(spent_ms):.1f}."
+            f"A quiet round took {statistics.mean(spent_ms):.1f} ms of CPU on average: {sorted(map(round, spent_ms))}."
         )
         assert not lists
 
@@ -50,5 +50,20 @@ async def test_a_quiet_round_lists_nothing_and_a_restart_of_the_server_loses_not
         await until(lambda: pool.pods.is_following, 60)
         await pool.round(1, (), ())
         assert (pool.endings, len(pool.instances)) == ({"main-pod-7": "preempted"}, PODS - 1)
+
+        async def stale_snapshot(*what):
+            return (await snapshot(*what))[0], "1"
+
+        with pytest.raises(ApiFailure, match=r"^410"):  # A restarted server has no history.
+            await asyncio.wait_for(pool._api.watch("pods", {}, "1", print), 60)
+        with monkeypatch.context() as patch:
+            patch.setattr(pool._api, "snapshot", stale_snapshot)
+            pool.pods.close()
+            await asyncio.sleep(0.1)
+            await pool.round(1, (), ())
+        await until(lambda: not pool.pods.is_following, 60)
+        plane.kubectl("delete", "pod", "main-pod-8")
+        await pool.round(1, (), ())
+        assert pool.endings.keys() == {"main-pod-7", "main-pod-8"}
         packed = plane.get("configmap", "pod-book")["binaryData"]["packed"]
         print(f"The book packs to {len(packed)} characters.")

@@ -69,7 +69,7 @@ async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the
 
         await pool.round(1, orders, ())
         for node, own in ("going", names[:8]), ("staying", names[8:]):
-            create("Node", node)
+            create("Node", node, spec={"providerID": node})  # An empty object never gets `managedFields`.
             for name in own:
                 create("Binding", name, target={"kind": "Node", "name": node})
                 plane.kubectl("patch", "pod", name, "--subresource=status", "--type=merge", "-p", READY)
@@ -105,7 +105,7 @@ async def test_a_reclaimed_machines_streams_move_and_its_pods_successors_are_ord
         others = [pod for pod in site.kubelet.pods.values() if pod.metadata["labels"]["role"] in STEADY]
         assert {pod.spec["nodeName"] for pod in others} <= set("abc")
         add_machine(site.plane, "new", 8, spot)
-        await site.learn_replies(f"{site.ready('pod')[0].address}:8001")
+        await site.learn_key()
         going = [pod for pod in site.ready("pod") if pod.spec["nodeName"] == "going"]
         url, prompts = (
             f"http://{site.ready('scheduler')[0].address}:8000",

@@ -119,6 +119,18 @@ async def test_quiet_rounds_list_nothing_until_the_watch_is_too_old_or_the_serve
     assert (await leader.settle()).endings == {"us-east-pod-0": "preempted"}
 
 
+async def test_rounds_with_no_news_read_the_book_only_now_and_then(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0))
+    rig.east.held["get", "configmaps"] = release = asyncio.Event()
+    release.set()
+    await leader.settle()
+    assert rig.east.held
+    leader.now_s += 6
+    await leader.settle()
+    assert not rig.east.held
+
+
 async def test_a_pod_that_only_another_leader_has_seen_is_not_taken_for_lost(rig):
     lagging = await rig.lead(1)
     await eventually(lambda: lagging.provider._pools["us-east"].pods.is_following)

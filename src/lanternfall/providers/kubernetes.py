@@ -152,14 +152,13 @@ class DesiredPods(Struct):
         for name, rental in self.rentals.items():
             rental.is_outdated = name in outdated[:1]
 
-    def instances(self, pods: Mapping[str, Object], reclaimed: Collection[str]) -> list[Instance]:
-        def instance(rental: PodRental) -> Instance:
-            name = rental.order.name
-            if rental.is_outdated or name in reclaimed or is_terminating(pods.get(name)):
-                return Instance(rental.order, "noticed")
-            return Instance(rental.order, "running" if rental.booted else "booting")
-
-        return [instance(rental) for rental in self.rentals.values()]
+    def instances(self, noticed: Collection[str]) -> list[Instance]:
+        return [
+            Instance(rental.order, "noticed")
+            if rental.is_outdated or name in noticed
+            else Instance(rental.order, "running" if rental.booted else "booting")
+            for name, rental in self.rentals.items()
+        ]
 
 
 def _digest(template: Object) -> str:
@@ -171,6 +170,7 @@ TEMPLATE_LABEL = "lanternfall/template-digest"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
 _MAX_CALLS = 200  # In one round, so that a large order does not hold up the listing.
 _CALLS_AT_ONCE = 20
+_IDLE_S = 5.0  # With no order and no news from a watch, the book is read and timeouts are checked this often.
 _MAX_PLAIN_BYTES = 1_000_000  # A ConfigMap holds 1 MiB, which is about 5,800 pods until they are compressed.
 
 
@@ -219,7 +219,8 @@ class RegionPool:
         self._refused: dict[str, Ending] = {}
         # By then the controller has replaced any pod that it lost.
         self._settling_s = 2 * fleet.sizing.slot_s
-        self._changed_s = now_s()
+        self._changed_s = self._idle_until_s = now_s()
+        self._last_seen: object = None  # What the last round saw, if it left nothing to do.
         self._min_available: int | None = None  # The budget's, once it has been read in this term.
 
     async def round(
@@ -228,15 +229,28 @@ class RegionPool:
         """Raises `ApiFailure`, after which the orders may or may not have been taken."""
         if self._place.notice_taints:
             self.reclaimed_nodes.keep_following()
+        seen = term, dict(self.pods.objects), dict(self.reclaimed_nodes.objects)
+        is_idle = self.pods.is_following and seen == self._last_seen and self._now_s() < self._idle_until_s
+        if is_idle and not (launches or terminations):
+            self._note_notices(term, (), {})
+            return
+        self._last_seen, self._idle_until_s = None, self._now_s() + min(_IDLE_S, self._settling_s)
+        await self._reconcile(term, launches, terminations)
+        rented = {each.order.name for each in self.instances}
+        if self.term == term and rented == seen[1].keys() == self._watched and not self.reclaimed_at_s:
+            self._last_seen = seen
+
+    async def _reconcile(
+        self, term: int, launches: Collection[LaunchOrder], terminations: Collection[str]
+    ) -> None:
         pods = await self._pods()
-        desired, version = await self._read()
-        nodes = self.reclaimed_nodes.objects
+        book, version = await self._read()
+        desired, nodes = msgspec.json.decode(book, type=DesiredPods), self.reclaimed_nodes.objects
         going_nodes = {
             n: nodes[on] for n, pod in pods.items() if (on := pod["spec"].get("nodeName")) in nodes
         }
         reclaimed = self._note_notices(term, pods, going_nodes)
-        now, before = time.time(), msgspec.json.encode(desired)
-        is_settled = False
+        noticed, now, is_settled = reclaimed.keys() | self._gone_by_s.keys(), time.time(), False
         if leading := term >= desired.term:
             desired.term = term
             waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
@@ -257,19 +271,19 @@ class RegionPool:
                 desired.launch(order, room, now)
             # Its successor may be waiting for its quota.
             is_draining = bool(pods.keys() - desired.rentals.keys())
-            if is_draining or (term, desired.instances(pods, reclaimed)) != (self.term, self.instances):
+            if is_draining or (term, desired.instances(noticed)) != (self.term, self.instances):
                 self._changed_s = self._now_s()
             elif is_settled := self._now_s() > self._changed_s + self._settling_s:
                 self._changed_s = self._now_s()
                 await self._roll(desired, pods)
-            if (after := msgspec.json.encode(desired)) != before:
+            if (after := msgspec.json.encode(desired)) != book:
                 await self._write(after, version)
         self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in desired.rentals}
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
         if desired.term != self.term:  # Another leader may have written it.
             self._min_available = None
         self.term, self.endings = desired.term, desired.endings
-        self.instances = desired.instances(pods, reclaimed)
+        self.instances = desired.instances(noticed)
         if leading:
             going = [name for name in pods if name in reclaimed or name not in desired.rentals]
             await _call_each(self._delete, [name for name in going if not is_terminating(pods[name])])
@@ -352,16 +366,16 @@ class RegionPool:
                     raise
         return templates
 
-    async def _read(self) -> tuple[DesiredPods, str | None]:
+    async def _read(self) -> tuple[bytes, str | None]:
         try:
             stored = await self._api.get("configmaps", CONFIG_MAP)
         except ApiFailure as failure:
             if failure.status != 404:
                 raise
-            return DesiredPods(), None
+            return b"{}", None
         packed = stored.get("binaryData", {}).get("packed")
-        book = zlib.decompress(b64decode(packed)) if packed else stored["data"]["book"]
-        return msgspec.json.decode(book, type=DesiredPods), stored["metadata"]["resourceVersion"]
+        book = zlib.decompress(b64decode(packed)) if packed else stored["data"]["book"].encode()
+        return book, stored["metadata"]["resourceVersion"]
 
     async def _write(self, desired: bytes, version: str | None) -> None:
         is_plain = len(desired) <= _MAX_PLAIN_BYTES
