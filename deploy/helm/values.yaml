@@ -53,6 +53,10 @@ pods:
   # Gain: prefill and decode run apart, and streams move off a draining pod. Why off: vLLM needs a KV connector.
   # Turn on: once it has one. See journal/moving-streams-on-vllm.md.
   handOff: false # Whether `engine.args` give vLLM a KV connector.
+  # The kinds of pod, as a fleet file's `regions.pools`, unless a region lists its own. Each may have `engine`
+  # settings, which replace the model's, except that `args` are added.
+  pools: []
+  #  - { name: own, market: reserved, pods: 4, profile: h100, engine: { nodeSelector: { gpu: h100 } } }
   spotNodes: {} # Node selectors.
   onDemandNodes: {}
   # The taints that mean that a Node is being taken back. By default Karpenter's, GKE's and those of AWS's node

@@ -35,9 +35,7 @@ async def test_a_quiet_round_lists_nothing_and_a_restart_of_the_server_loses_not
             began_s = time.process_time()
             await pool.round(1, (), ())
             spent_ms.append(1000 * (time.process_time() - began_s))
-        print(
-            f"A quiet round took {statistics.mean(spent_ms):.1f} ms of CPU on average: {sorted(map(round, spent_ms))}."
-        )
+        print(f"Quiet rounds took {statistics.mean(spent_ms):.1f} ms of CPU: {sorted(map(round, spent_ms))}.")
         assert not lists
 
         monkeypatch.setattr(kubernetes, "_MAX_PLAIN_BYTES", 1000)

@@ -2,11 +2,9 @@
 
 import asyncio
 import json
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
-from copy import deepcopy
 
 import msgspec
 import pytest
@@ -19,10 +17,9 @@ from lanternfall.providers.kubernetes_api import Api, Place
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.deploy.manifests import DEPLOY
 from tests.engine.vllm.rig import ask
-from tests.kubernetes import stand_in_engine
 from tests.kubernetes.control_plane import control_plane
 from tests.kubernetes.rig import NAMESPACE, PROGRAMS, add_machine, new_site, until
-from tests.kubernetes.test_chart import VALUES
+from tests.kubernetes.test_pools import SPOT, with_stand_ins
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -93,18 +90,17 @@ async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the
 
 async def test_a_reclaimed_machines_streams_move_and_its_pods_successors_are_ordered(tmp_path_factory):
     """Eighteen pods run, so their engines are stand-ins."""
-    values = deepcopy(VALUES) | {"pods": {"min": 10, "max": 18}, "store": {"replicas": 1}}
-    values["engine"] |= {"command": [sys.executable, stand_in_engine.__file__], "args": []}
-    values["engine"]["nodeSelector"] = spot = {"karpenter.sh/capacity-type": "spot"}
+    values = with_stand_ins() | {"pods": {"min": 10, "max": 18}}
+    values["engine"]["nodeSelector"] = SPOT
     values["fleet"]["sizing"] = {"slot_s": 15}
     async with new_site(tmp_path_factory.mktemp("k")) as site:
         for name, gpus in ("going", 8), ("staying", 2):
-            add_machine(site.plane, name, gpus, spot)
+            add_machine(site.plane, name, gpus, SPOT)
         assert not await site.helm(values)
         await until(lambda: len(site.ready("pod")) == 10)
         others = [pod for pod in site.kubelet.pods.values() if pod.metadata["labels"]["role"] in STEADY]
         assert {pod.spec["nodeName"] for pod in others} <= set("abc")
-        add_machine(site.plane, "new", 8, spot)
+        add_machine(site.plane, "new", 8, SPOT)
         await site.learn_key()
         going = [pod for pod in site.ready("pod") if pod.spec["nodeName"] == "going"]
         url, prompts = (

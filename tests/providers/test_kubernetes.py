@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from copy import deepcopy
 from types import SimpleNamespace
 
 import kmock
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.pools import Pool
 from lanternfall.protocol.sizing import LaunchOrder, Listing
 from lanternfall.providers import kubernetes, kubernetes_api
 from lanternfall.providers.kubernetes import AWAIT_FENCE_S, KubernetesProvider
@@ -23,10 +25,10 @@ def order(number: int, region: str = "us-east", spot: bool = True) -> LaunchOrde
 
 
 class Leader:
-    def __init__(self, places: dict, term: int) -> None:
+    def __init__(self, places: dict, term: int, fleet=FLEET) -> None:
         self.term, self.now_s, self.listing = term, 0.0, None
         node = SimpleNamespace(
-            config=SimpleNamespace(fleet=FLEET), io=SimpleNamespace(now_s=lambda: self.now_s)
+            config=SimpleNamespace(fleet=fleet), io=SimpleNamespace(now_s=lambda: self.now_s)
         )
         self.provider = KubernetesProvider(places, node)
 
@@ -356,6 +358,27 @@ async def test_a_model_with_no_template_fails_only_its_own_pods(rig):
     listing = await leader.settle(replace(order(0), model="coder"), order(1))
     assert (listing.endings, listing.unseen) == ({"us-east-pod-0": "boot-failure"}, ())
     assert list(rig.east.pods()) == ["us-east-pod-1"]
+
+
+async def test_each_pool_has_its_own_template_and_its_markets_nodes(rig):
+    pools = Pool(name="own", market="reserved", pods=1), Pool(name="l4", market="spot")
+    region = replace(FLEET.region_named["us-east"], pools=pools, max_pods=4)
+    for pool in pools:
+        template = deepcopy(rig.east.objects[TEMPLATES, NAMESPACE, "pod"].raw)
+        template["template"]["spec"]["nodeSelector"] = {"gpu": pool.name}
+        rig.east.objects[TEMPLATES, NAMESPACE, f"pod.{pool.name}"] = template
+    leader = Leader(rig.places, 1, replace(FLEET, regions=(region,)))
+    await leader.settle()
+    await leader.settle(own := order("own-0", spot=False), rented := order("l4-1"))
+    assert {name: pod["spec"]["nodeSelector"] for name, pod in rig.east.pods().items()} == {
+        own.name: {"gpu": "own"},
+        rented.name: {"gpu": "l4", "market": "spot"},
+    }
+    for name in rig.east.pods():
+        rig.east.set_ready(name)
+    rig.east.objects[TEMPLATES, NAMESPACE, "pod.l4"].patch(template={"metadata": {"labels": {"v": "2"}}})
+    await leader.wait_a_while()
+    assert leader.states == {own.name: "running", rented.name: "noticed"}
 
 
 async def test_a_deposed_leaders_orders_have_no_effect_and_it_learns_why(rig):

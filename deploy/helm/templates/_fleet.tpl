@@ -7,7 +7,11 @@
   {{- $models = append $models (merge (omit . "folder" "engine") $own) -}}
 {{- end -}}
 {{- $regions := include "regions" . | fromJsonArray -}}
-{{- $entries := list }}{{ range $regions }}{{ $entries = append $entries (omit . "stores" "networks" "kubernetes") }}{{ end -}}
+{{- $entries := list -}}
+{{- range $regions -}}
+  {{- range .pools }}{{ $_ := unset . "engine" }}{{ end -}}
+  {{- $entries = append $entries (omit . "stores" "networks" "kubernetes") -}}
+{{- end -}}
 {{- $name := .Values.regions | empty | ternary .Release.Name "lanternfall" -}}
 {{- $fleet := dict "models" $models "regions" $entries "stores" (len (include "storeNodes" . | fromJsonArray)) -}}
 {{- $discovers := not (empty .Values.discovery.selector) -}}

@@ -4,9 +4,14 @@
 {{- range until (int .Values.store.replicas) }}{{ $stores = append $stores (printf "store-%d.store.%s.svc" . $.Release.Namespace) }}{{ end -}}
 {{- range $given := .Values.regions | default (list (dict "name" .Values.region "stores" $stores)) -}}
   {{- $_ := required "each of `regions` needs a `name`" .name -}}
-  {{- $least := dig "min_decode_pods" $pods.min $given -}}
+  {{- $least := dig "min_decode_pods" $pods.min $given }}{{ $pools := dig "pools" $pods.pools $given }}{{ $pooled := 0 -}}
+  {{- range $pools -}}
+    {{- if .engines }}{{ fail "a pool of the chart cannot list `engines`: give it `pods`, and the controller makes them" }}{{ end -}}
+    {{- $pooled = add $pooled (.pods | default 0) -}}
+  {{- end -}}
   {{- $region := dict "cloud" "kubernetes" "schedulers" $.Values.scheduler.replicas "stores" list
-    "prefill_pods" 0 "decode_pods" $least "min_decode_pods" $least "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
+    "prefill_pods" 0 "decode_pods" (max $least $pooled) "min_decode_pods" $least "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
+  {{- with $pools }}{{ $_ = set $region "pools" . }}{{ end -}}
   {{- with $pods.noticeSeconds }}{{ $_ = set $region "preemption_notice_s" . }}{{ end -}}
   {{- range $key, $value := $given }}{{ $_ = set $region $key $value }}{{ end -}}
   {{- if not (kindIs "slice" $region.stores) }}{{ fail (printf "the `stores` of %s must list a host for each of its store nodes" .name) }}{{ end -}}

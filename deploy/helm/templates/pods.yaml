@@ -1,7 +1,12 @@
 {{- if not .Values.discovery.selector }}
 {{ include "budget" "pod" }}
-{{- range .Values.models }}
-{{- $engine := mergeOverwrite (deepCopy $.Values.engine) (.engine | default dict) }}
+{{- /* The first has no name. It is for pods that were made while the region listed no pools. */}}
+{{- range $pool := concat (list dict) ((include "here" . | fromJson).pools | default list) }}
+{{- range $.Values.models }}
+{{- $engine := mergeOverwrite (deepCopy $.Values.engine) (deepCopy (.engine | default dict)) }}
+{{- with $pool.engine }}
+{{- $engine = mergeOverwrite $engine (omit . "args") (dict "args" (concat $engine.args (.args | default list))) }}
+{{- end }}
 {{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
 {{- end }}
@@ -15,16 +20,16 @@
 {{- $_ := set $env "LANTERNFALL_SHELF_GB" (toString .) }}
 {{- end }}
 {{- $flagsDigest := include "flagsDigest" $engine.args }}
-{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
+{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "pool" ($pool.name | default "") "folder" .folder "digest" $flagsDigest) }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1
 kind: PodTemplate
 metadata:
-  name: {{ include "templateName" . }}
+  name: {{ include "templateName" . }}{{ with $pool.name }}.{{ . }}{{ end }}
 template:
   metadata:
-    labels: { app: lanternfall, role: pod }
+    labels: { app: lanternfall, role: pod{{ with $pool.name }}, lanternfall/pool: {{ quote . }}{{ end }} }
     annotations:
       lanternfall/model: {{ quote .name }}
       lanternfall/fleet-digest: {{ include "fleetDigest" $ }}
@@ -117,5 +122,6 @@ template:
       - { name: state, emptyDir: {} }
       - { name: engine, emptyDir: {} }
       - { name: shm, emptyDir: { medium: Memory } }
+{{- end }}
 {{- end }}
 {{- end }}

@@ -1,7 +1,8 @@
 # What every region runs, with simulated engines. For real ones, use the chart: see docs/kubernetes.md.
 #
 # 1. Replace every `.example` name. The stores' must resolve in every region. Edit fleet.toml and places.toml, where a
-#    region may give models their own PodTemplates, as `templates = { coder = "pod-coder" }`.
+#    region may give models their own PodTemplates, as `templates = { coder = "pod-coder" }`. A listed pool's pods
+#    are made from the PodTemplate `TEMPLATE.POOL`.
 # 2. Give the clusters one routable pod network, and four machines each. List your ranges in network.yaml.
 # 3. In each cluster, make the Secrets `lanternfall` (with the key SECRET) and `lanternfall-tls` (self-signed, and
 #    naming api.lanternfall.svc), the same everywhere. The Secret `access` needs each region's REGION.token, of its

@@ -121,7 +121,12 @@ class DesiredPods(Struct):
             self.endings = dict(list(self.endings.items())[-_KEPT_ENDINGS:])
 
     def observe(
-        self, pods: Mapping[str, Object], made: Iterable[str], boot_s: float, waited_s: Mapping[str, float]
+        self,
+        pods: Mapping[str, Object],
+        made: Iterable[str],
+        boot_s: float,
+        waited_s: Mapping[str, float],
+        has_pools: bool,
     ) -> None:
         """`made` names the pods known to have been made before `pods` was listed."""
         for name in set(made) - pods.keys():
@@ -133,7 +138,7 @@ class DesiredPods(Struct):
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
             elif boots > _SCHEDULE_BOOTS and conditions_of(pods[name]).get("PodScheduled") == "False":
-                self.end(name, "stock-out" if rental.order.spot else "boot-failure")
+                self.end(name, "stock-out" if rental.order.spot or has_pools else "boot-failure")
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
 
@@ -250,11 +255,11 @@ class RegionPool:
             n: nodes[on] for n, pod in pods.items() if (on := pod["spec"].get("nodeName")) in nodes
         }
         reclaimed = self._note_notices(term, pods, going_nodes)
-        noticed, now, is_settled = reclaimed.keys() | self._gone_by_s.keys(), time.time(), False
+        noticed, is_settled = reclaimed.keys() | self._gone_by_s.keys(), False
         if leading := term >= desired.term:
             desired.term = term
             waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
-            desired.observe(pods, self._made, self._boot_s, waited_s)
+            desired.observe(pods, self._made, self._boot_s, waited_s, bool(self._region.pools))
             for (
                 name,
                 node,
@@ -266,9 +271,9 @@ class RegionPool:
             for name in terminations:
                 desired.end(name, "ended")
             # One that is still draining uses its link quota, and so counts against the region's.
-            room = self._region.quota_pods - len(pods.keys() - desired.rentals.keys())
+            draining = pods.keys() - desired.rentals.keys()
             for order in launches:
-                desired.launch(order, room, now)
+                desired.launch(order, self._region.quota_pods - len(draining), time.time())
             # Its successor may be waiting for its quota.
             is_draining = bool(pods.keys() - desired.rentals.keys())
             if is_draining or (term, desired.instances(noticed)) != (self.term, self.instances):
@@ -328,15 +333,16 @@ class RegionPool:
 
     async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
         orders = [rental.order for name, rental in desired.rentals.items() if name in pods]
-        digests = {model: _digest(each) for model, each in (await self._templates(orders)).items()}
+        by_template = {name: _digest(each) for name, each in (await self._templates(orders)).items()}
+        digests = {order.name: by_template.get(self._template_of(order)) for order in orders}
         made_from = {name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()}
-        outdated = [o.name for o in orders if digests.get(o.model) not in (None, made_from[o.name])]
+        outdated = [o.name for o in orders if digests[o.name] not in (None, made_from[o.name])]
         serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
         if serving == pods.keys() == desired.rentals.keys():
             desired.roll(outdated)
             return
         for order in orders:  # A template's fault may be why, and that has been mended or removed.
-            if not desired.rentals[order.name].booted and digests.get(order.model) != made_from[order.name]:
+            if not desired.rentals[order.name].booted and digests[order.name] != made_from[order.name]:
                 desired.end(order.name, "boot-failure")
 
     async def _update_budget(self, is_settled: bool) -> None:
@@ -355,12 +361,17 @@ class RegionPool:
             written = wanted
         self._min_available = written
 
+    def _template_of(self, order: LaunchOrder) -> str:
+        """Each listed pool has templates of its own, since GPUs differ in their resources, taints and flags."""
+        name, pool = self._place.templates.get(order.model, "pod"), self._region.pool_named_in(order.name)
+        return f"{name}.{pool.name}" if pool else name
+
     async def _templates(self, orders: Iterable[LaunchOrder]) -> dict[str, Object]:
-        """Returns the PodTemplate of each of their models that has one."""
+        """Returns those of their PodTemplates that exist, by name."""
         templates = {}
-        for model in {order.model for order in orders}:
+        for name in set(map(self._template_of, orders)):
             try:
-                templates[model] = await self._api.get("podtemplates", self._place.template_of(model))
+                templates[name] = await self._api.get("podtemplates", name)
             except ApiFailure as failure:
                 if failure.status != 404:
                     raise
@@ -402,11 +413,13 @@ class RegionPool:
         templates = await self._templates(orders[:_MAX_CALLS])
         has_budget = templates and self._place.max_unavailable is not None
         budget = await self._api.get("poddisruptionbudgets", BUDGET) if has_budget else None
-        await _call_each(lambda order: self._make_one(order, templates.get(order.model), budget), orders)
+        await _call_each(lambda order: self._make_one(order, templates, budget), orders)
 
-    async def _make_one(self, order: LaunchOrder, template: Object | None, budget: Object | None) -> None:
-        if not template:
-            log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
+    async def _make_one(
+        self, order: LaunchOrder, templates: Mapping[str, Object], budget: Object | None
+    ) -> None:
+        if not (template := templates.get(name := self._template_of(order))):
+            log.warning("there is no PodTemplate %s", name, extra={"pod": order.name})
             self._refused[order.name] = "boot-failure"
             return
         self._ordered.add(order.name)
@@ -421,11 +434,12 @@ class RegionPool:
 
     def _pod_for(self, order: LaunchOrder, template: Object, parent: Object) -> Object:
         metadata, spec = template["template"].get("metadata", {}), template["template"]["spec"]
-        labels = metadata.get("labels", {}) | {RENTED_LABEL: "spot" if order.spot else "on-demand"}
+        market = self._region.pool_of(order.name, spot=order.spot).market
+        labels = metadata.get("labels", {}) | {RENTED_LABEL: market}
         labels |= {ROLE_LABEL: order.role, TEMPLATE_LABEL: _digest(template)}
         owner = {"apiVersion": parent["apiVersion"], "kind": parent["kind"], "controller": True}
         owner |= {key: parent["metadata"][key] for key in ("name", "uid")}
-        nodes = self._place.spot_nodes if order.spot else self._place.on_demand_nodes
+        nodes = {"spot": self._place.spot_nodes, "on-demand": self._place.on_demand_nodes}.get(market, {})
         # Kubernetes expands `$(NAME)` in a value, and reads `$$` as one dollar sign.
         model = {"name": "LANTERNFALL_MODEL", "value": order.model.replace("$", "$$")}
         containers = [each | {"env": [model, *each.get("env", ())]} for each in spec["containers"]]

@@ -67,9 +67,6 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
     price_command: Command | None = None
     price_every_s: Positive = 60.0
 
-    def template_of(self, model: str) -> str:
-        return self.templates.get(model, "pod")
-
 
 def read_places(path: Path) -> dict[str, Place]:
     return read_settings_file(path, dict[str, Place], f"--kubernetes {path}")
