@@ -16,7 +16,7 @@ def machine(monkeypatch):
         machine.sleeps.append(seconds)
         machine.now_s += seconds
 
-    machine = SimpleNamespace(now_s=0.0, sleeps=[], is_loaded=True, changes=[])
+    machine = SimpleNamespace(now_s=0.0, sleeps=[], is_loaded=True, changes=[], busy=[])
     monkeypatch.setattr(ticks, "time", SimpleNamespace(monotonic=lambda: machine.now_s, sleep=sleep))
     return machine
 
@@ -28,7 +28,7 @@ async def take_turns(machine, turns, work_s=0.0):
 
 
 def start(machine):
-    ticks.Ticks(lambda: machine.is_loaded, machine.changes.append).wait_for_load()
+    ticks.Ticks(lambda: machine.is_loaded, machine.changes.append, machine.busy.append).wait_for_load()
 
 
 async def test_it_sleeps_for_what_work_leaves_of_each_tick_until_the_load_ends(machine):
@@ -57,3 +57,14 @@ async def test_ticks_begin_only_with_the_load(machine):
         await asyncio.sleep(0.01)
     machine.is_loaded = False
     assert machine.changes == [True]
+
+
+async def test_it_is_busy_only_while_ticks_leave_little_time_to_sleep(machine):
+    start(machine)
+    await take_turns(machine, 1000, work_s=ticks.TICK_S / 8)
+    assert not any(machine.busy)
+    await take_turns(machine, 1000, work_s=ticks.TICK_S / 5)
+    assert machine.busy[-1]
+    machine.is_loaded = False
+    await take_turns(machine, 10)
+    assert not machine.busy[-1]

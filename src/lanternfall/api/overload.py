@@ -4,7 +4,7 @@ Pods decline what they have no room for, but nothing else protects a scheduler's
 its other work: tokens, resumes, probes and reports. New requests get what is left of `TURN_S`, and the rest wait
 here. So turns stay short at any load, and accepted streams never give way to new ones.
 
-A request that is served alone finds cold caches, and takes several times as long as the one after it. So a loaded
+A request that is served alone finds cold caches, and takes several times as long as the one after it. So a busy
 scheduler *gathers* a few, and their offers, grants and records then come together too.
 
 A burst may fill the queue. Once it is full, or has not been empty for a second, the scheduler is *overloaded*, and

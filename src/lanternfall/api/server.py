@@ -66,7 +66,6 @@ from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.residency import residency_of
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
-from lanternfall.runtime.ticks import LOADED_STREAMS
 from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
@@ -326,7 +325,6 @@ class ApiServer:
                 if self.port_usage.other_tables():
                     self.streams.limits.end_superseded()
             self.listener.sweep(time.monotonic())
-            self.listener.gate.gathers = len(self.streams.open) >= LOADED_STREAMS
             self._keyring.close_idle(time.monotonic())
             self._models.review_windows()
             self.streams.limits.tokens.charge_replies()

@@ -362,7 +362,9 @@ async def _run_scheduler(
                 pipe.report("listening")
             tune_garbage_collector()
             Ticks(
-                lambda: scheduler.open_streams >= LOADED_STREAMS, scheduler.frame_batcher.set_ticking
+                lambda: scheduler.open_streams >= LOADED_STREAMS,
+                scheduler.frame_batcher.set_ticking,
+                partial(setattr, server.listener.gate, "gathers"),
             ).wait_for_load()
             async with _in_background(
                 settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
