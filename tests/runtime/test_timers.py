@@ -36,6 +36,26 @@ def test_a_timer_wakes_the_loop_once_even_if_it_is_set_late_in_a_turn():
     assert uvloop.run(count_wake_ups()) == 20
 
 
+@pytest.mark.parametrize(("at_s", "slack_s"), [(0.01, 60.0), (60.0, -59.99)])
+async def test_a_timer_with_slack_shares_the_first_turn_that_comes_in_time(at_s, slack_s):
+    done, rang = [], asyncio.Event()
+    timers, now_s = Timers(pytest.fail), time.monotonic()
+    timers.call_near(now_s + at_s, slack_s, lambda: done.append(time.monotonic()))
+    timers.run_the_near()
+    timers.call_at(now_s + 0.03, rang.set)
+    await rang.wait()
+    assert len(done) == 1 and done[0] >= now_s + 0.01
+
+
+async def test_a_timer_with_slack_wakes_the_loop_only_if_no_turn_has_run_it():
+    wake_ups, done = [], asyncio.Event()
+    timers, now_s = Timers(pytest.fail, lambda: wake_ups.append(1)), time.monotonic()
+    timers.call_near(now_s, 0.01, timers.call_near, now_s + 0.03, 0.01, done.set)
+    timers.run_the_near()
+    await done.wait()
+    assert wake_ups == [1] and time.monotonic() >= now_s + 0.03
+
+
 async def test_a_timer_that_raises_does_not_stop_the_next():
     errors, done = [], asyncio.Event()
     timers = Timers(lambda: errors.append(1))

@@ -229,6 +229,9 @@ class _TappedIO:
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         self._io.call_at(at_s, callback, *args)
 
+    def call_near(self, at_s: float, slack_s: float, callback: Callable[..., None], *args: Any) -> None:
+        self._io.call_near(at_s, slack_s, callback, *args)
+
 
 T = TypeVar("T")
 

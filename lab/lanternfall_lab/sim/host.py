@@ -49,6 +49,9 @@ class Host:
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         self._clock.call_at(at_s - self.skew_s, self.run, callback, args)
 
+    def call_near(self, at_s: float, slack_s: float, callback: Callable[..., None], *args: Any) -> None:
+        self.call_at(at_s, callback, *args)
+
     def run(self, callback: Callable[..., None], args: tuple[Any, ...] = ()) -> None:
         """Runs the callback as this node: now, when a pause ends, or never if it has died."""
         if self.running:

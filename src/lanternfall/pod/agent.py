@@ -73,6 +73,7 @@ from lanternfall.protocol.sizing import (
 )
 
 USAGE_INTERVAL_S = RESTING_STATUS_GAP_S
+_EARLY_S = 0.025  # A status goes up to this much sooner if the pod is awake anyway.
 _LATE_S = 0.03  # A pod whose timer is later than this does not rest.
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
@@ -84,8 +85,9 @@ _MIGRATION_S = 8.0  # A pod that is told to stop spreads its migrations over thi
 class StatusReporter:
     """Tells schedulers how a pod is doing."""
 
-    def __init__(self, pod: PodNode, has_jobs: Callable[[], bool]) -> None:
-        self._pod, self._io, self._has_jobs = pod, pod.io, has_jobs
+    def __init__(self, pod: PodNode, has_jobs: Callable[[], bool], frames_s: Callable[[], float]) -> None:
+        """`frames_s` says when the pod's next regular token frames go."""
+        self._pod, self._io, self._has_jobs, self._frames_s = pod, pod.io, has_jobs, frames_s
         self._started_s = pod.io.now_s()
         self._number = 0
         self._recent: deque[Status] = deque(maxlen=_STATUSES_KEPT)
@@ -126,10 +128,14 @@ class StatusReporter:
 
     def _plan_status(self, due_s: float) -> None:
         self._due_s = due_s
-        self._io.call_at(due_s, self._send_if_overdue, self._number, due_s)
+        self._io.call_near(due_s, -_EARLY_S, self._send_if_overdue, self._number, due_s)
 
     def _send_if_overdue(self, number: int, due_s: float) -> None:
         if due_s != self._due_s:
+            return
+        if number == self._number and self._io.now_s() < self._frames_s() < due_s:
+            # It goes with them. A follower doubts a pod that sends two statuses with no tokens between.
+            self._io.call_near(due_s, self._frames_s() - due_s, self._send_if_overdue, number, due_s)
             return
         self._pod.starvation.note_timer(due_s)
         self._pod.jitter.note(self._io.now_s() - due_s)
@@ -273,7 +279,7 @@ class Pod(PodNode):
         self, io: NodeIO, config: ClusterConfig, build_engine: BuildEngine = simulated_engine
     ) -> None:
         super().__init__(io, config, build_engine)
-        self.reporter = StatusReporter(self, lambda: self.jobs_now > 0)
+        self.reporter = StatusReporter(self, lambda: self.jobs_now > 0, lambda: self.streams.tick_s)
         self.streams = DecodeStreams(self, self.reporter.on_frames_sent)
         self.jobs = self.jobs_kind(
             self, self.streams, self.admission_kind(self.engine, self.prefills, self.tenants)

@@ -83,7 +83,7 @@ class DecodeStreams:
         self.early_frames = EarlyFrames(pod)
         pod.prefills.streams_slack_s = lambda: self.early_frames.slack_s() - pod.prefills.stall_s
         pod.prefills.streams_would_miss = self._would_miss
-        self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
+        self.tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         # When the fabric will have carried the streams that were asked to migrate.
         self._migrations_until_s = 0.0
         self._starved_since_s: dict[int, float] = {}  # By attempt: those that have no memory to grow into.
@@ -175,14 +175,14 @@ class DecodeStreams:
             self._prefills.on_decode_changed()
             return
         self.early_frames.add(stream)
-        if self._tick_s == inf:
+        if self.tick_s == inf:
             # The first tick comes soon, since a very short reply keeps a lane from prefill until it is polled.
             self._plan_tick(-inf)
-        elif stream.slo_s < self._tick_s:  # Otherwise it can wait for the regular frames.
+        elif stream.slo_s < self.tick_s:  # Otherwise it can wait for the regular frames.
             self._plan_early_frames()
 
     def _tick(self) -> None:
-        self._pod.jitter.note(self._io.now_s() - self._tick_s)
+        self._pod.jitter.note(self._io.now_s() - self.tick_s)
         self._prefills.allow_for_stalls(round(self._pod.jitter.stall_s + self.owners.stall_s, 2))
         try:
             progress = self._engine.poll()
@@ -198,18 +198,18 @@ class DecodeStreams:
             self._prefills.measure_slowdown()
             self._on_frames_sent()
         finally:  # Or one exception would stop every stream for good.
-            last_s, self._tick_s = self._tick_s, inf
+            last_s, self.tick_s = self.tick_s, inf
             if self.by_attempt:
                 self._plan_tick(last_s)
         if self.by_attempt:
             self.early_frames.on_regular_frames(len(self.by_attempt))
             self._plan_early_frames()
-            if self._tick_s - self._io.now_s() > 2 * _QUIET_INTERVAL_S:
-                self._io.call_at((self._io.now_s() + self._tick_s) / 2, self._send_halfway_frames)
+            if self.tick_s - self._io.now_s() > 2 * _QUIET_INTERVAL_S:
+                self._io.call_at((self._io.now_s() + self.tick_s) / 2, self._send_halfway_frames)
 
     def _plan_early_frames(self) -> None:
-        at_s = max(self.early_frames.next_s(self._tick_s), self._io.now_s())
-        if at_s < min(self._early_s, self._tick_s):
+        at_s = max(self.early_frames.next_s(self.tick_s), self._io.now_s())
+        if at_s < min(self._early_s, self.tick_s):
             self._early_s = at_s
             self._io.call_at(at_s, self._send_early_frames, at_s)
 
@@ -217,10 +217,10 @@ class DecodeStreams:
         if planned_s != self._early_s:
             return
         self._early_s = inf
-        self._send_early(self.early_frames.take(self._tick_s))
+        self._send_early(self.early_frames.take(self.tick_s))
 
     def _send_halfway_frames(self) -> None:
-        self._send_early(self.early_frames.take_halfway(self._tick_s))
+        self._send_early(self.early_frames.take_halfway(self.tick_s))
 
     def _send_early(self, streams: list[DecodeStream]) -> None:
         if streams:
@@ -272,8 +272,8 @@ class DecodeStreams:
 
     def _plan_tick(self, last_s: float) -> None:
         soonest_s = self._io.now_s() + min(_QUIET_INTERVAL_S, self._row_s()) / 2
-        self._tick_s = max(last_s + self._interval_s(), soonest_s)
-        self._io.call_at(self._tick_s, self._tick)
+        self.tick_s = max(last_s + self._interval_s(), soonest_s)
+        self._io.call_at(self.tick_s, self._tick)
 
     def _row_s(self) -> float:
         """A tick gives a simulated stream one row of tokens at most. This leaves it some room to catch up."""

@@ -39,6 +39,7 @@ from lanternfall.protocol.serving import (
 from lanternfall.protocol.tokens import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
+_CLOSE_SLACK_S = 0.05  # A job whose KV cache has left may hold its memory this much longer.
 _SOURCE_BIT = 1 << 31
 # On stalling hosts a first token is planned sooner, since the offer and the token each wait for pods' agents.
 _STALLS_ON_THE_WAY, _MAX_STALLS_SHARE = 3, 0.25  # The share is of the time that it has.
@@ -462,7 +463,7 @@ class Jobs:
         if offer.route[0].gives_up:
             self._engine.disown(sequence)
         if not job.remote:
-            self._io.call_at(sent_s, self._close, job)
+            self._io.call_near(sent_s, _CLOSE_SLACK_S, self._close, job)
 
     def _check_hit(self, job: Job) -> None:
         """Call once its last chunk has begun. A server may have evicted what the grant counted on.

@@ -30,6 +30,7 @@ _QUICK_AFTER = (
 _DEVIATION_WEIGHT, _MAX_COUNTED_STEP = 0.02, 0.4
 _MEAN_STEP_IN_DEVIATIONS = 1.128  # Between two draws from a normal distribution.
 _EARLY_S = 1e-4  # So that the timer is ahead of an engine that is exactly on time.
+_SLACK_S = 0.001  # So that it shares that engine's wake-up.
 
 
 @dataclass(slots=True)
@@ -110,7 +111,7 @@ class SlowdownMeter:
 
     def start_prefill(self, modelled_s: float) -> Stopwatch:
         stopwatch = Stopwatch(self._io.now_s(), modelled_s)
-        self._io.call_at(stopwatch.started_s + modelled_s - _EARLY_S, self._ring, stopwatch)
+        self._io.call_near(stopwatch.started_s + modelled_s - _EARLY_S, _SLACK_S, self._ring, stopwatch)
         return stopwatch
 
     def stop_prefill(self, stopwatch: Stopwatch, host_wait_s: float) -> float:

@@ -106,6 +106,9 @@ class NodeIO(Protocol):
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         """Timers cannot be cancelled; a callback checks whether it still matters."""
 
+    def call_near(self, at_s: float, slack_s: float, callback: Callable[..., None], *args: Any) -> None:
+        """As `call_at`, but up to `slack_s` later, or sooner if that is negative, to share another wake-up."""
+
 
 class Node:
     """A core. It receives the kinds of message that it lists in `handlers`, and ignores the rest."""

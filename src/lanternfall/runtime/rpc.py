@@ -97,7 +97,7 @@ class SocketIO:
         self._secret = config.secret
         self._loop = asyncio.get_running_loop()
         self._timers = Timers(self._on_core_error, self._begin_turn, self._flush)
-        self.call_at = self._timers.call_at
+        self.call_at, self.call_near = self._timers.call_at, self._timers.call_near
         self.before_turn: Callable[[], None] | None = None  # For an observer that must not wake the node.
         self._encode = msgspec.msgpack.Encoder().encode
         self._decode: Callable[[bytes | memoryview], Message] = message_decoder().decode
@@ -450,6 +450,7 @@ class SocketIO:
                 except Exception:
                     self._on_core_error()
         finally:
+            self._timers.run_the_near()
             self._flush()
 
     def _on_open(self, outbox: Outbox, held: list[bytes]) -> None:

@@ -20,7 +20,10 @@ class Ticks:
     """`on_change` is told whenever ticks begin or end, and `on_busy` whether they leave little time to sleep."""
 
     def __init__(
-        self, is_loaded: Callable[[], bool], on_change: Callable[[bool], None], on_busy: Callable[[bool], None]
+        self,
+        is_loaded: Callable[[], bool],
+        on_change: Callable[[bool], None],
+        on_busy: Callable[[bool], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._is_loaded = is_loaded

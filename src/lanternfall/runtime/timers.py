@@ -16,6 +16,9 @@ class Timers:
 
     The loop's own timers round to a millisecond and so can fire early, which would wake a core to find that its
     deadline has not come. These never do.
+
+    A process that has slept pays more for waking than for most of what it then does, so a timer with slack runs
+    at the end of any turn that comes in time. See journal/what-a-wake-up-costs.md.
     """
 
     def __init__(
@@ -27,6 +30,8 @@ class Timers:
         self._loop = asyncio.get_running_loop()
         self._on_error, self._before_ringing, self._after_ringing = on_error, before_ringing, after_ringing
         self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        # The few that have slack, each with the first and the last time at which it may run.
+        self._slack: list[tuple[float, float, Callable[..., None], tuple[Any, ...]]] = []
         self._scheduled = 0
         self._alarm: asyncio.Handle | None = None
         self._alarm_at_s = math.inf
@@ -37,10 +42,41 @@ class Timers:
         if at_s < self._alarm_at_s:
             self._set_alarm(at_s)
 
+    def call_near(self, at_s: float, slack_s: float, callback: Callable[..., None], *args: Any) -> None:
+        from_s, by_s = (at_s, at_s + slack_s) if slack_s > 0 else (at_s + slack_s, at_s)
+        self._slack.append((from_s, by_s, callback, args))
+        if by_s < self._alarm_at_s:
+            self._set_alarm(by_s)
+
+    def run_the_near(self) -> None:
+        """Call at the end of a turn. It runs the timers with slack that may run now."""
+        now_s, alarm_at_s, due = monotonic(), self._alarm_at_s, []
+        for timer in self._slack:
+            if timer[0] <= now_s:
+                due.append(timer)
+        if due:
+            self._slack = [timer for timer in self._slack if timer[0] > now_s]
+            self._alarm_at_s = -math.inf
+            for _, _, callback, args in due:
+                try:
+                    callback(*args)
+                except Exception:
+                    self._on_error()
+            self._alarm_at_s = alarm_at_s
+            if alarm_at_s > -math.inf:
+                self._reset_alarm()
+
     def close(self) -> None:
-        self._alarm_at_s = -math.inf
+        self._alarm_at_s, self._slack = -math.inf, []
         if self._alarm:
             self._alarm.cancel()
+
+    def _reset_alarm(self) -> None:
+        at_s = self._heap[0][0] if self._heap else math.inf
+        for _, by_s, _, _ in self._slack:
+            at_s = min(at_s, by_s)
+        if at_s != self._alarm_at_s:
+            self._set_alarm(at_s)
 
     def _set_alarm(self, at_s: float) -> None:
         if self._alarm:
@@ -62,7 +98,8 @@ class Timers:
                 callback(*args)
         except Exception:
             self._on_error()
+        if self._slack:
+            self.run_the_near()
         self._alarm_at_s = math.inf
-        if heap:
-            self._set_alarm(heap[0][0])
+        self._reset_alarm()
         self._after_ringing()

@@ -74,6 +74,9 @@ class LoopIO:
         if self.me.name in self._nodes:
             self._loop.call_at(at_s, callback, *args)
 
+    def call_near(self, at_s: float, slack_s: float, callback: Any, *args: Any) -> None:
+        self.call_at(at_s, callback, *args)
+
 
 class Rig:
     def __init__(self, folder: Any) -> None:
