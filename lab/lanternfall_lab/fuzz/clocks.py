@@ -32,6 +32,8 @@ class DriftingHost(Host):
         late_s = 0.99 * (-true_s % self.turn_s)  # Not all the way, so that timers keep their order.
         self._clock.call_at(true_s + late_s, self.run, callback, args)
 
+
+class SlackHost(DriftingHost):
     def call_near(self, at_s: float, slack_s: float, callback: Callable[..., None], *args: Any) -> None:
         """It uses none, half or all of the slack, as the time's last digits fall."""
         self.call_at(at_s + slack_s * (int(at_s * 1e6) % 3) / 2, callback, *args)

@@ -15,7 +15,7 @@ from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
 from lanternfall.protocol.serving import Offer
 from lanternfall.runtime.cores import controller_for
 from lanternfall_lab.fuzz.agents import SEEDS_OF_AGENTS, draw_agents_fleet, draw_agents_traffic
-from lanternfall_lab.fuzz.clocks import DriftingHost
+from lanternfall_lab.fuzz.clocks import DriftingHost, SlackHost
 from lanternfall_lab.fuzz.fault_schedule import (
     MAX_LATE_S,
     CellFaultSchedule,
@@ -78,6 +78,7 @@ class _Scope:
 FIRST_WIDE_SEED = 1_000_000
 SEEDS_OF_CELLS = range(5_000_000, 6_000_000)  # Their regions have several cells, in either campaign.
 SEEDS_OF_WATCHERS = range(15_000_000, 16_000_000)
+SEEDS_OF_SLACK = SEEDS_OF_WATCHERS[500_000:]  # Timers use their slack, and half have no watchers.
 _NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
 _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
@@ -102,6 +103,8 @@ class SeedReport:
 def _scope_of(seed: int) -> _Scope:
     if seed >= FIRST_POOLS_SEED and seed % 8 == 7:
         return (_CELLS, _WATCHERS, _AGENTS)[seed // 8 % 3]
+    if seed in SEEDS_OF_SLACK:
+        return replace((_WATCHERS, _WIDE)[seed % 2], host=SlackHost)
     if seed in SEEDS_OF_WATCHERS:
         return _WATCHERS
     if has_peaks(seed):

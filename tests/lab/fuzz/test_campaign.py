@@ -14,7 +14,13 @@ from lanternfall_lab.fuzz.models import (
     SEEDS_OF_RARE_MODELS,
     has_several_models,
 )
-from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, SEEDS_OF_WATCHERS, run_seed
+from lanternfall_lab.fuzz.run import (
+    FIRST_WIDE_SEED,
+    SEEDS_OF_CELLS,
+    SEEDS_OF_SLACK,
+    SEEDS_OF_WATCHERS,
+    run_seed,
+)
 
 RARE_PATHS = (
     "resumes",
@@ -56,6 +62,10 @@ def test_cells_whose_watchers_are_lost_frozen_or_cut_off_keep_every_promise_and_
     reports = [run_seed(seed) for seed in SEEDS_OF_WATCHERS[:10]]
     assert failures(reports + [run_seed(seed, hostile=True) for seed in SEEDS_OF_WATCHERS[10:12]]) == {}
     assert all(report.seen["RelayedReports"] and report.seen["ReportVia"] for report in reports)
+
+
+def test_every_promise_is_kept_when_timers_use_their_slack():
+    assert failures([run_seed(seed) for seed in SEEDS_OF_SLACK[:8]]) == {}
 
 
 def test_pods_whose_models_the_controller_changes_during_faults_keep_every_promise():

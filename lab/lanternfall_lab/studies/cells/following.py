@@ -13,6 +13,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import typer
@@ -179,6 +180,7 @@ def measure(scale: float = 1.0, models: int = 12, cells: bool = True, watcher: b
     me = played.members[f"{here}-scheduler-{0 if watcher else fleet.cells_in(here)}"]
     host = Host(me, clock, carry, Random(0))
     host.node = scheduler = Scheduler(host, ClusterConfig(fleet, b"study", STAND_IN_ALPHABET))
+    scheduler.api_server = Mock()  # It has no requests, but says how patient clients should be.
     scheduler.on_members(played.members)
     scheduler.start()
     gc.freeze()  # As a node does, in `tune_garbage_collector`.
