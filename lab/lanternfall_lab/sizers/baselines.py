@@ -9,6 +9,7 @@ tuned: see journal/sizing-rule.md.
 import math
 from dataclasses import dataclass
 from functools import partial
+from operator import itemgetter
 
 import msgspec
 from msgspec import Struct, field
@@ -26,6 +27,8 @@ from lanternfall.controller.policy import (
 from lanternfall.protocol.sizing import Prices
 
 _DEAREST = 50.0  # For a region that rents nothing.
+_ANY_NUMBER = 10**9
+_LOYALTY = 0.5
 
 
 class _Recommendations(Struct):
@@ -44,6 +47,7 @@ class Threshold:
     # See journal/a-cheaper-reserve.md.
     tolerance: float = 0.0
     steering: float = 0.42
+    loyalty: float = _LOYALTY  # It replaces spot pods only with a kind that saves this share of their price.
 
     def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         kept, pods = recall(memory, _Recommendations), {}
@@ -57,7 +61,7 @@ class Threshold:
             # It sets a number of replicas, so pods that were preempted are replaced.
             replicas = rented + region.preempted_pods
             pods[name] = max(wanted, min(replicas, max(n for _, n in kept.recent[name])))
-        return _plan(self.fleet, observation, pods, self.steering), msgspec.json.encode(kept)
+        return _plan(self.fleet, observation, pods, self.steering, self.loyalty), msgspec.json.encode(kept)
 
 
 @dataclass(frozen=True)
@@ -168,10 +172,12 @@ class Forecast:
         return _plan(self.fleet, observation, pods, self.steering), msgspec.json.encode(kept)
 
 
-def _plan(fleet: Fleet, observation: Observation, pods: dict[str, int], steering: float) -> SizingPlan:
+def _plan(
+    fleet: Fleet, observation: Observation, pods: dict[str, int], steering: float, loyalty: float = _LOYALTY
+) -> SizingPlan:
     sizes, factors = {}, {}
     for name, region in observation.regions.items():
-        sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
+        sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods), loyalty)
         speed = pod_speed(fleet, name, observation.decode_share)
         usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
         dearness = min(region.lowest_usd_per_hour / region.pod_size / usual_usd_per_hour, _DEAREST)
@@ -179,26 +185,29 @@ def _plan(fleet: Fleet, observation: Observation, pods: dict[str, int], steering
     return SizingPlan(sizes, Prices(0, factors))
 
 
-def _buy(region: RegionObservation, pods: int) -> dict[str, int]:
+def _buy(region: RegionObservation, pods: int, loyalty: float) -> dict[str, int]:
     """Fills the pools in turn, starting with the reserved ones and then the cheapest work, up to so many mean pods.
 
-    Pods of a dearer pool stay until their replacements serve.
+    Pods of a dearer pool stay until their replacements serve. Among several kinds of spot pod, those that are
+    rented already count as cheaper by `loyalty`, or each small change of price would replace them all.
     """
     supplies = region.supplies
-    order = sorted(
-        supplies,
-        key=lambda n: (supplies[n].market != "reserved", supplies[n].usd_per_hour / supplies[n].size),
-    )
-    counts, unordered, unserved = {}, float(pods), float(pods)
-    for name in order:
-        each = supplies[name]
-        wanted, kept = (max(math.ceil(left / each.size - 1e-9), 0) for left in (unordered, unserved))
+    has_choice = sum(each.market == "spot" for each in supplies.values()) > 1
+    lots = []  # Each has the price of its work, its pool, and the most pods that it can have.
+    for name, each in supplies.items():
+        price = each.usd_per_hour / each.size * (each.market != "reserved")
         is_capped = each.market == "reserved" or not each.in_stock or each.room < region.room_pods
-        if is_capped:
-            wanted = (
-                each.rented + each.room if each.market == "reserved" else min(wanted, each.rented + each.room)
-            )
-        counts[name] = max(wanted, min(each.rented, kept))
-        unordered -= wanted * each.size
-        unserved -= min(wanted, each.rented - each.booting) * each.size
-    return counts
+        lots.append((price * (1 - loyalty * has_choice * (each.market == "spot")), name, each.rented))
+        lots.append((price, name, each.room if is_capped else _ANY_NUMBER))
+    wanted, staying = dict.fromkeys(supplies, 0), dict[str, int]()
+    unordered = unserved = float(pods)
+    for _, name, most in sorted(lots, key=itemgetter(0)):
+        each = supplies[name]
+        added, kept = (max(math.ceil(left / each.size - 1e-9), 0) for left in (unordered, unserved))
+        added = min(added, most)
+        serving = min(added, max(each.rented - each.booting - wanted[name], 0))
+        staying.setdefault(name, min(each.rented, kept))
+        wanted[name] += added
+        unordered -= added * each.size
+        unserved -= serving * each.size
+    return {name: max(wanted[name], staying[name]) for name in supplies}

@@ -2,7 +2,7 @@
 
     python -m lanternfall_lab.studies.sizing.pools FOLDER --seed 7301 --seeds 3 [--fluid]
 
-Three regions of `servers`, one in each cloud, serve `day` on the moving spot market. Each has six reserved
+Three regions of `servers`, one in each cloud, serve `day` on the moving spot market. Each has four reserved
 servers, which are already paid for in every variant, so the dollars are the rent and the egress beyond them. The
 small server is assumed: it does half of the work for half of the list price, so neither kind is better until prices
 move. Each kind's price wanders by itself, and a reclaim strikes both alike.
@@ -25,8 +25,8 @@ from lanternfall_lab.studies.sizing.frontier import run_trials
 
 REGIONS = "us-east", "asia-east", "eu-north"
 _SCALE = 0.0035
-_RESERVED_PODS = 6
-_RENTED_SERVERS = 14  # In each region at the start, counted in large ones.
+_RESERVED_PODS = 4
+_RENTED_SERVERS = 10  # In each region at the start, counted in large ones.
 _QUOTA_PODS = 90
 _SIZES = {"large": 1.0, "small": 0.5}
 VARIANTS = {"both": ("large", "small"), "large": ("large",), "small": ("small",)}
@@ -51,7 +51,11 @@ def fleet_with(kinds: tuple[str, ...]) -> Fleet:
         pools.append(
             Pool(name=kind, market="spot", profile="small" if kind == "small" else "default", pods=pods)
         )
-    sizes = {"decode_pods": sum(pool.pods for pool in pools), "min_decode_pods": 8, "max_pods": _QUOTA_PODS}
+    sizes = {
+        "decode_pods": sum(pool.pods for pool in pools),
+        "min_decode_pods": _RESERVED_PODS,
+        "max_pods": _QUOTA_PODS,
+    }
     return checked(
         replace(
             fleet,
