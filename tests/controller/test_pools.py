@@ -1,6 +1,7 @@
 """The controller chooses among a region's pools, on a fluid fleet."""
 
 from collections import Counter
+from dataclasses import replace as replace_fields
 
 import pytest
 from msgspec.structs import replace
@@ -68,6 +69,27 @@ def test_a_pool_at_its_quota_or_sold_out_gives_way_to_the_next():
     rig.cloud.apply(Reclaim(region="us", fraction=1, for_s=900))
     rig.run(200)
     assert pods(rig).keys() == {"owned", "dear"} and rig.worst_good_share(20) > 0.99
+
+
+def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
+    rig = rig_of(OWNED, LARGE, SMALL)
+    region = replace(rig.fleet.regions[0], pools=(OWNED, replace(LARGE, max_pods=0), SMALL))
+    rig.cluster.config = replace_fields(rig.cluster.config, fleet=replace(rig.fleet, regions=(region,)))
+    for name in ("controller-0", "controller-1"):
+        rig.restart(name)
+    rig.run(600)
+    assert pods(rig).keys() == {"owned", "small"} and rig.worst_good_share(600) > 0.99
+
+
+def test_pods_from_before_the_pools_are_kept_until_the_reserved_ones_serve():
+    rig = rig_of()
+    region = replace(rig.fleet.regions[0], pools=(replace(OWNED, pods=12), SMALL))
+    rig.cloud._fleet = fleet = replace(rig.fleet, regions=(region,))
+    rig.cluster.config = replace_fields(rig.cluster.config, fleet=fleet)
+    for name in ("controller-0", "controller-1"):
+        rig.restart(name)
+    rig.run(600)
+    assert pods(rig) == {"owned": 12} and rig.worst_good_share(600) > 0.99
 
 
 def test_a_reserved_pool_is_billed_whole_and_a_fleet_of_nothing_else_is_left_alone():

@@ -197,8 +197,14 @@ def _buy(region: RegionObservation, pods: int, loyalty: float) -> dict[str, int]
     for name, each in supplies.items():
         price = each.usd_per_hour / each.size * (each.market != "reserved")
         is_capped = each.market == "reserved" or not each.in_stock or each.room < region.room_pods
-        lots.append((price * (1 - loyalty * has_choice * (each.market == "spot")), name, each.rented))
-        lots.append((price, name, each.room if is_capped else _ANY_NUMBER))
+        lots.append(
+            (
+                price * (1 - loyalty * has_choice * (each.market == "spot")),
+                name,
+                each.rented + min(each.room, 0),
+            )
+        )
+        lots.append((price, name, max(each.room, 0) if is_capped else _ANY_NUMBER))
     wanted, staying = dict.fromkeys(supplies, 0), dict[str, int]()
     unordered = unserved = float(pods)
     for _, name, most in sorted(lots, key=itemgetter(0)):

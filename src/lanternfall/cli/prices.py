@@ -10,9 +10,7 @@ from lanternfall.config.errors import InputError, NotDone
 app = Typer(help="Tell the controller what its pods cost now.", no_args_is_help=True)
 
 RegionName = Annotated[str, Argument(metavar="REGION", help="The region.")]
-PoolName = Annotated[
-    str, Argument(metavar="POOL", help="A rented pool: spot or on-demand, if the region lists none.")
-]
+PoolName = Annotated[str, Argument(metavar="POOL", help="A rented pool. By default, spot or on-demand.")]
 _AWAIT_STORE_S = 15.0
 _MAX_HOURS = 87_600
 
@@ -65,9 +63,7 @@ def _write(cluster: ClusterOptions, region: str, pool: str, usd: float | None, h
         if region not in usual:
             raise InputError(f"REGION must be one of {', '.join(usual)}, not {region}")
         if pool not in usual[region]:
-            raise InputError(
-                f"POOL must be one of {', '.join(usual[region]) or 'its rented pools'}, not {pool}"
-            )
+            raise InputError(f"POOL must be one of {', '.join(usual[region]) or 'those rented'}, not {pool}")
         entry = await table.get(PRICES_KEY)
         prices = decode_prices(entry.value)
         prices.setdefault(region, {}).pop(pool, None)

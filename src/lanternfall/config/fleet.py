@@ -92,11 +92,10 @@ class Region(Struct, frozen=True, kw_only=True, dict=True):
 
     def pool_named_in(self, pod: str) -> Pool | None:
         """The listed pool that a pod's name gives. A pod with none has the region's own profiles."""
-        if not self.pools:
-            return None
-        return self.pool_named.get(pod.removeprefix(f"{self.name}-pod-").rpartition("-")[0])
+        name = pod.removeprefix(f"{self.name}-pod-").rpartition("-")[0]
+        return self.pool_named.get(name) if self.pools else None
 
-    def pool_of(self, pod: str, *, spot: bool) -> Pool:
+    def pool_of(self, pod: str, *, spot: bool = True) -> Pool:
         """The pool that a rented pod counts in. If its name gives none, that is the first of its market."""
         return self.pool_named_in(pod) or min(
             self.pool_named.values(), key=lambda pool: (pool.is_reserved, (pool.market == "spot") != spot)
@@ -115,9 +114,7 @@ class Region(Struct, frozen=True, kw_only=True, dict=True):
         }
 
     def quota_of(self, pool: Pool) -> int:
-        if pool.is_reserved:
-            return pool.pods
-        return self.quota_pods if pool.max_pods is None else pool.max_pods
+        return pool.quota_pods(self.quota_pods)
 
     @property
     def pods(self) -> int:
@@ -129,15 +126,10 @@ class Region(Struct, frozen=True, kw_only=True, dict=True):
         decode_pods = max(self.min_decode_pods, min(self.decode_pods, 1))
         return min(self.min_prefill_pods + decode_pods, self.quota_pods)
 
-    @property
+    @cached_property
     def quota_pods(self) -> int:
-        if self.max_pods or not self.pools:
-            return self.max_pods or 2 * self.pods
-        pools = self.pool_named.values()
-        return sum(
-            pool.pods if pool.is_reserved else 2 * self.pods if pool.max_pods is None else pool.max_pods
-            for pool in pools
-        )
+        quotas = [pool.quota_pods(2 * self.pods) for pool in self.pool_named.values() if self.pools]
+        return self.max_pods or sum(quotas) or 2 * self.pods
 
     @property
     def planned_pods(self) -> int:
@@ -355,9 +347,7 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def has_real_engines(self) -> bool:
         """Says how pods are started and identified. To serve a request, ask its model's `abilities`."""
-        return (
-            self.rents_engines or self.discovers_engines or any(region.engine_urls for region in self.regions)
-        )
+        return self.rents_engines or self.discovers_engines or any(each.engine_urls for each in self.regions)
 
     @cached_property
     def default_profile(self) -> Profile:
@@ -372,18 +362,15 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
             return self.profiles[pool.profile]
         return self.profiles[place.prefill_profile if role == "prefill" else place.decode_profile]
 
-    def size_of(self, region: str, pool: Pool | None, decode_share: float) -> float:
+    def size_of(self, region: str, pool: Pool, decode_share: float) -> float:
         """How many pods of the region's decode profile one of that pool is worth. Loads are summed in those."""
         unit = self.profile_of(region, "decode")
-        own = self.profiles[pool.profile] if pool else unit
-        return relative_speed(own, unit, self.objectives, decode_share)
+        return relative_speed(self.profiles[pool.profile], unit, self.objectives, decode_share)
 
     def kv_kind_of(self, region: str, pod: str, model: ModelSpec | None = None) -> KvKind:
         """Two pods of one model can exchange KV cache only if they have the same."""
-        profile, pool = (
-            self.profile_of(region, "decode", model, pod),
-            self.region_named[region].pool_named_in(pod),
-        )
+        profile = self.profile_of(region, "decode", model, pod)
+        pool = self.region_named[region].pool_named_in(pod)
         return profile.kv_bytes_per_token, profile.layers, pool.kv_group if pool else ""
 
     def listed_prices(self, region: str, role: str = "decode") -> dict[str, float]:

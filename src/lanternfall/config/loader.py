@@ -231,15 +231,10 @@ def _model_problems(fleet: Fleet) -> Iterator[str]:
         yield "`pod_doors` needs a fleet with one model, and no `models`"
     names = [name for model in models for name in (model.name, *set(model.adapters))]
     yield from _repeats("models", names)
-    own = {
-        name
-        for each in fleet.regions
-        for name in (DEFAULT_PROFILE, each.prefill_profile, each.decode_profile)
-    }
-    only_own = (
-        fleet.models or fleet.has_pools
-    )  # A pool may differ, and then exchanges no KV cache with the rest.
-    shared = [profile for name, profile in fleet.profiles.items() if name in own or not only_own]
+    # A pool's may differ, and its pods then exchange no KV cache with the rest.
+    own = [DEFAULT_PROFILE, *(n for r in fleet.regions for n in (r.prefill_profile, r.decode_profile))]
+    is_sparse = fleet.models or fleet.has_pools
+    shared = [profile for name, profile in fleet.profiles.items() if name in own or not is_sparse]
     if len({(profile.kv_bytes_per_token, profile.layers) for profile in shared}) > 1:
         yield "`profiles` that serve one model must agree on `kv_bytes_per_token` and `layers`"
     for alias, weights in fleet.aliases.items():

@@ -36,6 +36,9 @@ class Pool(Struct, frozen=True, kw_only=True):
     def is_reserved(self) -> bool:
         return self.market == "reserved"
 
+    def quota_pods(self, default: int) -> int:
+        return self.pods if self.is_reserved else default if self.max_pods is None else self.max_pods
+
 
 def relative_speed(own: Profile, other: Profile, objectives: Objectives, decode_share: float) -> float:
     """How many pods of the other profile one pod is worth, for work of which `decode_share` is decode."""

@@ -81,11 +81,8 @@ def digest(fleet: Fleet | dict[str, object]) -> str:
 
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
-    return (
-        KNOWS_GEOS
-        + KNOWS_POOLS
-        + digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
-    )
+    fixed = replace(without_catalog(fleet), tenants=(), objectives=Objectives())
+    return KNOWS_GEOS + KNOWS_POOLS + digest(fixed)
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:

@@ -6,7 +6,7 @@ it stores each intent before acting on it, and every order carries its term, whi
 
 import logging
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 
 import msgspec
@@ -26,23 +26,13 @@ from lanternfall.controller.policy import (
     Snapshot,
     State,
 )
-from lanternfall.controller.provider import EmulatedProvider, Provider
+from lanternfall.controller.provider import EmulatedProvider, Provider, owned_pods
 from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
-from lanternfall.protocol.sizing import (
-    Demand,
-    Drain,
-    DrainPods,
-    FlexLoad,
-    Instance,
-    LaunchOrder,
-    Listing,
-    ListingPage,
-    Roster,
-)
+from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
 
 _log = logging.getLogger(__name__)
 
@@ -124,7 +114,7 @@ class Leader:
         return tuple(sorted({pod.order.region for pod in pods if pod.is_changing_model}))
 
     def on_listing(self, listing: Listing) -> None:
-        if owned := self._owned_pods():
+        if owned := owned_pods(self._fleet, self._node.members):
             listing = replace(listing, instances=[*listing.instances, *owned])
         self.fence, self.listing = listing.term, listing
         self.give_way_to(listing.term)
@@ -152,18 +142,6 @@ class Leader:
         else:
             self._write(state, listing)
         self.listed_s = now_s
-
-    def _owned_pods(self) -> list[Instance]:
-        """No provider lists the pods of a reserved pool's own engines. They count while they are members."""
-        return [
-            Instance(
-                LaunchOrder(name, region.name, "prefill" if member.role == "prefill" else "decode", False),
-                "running",
-            )
-            for region in self._fleet.regions
-            for name in (region.engine_urls if region.pools else ())
-            if (member := self._node.members.get(name))
-        ]
 
     def _for_listed_models(self, intents: Intents) -> Intents:
         """A pod that was changing to a model that has since been removed goes to the default one."""
@@ -210,22 +188,16 @@ class Leader:
             for pod, model in dealer.changes():
                 reconciler.change_model(pod, model)
         else:
-            listed = Counter([(pod.order.region, pod.pool) for pod in self._inventory.pods.values()])
+            listed = {region: [*pods.values()] for region, pods in self._inventory.by_region.items()}
             for pod, model in dealer.replacements():
                 region = self._fleet.region_named[pod.order.region]
                 if region.name not in listing.unseen:
-                    listed[region.name, pod.pool] += 1
-                    pods = {pool: listed[region.name, pool] for pool in region.pool_named.values()}
-                    has_room = sum(pods.values()) <= region.quota_pods and pods[pod.pool] <= region.quota_of(
-                        pod.pool
-                    )
-                    reconciler.replace(region, pod, model, has_room)
+                    reconciler.replace(region, pod, model, listed[region.name])
         return self._record(state, reconciler, self._doubts)
 
     def _dealer(self, now_s: float) -> Dealer:
-        return Dealer(
-            self._fleet, self._telemetry, self._inventory, now_s, Weights(), self._observer.pod_sizes()
-        )
+        sizes = self._observer.pod_sizes
+        return Dealer(self._fleet, self._telemetry, self._inventory, now_s, Weights(), sizes)
 
     def _reconciler(self, state: State, dealer: Dealer) -> Reconciler:
         # Even with the store wiped, no name that the provider lists is used again.

@@ -52,7 +52,7 @@ class Dealer:
         inventory: Inventory,
         now_s: float,
         weights: Weights,
-        pod_sizes: Sequence[float] | float = 1.0,
+        pod_sizes: Sequence[float] = (1.0,),
     ) -> None:
         """`pod_sizes` has each region's `RegionObservation.pod_size`."""
         self._telemetry = telemetry
@@ -66,9 +66,7 @@ class Dealer:
         self._ranks = telemetry.ranks_by_emptiness()
         self._listed = len(fleet.model_named)
 
-        settled = (
-            [pod for pods in inventory.settled.values() for pod in pods.values()] if fleet.has_pools else []
-        )
+        owned = [pod for pod in inventory.pods.values() if pod.is_owned] if fleet.has_pools else []
         self._pod_sizes = np.multiply(telemetry.popularity.pod_sizes, pod_sizes)
         movable = self._settled("decode")
         others = [pod for pod in inventory.unsettled.values() if pod.role == "decode"]
@@ -101,7 +99,7 @@ class Dealer:
             movable=movable,
             fixed=coming,
             may_grow=np.ones_like(movable),
-            kept=self._count([pod for pod in settled if pod.pool.engines and pod.role == "decode"]),
+            kept=self._count([pod for pod in owned if pod.takes_work and pod.role == "decode"]),
             pod_capacity=(1 + followers) * self._pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
             lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
@@ -324,9 +322,7 @@ class Dealer:
         """Returns each cell's pods, ending with the one that would be missed least."""
         cells = defaultdict(list)
         pods = self._inventory.settled.get(group, {})
-        for name in sorted(
-            pods, key=lambda name: (not pods[name].pool.engines, -self._ranks.get(name, np.inf))
-        ):
+        for name in sorted(pods, key=lambda n: (not pods[n].is_owned, -self._ranks.get(n, np.inf))):
             cells[self._inventory.cell_of[name][1]].append(pods[name])
         return cells
 

@@ -64,9 +64,8 @@ class PoolTable:
         units = np.vstack([np.zeros(len(each)), each])
         moves = [step * (units[:, None] - units[None]).reshape(-1, len(each))]
         sizes = self.sizes.sum(axis=1)
-        old, new = np.nonzero(
-            (sizes[:, None] != sizes) * np.outer(1 - self.is_reserved, 1 - self.is_reserved)
-        )
+        is_rented = 1 - self.is_reserved
+        old, new = np.nonzero((sizes[:, None] != sizes) * np.outer(is_rented, is_rented))
         for pods in (step, 2 * step, 3 * step):
             added = np.ceil(pods * self.speeds[old] / self.speeds[new])
             removed = np.floor(added * self.speeds[new] / self.speeds[old])
@@ -283,14 +282,14 @@ class DriftPlusPenalty:
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += observation.elapsed_s
-        wanted = minimise(later, Limits(np.where(pools.is_reserved, high, low), high, fewest, most, floor))
+        low = np.where(pools.is_reserved, high, low.clip(max=high))
+        wanted = minimise(later, Limits(low, high, fewest, most, floor))
         if (wanted < serving).any():
             now = self._objective(observation, kept, pools, speeds, present_pods, kept_surge_pods, serving)
             now = replace(now, retire_cost=np.zeros_like(rented))
             cheap = (serving * (pools.is_spot + pools.is_reserved)) @ pools.sizes
-            floor = np.maximum(
-                floor.clip(max=serving @ pools.sizes), (_LOCAL_SLACK * local).round().clip(max=cheap)
-            )
+            slack = (_LOCAL_SLACK * local).round().clip(max=cheap)
+            floor = np.maximum(floor.clip(max=serving @ pools.sizes), slack)
             fewest = fewest.clip(max=serving @ pools.members)
             needed = minimise(now, Limits(np.minimum(wanted, serving), serving, fewest, most, floor))
             wanted = np.where(wanted < serving, needed, wanted)

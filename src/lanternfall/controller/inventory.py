@@ -15,6 +15,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.pools import Pool
 from lanternfall.controller.policy import Intents
 from lanternfall.controller.telemetry import CellKey, Silence, Telemetry
+from lanternfall.protocol.node import engine_urls
 from lanternfall.protocol.sizing import Instance, LaunchOrder, Listing, PodRole, Standing
 
 # An order that a listing still does not show is dropped. If it lands later, it is listed.
@@ -43,6 +44,7 @@ class Rented:
     silence: Silence | None = None  # None if it reports.
     is_doubted: bool = False
     is_changing_model: bool = False
+    is_owned: bool = False  # The fleet file lists its engine, so nothing may end it.
 
     @property
     def is_turning(self) -> bool:
@@ -76,6 +78,7 @@ class Inventory:
         self.next_serial = 0  # Above that of every name that the provider has listed.
         self._telemetry = telemetry
         self._regions = fleet.region_named
+        self._owned = engine_urls(fleet) if fleet.has_pools else {}
         self._default_model = fleet.default_model.name
         self._instances: list[Instance] = []
         self._listed: dict[str, Instance] = {}
@@ -122,9 +125,7 @@ class Inventory:
             and _DOUBTED_S < now_s - since_s < _GIVEN_UP_S
         }
         dead = [n for n, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S and n not in doubted]
-        retire = dict.fromkeys(
-            n for n in [*intents.retire, *dead] if n in listed and not self._pool_of(listed[n].order).engines
-        )
+        retire = dict.fromkeys(n for n in [*intents.retire, *dead] if n in listed and n not in self._owned)
 
         pods = {
             o.name: Rented(o, self._pool_of(o), "booting", o.role, o.model or self._default_model)
@@ -221,6 +222,7 @@ class Inventory:
             silence=self._silences.get(name),
             is_doubted=is_doubted,
             is_changing_model=is_changing,
+            is_owned=name in self._owned,
         )
 
     def _file(self, name: str, pod: Rented | None, is_turning: bool) -> None:

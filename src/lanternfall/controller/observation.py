@@ -47,6 +47,7 @@ class Observer:
         self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
         self._last = last
         self._sold_out_until_s: dict[tuple[str, str], float] = {}  # By region and pool.
+        self.pod_sizes = [1.0] * len(fleet.regions)  # As last observed.
         self.doubts: list[str] = []
         self.blind = False  # Some region's telemetry is rejected.
 
@@ -57,14 +58,10 @@ class Observer:
         """
         for name, pod in self._inventory.unsettled.items():
             ending, region = listing.endings.get(name), self._fleet.region_named[pod.order.region]
-            is_broken = (
-                ending in ("boot-failure", "quota")
-                and region.pools
-                and not any(
-                    each.pool == pod.pool and each.takes_work for each in self._inventory.staying(region.name)
-                )
-            )
-            if ending == "stock-out" or is_broken:
+            has_failed = ending in ("boot-failure", "quota") and region.pools
+            others = self._inventory.staying(region.name) if has_failed else []
+            is_working = any(each.pool == pod.pool and each.takes_work for each in others)
+            if ending == "stock-out" or (has_failed and not is_working):
                 until_s = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
                 self._sold_out_until_s[region.name, pod.pool.name] = until_s
 
@@ -72,16 +69,14 @@ class Observer:
         self, now_s: float, elapsed_s: float, listing: Listing, models: Iterable[str]
     ) -> Observation:
         self.doubts, self.blind = [], False
-        regions = {}
+        regions, size_of = {}, self._fleet.size_of
         decode_share = Observation(0, self._last).decode_share or _UNKNOWN_DECODE_SHARE
         pools: dict[str, dict[str, PoolObservation]] = {model: {} for model in models}
         for index, region in enumerate(self._fleet.regions):
             pods = self._inventory.staying(region.name)
-            sizes = {
-                n: self._fleet.size_of(region.name, p, decode_share) for n, p in region.pool_named.items()
-            }
+            sizes = {n: size_of(region.name, pool, decode_share) for n, pool in region.pool_named.items()}
             working = [sizes[pod.pool.name] for pod in pods if pod.phase == "serving"]
-            pod_size = fmean(working or sizes.values())
+            pod_size = self.pod_sizes[index] = fmean(working or sizes.values())
             counts = Counter([pod.model for pod in pods])
             serving = Counter([pod.model for pod in pods if pod.takes_work])
             for model, pool in pools.items():
@@ -114,20 +109,17 @@ class Observer:
         self._last = regions
         return Observation(elapsed_s, regions, pools)
 
-    def pod_sizes(self) -> list[float]:
-        return [self._last[name].pod_size if name in self._last else 1.0 for name in self._fleet.region_named]
-
     def bound(self, region: Region, wanted: Mapping[str, int]) -> dict[str, int]:
         """Returns the pods that each pool is to have. A reserved pool is filled, whatever the sizer wants."""
         seen, pods = self._last[region.name], {}
         for name, supply in seen.supplies.items():
-            quota = region.quota_of(region.pool_named[name])
-            least = supply.rented * self.blind if supply.market != "reserved" else quota
-            pods[name] = min(max(wanted.get(name, 0), least), supply.rented + supply.room, quota)
+            pool = region.pool_named[name]
+            least = pool.pods if pool.is_reserved else supply.rented * self.blind
+            pods[name] = min(max(wanted.get(name, 0), least), supply.rented + max(supply.room, 0))
         for name in seen.choices:
             supply = seen.supplies[name]
             short = max(region.min_pods - sum(pods.values()), 0)
-            pods[name] = min(pods[name] + short, supply.rented + supply.room)
+            pods[name] = min(pods[name] + short, supply.rented + max(supply.room, 0))
         room = seen.room_pods
         for name, supply in seen.supplies.items():
             if supply.market != "reserved":
@@ -148,7 +140,7 @@ class Observer:
             # A pod that is changing model is no new order, and most are back within seconds.
             booting=sum([pod.phase == "booting" and not pod.is_changing_model for pod in pods]),
             unhealthy=sum([pod.is_unhealthy for pod in pods]),
-            room=max(room, 0) * in_stock,
+            room=min(max(room, 0) * in_stock, region.quota_of(pool) - len(pods)),
             in_stock=in_stock,
             size=size,
         )
@@ -157,15 +149,9 @@ class Observer:
         """Taking its pods for gone would have them rented again, there or elsewhere."""
         self.doubts.append(f"{region.name}: the provider cannot say what is rented")
         self.blind = True
-        rented = {name: pool.pods for name, pool in region.pool_named.items()}
-        rented |= {name: each.rented for name, each in self._last_supplies(region).items()}
-        return {
-            name: replace(each, rented=rented[name], booting=0, room=0) for name, each in supplies.items()
-        }
-
-    def _last_supplies(self, region: Region) -> dict[str, Supply]:
-        last = self._last.get(region.name)
-        return last.supplies if last else {}
+        last = self._last[region.name].supplies if region.name in self._last else {}
+        rented = {n: last[n].rented if n in last else pool.pods for n, pool in region.pool_named.items()}
+        return {n: replace(each, rented=rented[n], booting=0, room=0) for n, each in supplies.items()}
 
     def _room(self, region: Region, staying: int) -> int:
         """A reserved pool keeps its part of the quota even while its pods are missing."""
@@ -195,7 +181,7 @@ class Observer:
         if all(is_believable(quoted.get(name, 0.0), usual[name]) for name in rented):
             return Quote.of(region, usual | {name: quoted[name] for name in rented})
         self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
-        last = self._last_supplies(region)
+        last = self._last[region.name].supplies if region.name in self._last else {}
         return Quote.of(region, usual | {name: last[name].usd_per_hour for name in rented if name in last})
 
 

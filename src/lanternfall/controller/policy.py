@@ -71,14 +71,13 @@ class Supply(Struct, frozen=True):
     rented: int = 0
     booting: int = 0
     unhealthy: int = 0
-    room: int = 0  # The most that may be ordered now. The region's own room limits its rented pools too.
+    room: int = 0  # The most that may be ordered now. It is below 0 once its quota has been lowered.
     in_stock: bool = True
     size: float = 1.0  # What one of its pods can do, in the region's mean pods.
 
     @property
-    def rank(self) -> tuple[bool, float]:
-        """Spot comes first, and then the fewest dollars for the work done."""
-        return self.market != "spot", self.usd_per_hour / self.size
+    def usd_for_work(self) -> float:
+        return self.usd_per_hour / self.size
 
 
 class RegionObservation(Struct, frozen=True):
@@ -99,8 +98,8 @@ class RegionObservation(Struct, frozen=True):
     @property
     def lowest_usd_per_hour(self) -> float:
         """For a mean pod's work. It is infinite if the region rents nothing."""
-        rented = [each for each in self.supplies.values() if each.market != "reserved"]
-        return min([each.usd_per_hour / each.size for each in rented], default=math.inf)
+        prices = [each.usd_for_work for each in self.supplies.values() if each.market != "reserved"]
+        return min(prices, default=math.inf)
 
     @property
     def usd_per_hour(self) -> float:
@@ -108,9 +107,10 @@ class RegionObservation(Struct, frozen=True):
 
     @property
     def choices(self) -> list[str]:
-        """The rented pools that are in stock, with the best first."""
-        names = [name for name, each in self.supplies.items() if each.market != "reserved" and each.in_stock]
-        return sorted(names, key=lambda name: self.supplies[name].rank)
+        """The rented pools that are in stock: spot first, and then by dollars for the work done."""
+        pools = self.supplies
+        names = [name for name, each in pools.items() if each.market != "reserved" and each.in_stock]
+        return sorted(names, key=lambda name: (pools[name].market != "spot", pools[name].usd_for_work))
 
     @property
     def serving_pods(self) -> int:
@@ -197,9 +197,8 @@ class Fixed:
 
     def __init__(self, fleet: Fleet) -> None:
         # Pods that are paid for anyway are equally cheap everywhere, so the plan steers no traffic.
-        self._plan = SizingPlan(
-            {each.name: {name: pool.pods for name, pool in each.pool_named.items()} for each in fleet.regions}
-        )
+        sizes = {each.name: {n: pool.pods for n, pool in each.pool_named.items()} for each in fleet.regions}
+        self._plan = SizingPlan(sizes)
 
     def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         return self._plan, b""

@@ -1,12 +1,12 @@
 """The interface through which pods are rented, and the client of the emulated cloud."""
 
-from collections.abc import Callable
-from typing import Protocol
+from collections.abc import Callable, Mapping
+from typing import Protocol, cast
 
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import Node
+from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.sizing import (
     CLOUD_NODE,
     AskListing,
@@ -17,6 +17,7 @@ from lanternfall.protocol.sizing import (
     LaunchOrder,
     Listing,
     ListingPage,
+    PodRole,
     Quote,
     Terminate,
 )
@@ -45,6 +46,14 @@ class Provider(Protocol):
 def list_prices(fleet: Fleet) -> dict[str, Quote]:
     """The fleet file's prices, for a provider that publishes none."""
     return {each.name: Quote.of(each, fleet.listed_prices(each.name)) for each in fleet.regions}
+
+
+def owned_pods(fleet: Fleet, members: Mapping[str, Member]) -> list[Instance]:
+    """No provider lists the pods of a reserved pool's own engines. They count while they are members."""
+    names = [name for region in fleet.regions if region.pools for name in region.engine_urls]
+    pods = [members[name] for name in names if name in members]
+    orders = [LaunchOrder(pod.name, pod.region, cast(PodRole, pod.role), False) for pod in pods]
+    return [Instance(order, "running") for order in orders]
 
 
 class EmulatedProvider:

@@ -37,7 +37,7 @@ class _Kind(NamedTuple):
     model: str
     sureness: int  # How sure it is to serve, up to `_SUREST`.
     takes_work: bool
-    is_listed: bool  # An order that is not may be in flight.
+    may_end: bool  # Not if it is owned, or is an order that may be in flight.
 
 
 class _Stock:
@@ -61,10 +61,8 @@ class _Stock:
         return sum(map(len, self.kinds.values()))
 
     def add(self, pod: Rented) -> None:
-        is_listed = pod.order.name not in self._ordered
-        self.kinds[_Kind(pod.pool, pod.role, pod.model, _sureness(pod), pod.takes_work, is_listed)].append(
-            pod
-        )
+        may_end = pod.order.name not in self._ordered and not pod.is_owned
+        self.kinds[_Kind(pod.pool, pod.role, pod.model, _sureness(pod), pod.takes_work, may_end)].append(pod)
 
     def count(self, role: PodRole, *, pool: Pool | None = None, sureness: int = 0) -> int:
         kinds = [kind for kind in self.kinds if kind.role == role and kind.sureness >= sureness]
@@ -117,12 +115,17 @@ class Reconciler:
         self._changes[pod.order.name] = model
         self.actions.append(f"change {pod.order.name} from {pod.model} to {model}")
 
-    def replace(self, region: Region, pod: Rented, model: str, has_room: bool) -> None:
-        """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it."""
-        if self._is_needed(pod) or pod.pool.engines:
+    def replace(self, region: Region, pod: Rented, model: str, listed: list[Rented]) -> None:
+        """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it.
+
+        `listed` has all of the region's pods, and gains the new one.
+        """
+        listed.append(pod)
+        if self._is_needed(pod) or pod.is_owned:
             return
         self._order_retirement(pod)
-        if has_room:
+        in_pool = sum([each.pool.name == pod.pool.name for each in listed])
+        if len(listed) <= region.quota_pods and in_pool <= region.quota_of(pod.pool):
             self._order_launch(region, pod.pool, pod.role, model)
 
     def resize(
@@ -152,17 +155,14 @@ class Reconciler:
             self._retire(pods, pool, role, floors, shares, must=must)
 
         def launch(pool: Pool | None, role: PodRole) -> None:
-            if pool := pool or next(
-                (region.pool_named[name] for name in seen.choices if rooms[name] > 0), None
-            ):
+            choices = (region.pool_named[name] for name in seen.choices if rooms[name] > 0)
+            if pool := pool or next(choices, None):
                 excess = pods.excess(role, shares)
                 order = self._order_launch(region, pool, role, min(excess, key=excess.__getitem__))
                 pods.add(Rented(order, pool, "booting", role, order.model))
                 rooms[pool.name] -= 1
 
-        changes = {
-            pool: wanted[name] - seen.supplies[name].rented for name, pool in region.pool_named.items()
-        }
+        changes = {pool: wanted[n] - seen.supplies[n].rented for n, pool in region.pool_named.items()}
         for pool, change in changes.items():
             for _ in range(-change):
                 retire(pool, filled)
@@ -239,9 +239,7 @@ class Reconciler:
             rank = self._ranks.get(pods.kinds[kind][-1].order.name, math.inf)
             return kind.takes_work, kind.role != role, -excess[kind.role].get(kind.model, math.inf), rank
 
-        kinds = [
-            kind for kind, each in pods.kinds.items() if each and kind.is_listed and not kind.pool.engines
-        ]
+        kinds = [kind for kind, each in pods.kinds.items() if each and kind.may_end]
         kinds = [kind for kind in kinds if (kind.pool == pool if pool else not kind.pool.is_reserved)]
         kinds = [kind for kind in kinds if (kind.role, kind.sureness) in spare]
         if kinds := [kind for kind in kinds if not self._is_needed(pods.kinds[kind][-1])] or kinds * must:

@@ -176,9 +176,8 @@ class SnapshotBuilder:
         overall = figures(windows)
         regions = [self._region(region, seen.get(region.name), answers) for region in self._fleet.regions]
         spent_usd, usd_per_s = self._spend(answers)
-        if spent_usd is None and all(
-            region.pools for region in regions
-        ):  # No cloud shows its bill, so add up the rent.
+        # A real cloud shows no bill, so the pools' rents are added up.
+        if spent_usd is None and all(region.pools for region in regions):
             rents = [pool.usd_per_hour for region in regions for pool in region.pools]
             usd_per_s = None if None in rents else sum(filter(None, rents)) / 3600
         good_per_s = overall.good_per_s
@@ -263,13 +262,12 @@ class SnapshotBuilder:
 
 
 def _pools(region: Region, pods: Iterable[str], quote: Quote | None) -> list[PoolSnapshot]:
-    counts, pools = Counter([region.pool_of(name, spot=True).name for name in pods]), []
+    counts, pools = Counter([region.pool_of(name).name for name in pods]), []
     for name, pool in region.pool_named.items():
         price = quote.by_pool.get(name) if quote else None
         usd = price and price * (pool.pods if pool.is_reserved else counts[name])
-        pools.append(
-            PoolSnapshot(name, pool.market, pool.profile, counts[name], region.quota_of(pool), price, usd)
-        )
+        quota = region.quota_of(pool)
+        pools.append(PoolSnapshot(name, pool.market, pool.profile, counts[name], quota, price, usd))
     return pools
 
 

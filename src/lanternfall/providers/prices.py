@@ -54,14 +54,8 @@ def decode_prices(content: bytes) -> SetPrices:
 
 def file_prices(fleet: Fleet) -> dict[str, dict[str, float]]:
     """By region and rented pool."""
-    return {
-        region.name: {
-            name: usd
-            for name, usd in fleet.listed_prices(region.name).items()
-            if not region.pool_named[name].is_reserved
-        }
-        for region in fleet.regions
-    }
+    rented = {r.name: [n for n, p in r.pool_named.items() if not p.is_reserved] for r in fleet.regions}
+    return {region: {n: fleet.listed_prices(region)[n] for n in names} for region, names in rented.items()}
 
 
 def why_absurd(usd_per_hour: float, usual_usd_per_hour: float) -> str:
@@ -83,16 +77,14 @@ class PriceFeed:
     read_s: float = 0.0
     fault: str = ""  # Of the last run.
 
-    async def read(
-        self, region: str, pool: Pool, usual_usd_per_hour: float, now_s: Callable[[], float]
-    ) -> None:
+    async def read(self, region: str, pool: Pool, usual_usd: float, now_s: Callable[[], float]) -> None:
         own = {"LANTERNFALL_REGION": region, "LANTERNFALL_POOL": pool.name, "LANTERNFALL_MARKET": pool.market}
         result = await run_command(
             self.command, self.directory, {**os.environ, **self.env, **own}, _COMMAND_S, outlives_us=False
         )
         try:
             usd_per_hour = float(result.output)
-            fault = why_absurd(usd_per_hour, usual_usd_per_hour)
+            fault = why_absurd(usd_per_hour, usual_usd)
         except ValueError:
             fault = "it did not print one number"
         fault = fault if result.status == 0 else f"it {result.failure}"
@@ -124,10 +116,8 @@ class PricedProvider:
         self._feeds: dict[tuple[str, str], PriceFeed] = {}  # By region and pool.
         for region, place in self._regions.items():
             for name, pool in place.pool_named.items():
-                if pool.price_command:
-                    self._feeds[region, name] = PriceFeed(
-                        pool.price_command, pool.price_every_s, directory, env
-                    )
+                if command := pool.price_command:
+                    self._feeds[region, name] = PriceFeed(command, pool.price_every_s, directory, env)
                 elif pool.market == "spot" and (feed := feeds.get(region) or feeds.get("")):
                     self._feeds[region, name] = copy(feed)
         self._set: SetPrices | None = None
@@ -161,17 +151,11 @@ class PricedProvider:
     def _priced(self, listing: Listing) -> Listing:
         """A region whose prices are still being read has no quote, so the controller keeps to its last."""
         quotes, troubles = {}, list(listing.troubles)
-        unread = {
-            region
-            for (region, _), feed in self._feeds.items()
-            if feed.usd_per_hour is None and not feed.fault
-        }
+        unread = {key[0] for key, feed in self._feeds.items() if feed.usd_per_hour is None and not feed.fault}
         for region, quote in listing.quotes.items():
             if self._set is not None and region not in unread:
                 given = self._set.get(region, {})
-                prices = {
-                    pool: self._price(region, pool, given.get(pool), troubles) for pool in self._usual[region]
-                }
+                prices = {n: self._price(region, n, given.get(n), troubles) for n in self._usual[region]}
                 quotes[region] = Quote.of(self._regions[region], quote.by_pool | prices)
         return replace(listing, quotes=quotes, troubles=tuple(troubles))
 

@@ -106,18 +106,12 @@ class Pool:
         declared = [
             each.name for each in fleet.regions if each.quota_pods and not model.abilities.reports_limits
         ]
-        blocks = {
-            name: [
-                memory_blocks(fleet.profiles[each.profile])
-                for each in fleet.region_named[name].pool_named.values()
-            ]
-            for name in declared
-        }
+        pools = {name: fleet.region_named[name].pool_named.values() for name in declared}
+        blocks = {name: [memory_blocks(fleet.profiles[p.profile]) for p in pools[name]] for name in pools}
         self.memory_blocks = {name: max(each) for name, each in blocks.items()}
         # Of the pools that are smaller than another of their region. 0 if there is none.
-        self.least_memory_blocks = min(
-            [min(each) for each in blocks.values() if min(each) < max(each)], default=0
-        )
+        smaller = [min(each) for each in blocks.values() if min(each) < max(each)]
+        self.least_memory_blocks = min(smaller, default=0)
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._fleet_state = shared.fleet_state
         self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.

@@ -43,11 +43,7 @@ class UsageDigest:
     def on_usage(self, now_s: float, pod: str, region: str, usage: Usage) -> None:
         fleet, last = self._fleet, self._reports.get(pod)
         lanes = fleet.profile_of(region, usage.role, pod=pod).lanes
-        if last:
-            sizes = last.sizes
-        else:
-            pool = fleet.region_named[region].pool_named_in(pod)
-            sizes = fleet.size_of(region, pool, 0.0), fleet.size_of(region, pool, 1.0)
+        sizes = last.sizes if last else _sizes_of(fleet, region, pod)
         if (
             usage.prefill_lane_s + usage.decode_lane_s > 2 * lanes * (usage.uptime_s + _LUMP_S)
             or usage.queued_s > lanes * _MAX_WAITING_S
@@ -84,6 +80,11 @@ class UsageDigest:
             )
             for cell, models in cells.items()
         )
+
+
+def _sizes_of(fleet: Fleet, region: str, pod: str) -> tuple[float, float]:
+    pool = fleet.region_named[region].pool_of(pod)
+    return fleet.size_of(region, pool, 0.0), fleet.size_of(region, pool, 1.0)
 
 
 def _roster(region: str, cell: int, models: dict[str, dict[str, _Report]]) -> Roster:

@@ -276,7 +276,7 @@ class FluidFleet:
         return scheduler
 
     def _size_of(self, pod: Member) -> float:
-        pool = self.fleet.region_named[pod.region].pool_named_in(pod.name)
+        pool = self.fleet.region_named[pod.region].pool_of(pod.name)
         return self.fleet.size_of(pod.region, pool, self.serving.decode_share)
 
     def _step(self) -> None:

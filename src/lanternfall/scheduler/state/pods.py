@@ -74,9 +74,7 @@ class RegionState:
     hurried: list["PodState"] = field(default_factory=list)  # As in `Load`, unless most decoders are.
     decode_pool: list["PodState"] = field(default_factory=list)
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
-    split: Split = field(
-        default_factory=Split
-    )  # That of the kind of KV cache which most of its servers have.
+    split: Split = field(default_factory=Split)  # That of its commonest kind of KV cache.
     splits: dict[KvKind, Split] = field(default_factory=dict)  # Each kind's, if it lists pools.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     servers_fill: float = 0.0  # How much of its decoders the servers' streams hold, by time or by memory.
@@ -403,14 +401,10 @@ class ClusterState:
         region.idle += weight * (idle - region.idle)
         excess = max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
         region.congestion = 1 + usable[0].timing.region_slope * excess
-        typical_usd = (
-            self._usd_per_lane_s(region, None) if region.spec.pools else usable[0].base_usd_per_lane_s
-        )
-        region.usd_per_lane_s = typical_usd * region.congestion
+        usd = self._usd_per_lane_s(region, None) if region.spec.pools else usable[0].base_usd_per_lane_s
+        region.usd_per_lane_s = usd * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
-            like = (
-                [each for each in decoders if each.kv_kind == pod.kv_kind] if region.spec.pools else decoders
-            )
+            like = [d for d in decoders if d.kv_kind == pod.kv_kind] if region.spec.pools else decoders
             pod.partner = like[index % len(like)] if like else None
         self._weigh_regions()
 
@@ -480,7 +474,8 @@ class ClusterState:
         role = "decode" if load.decodes else "prefill"
         pod.profile = profile = self.fleet.profile_of(spec.name, role, pod=pod.name)
         pod.kv_kind = self.fleet.kv_kind_of(spec.name, pod.name)
-        pod.size = self.fleet.size_of(spec.name, spec.pool_named_in(pod.name), _USUAL_DECODE_SHARE)
+        pool = spec.pool_named_in(pod.name)
+        pod.size = self.fleet.size_of(spec.name, pool, _USUAL_DECODE_SHARE) if pool else 1.0
         pod.decode_room_s = pod.objectives.decode_room_s(profile)
         pod.is_server = (
             profile.lanes == 1
