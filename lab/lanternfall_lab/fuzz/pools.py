@@ -3,18 +3,22 @@
 It checks that no KV cache passes between pods that cannot share it, and that no reserved pod is given up.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from random import Random
+from typing import cast
 
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
 from lanternfall.config.pools import Market, Pool
+from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.serving import Blocks, Keep, Offer, RemoteBlocks, Replicate
 from lanternfall.protocol.sizing import DrainPods, Terminate
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.sim.emulation import VirtualEmulation
 from lanternfall_lab.sim.host import Host
 
 FIRST_POOLS_SEED = 700_000_000
@@ -56,6 +60,17 @@ def _with_pools(rng: Random, region: Region, profiles: list[str]) -> Region:
     return replace(region, pools=tuple(pools), max_pods=region.quota_pods)
 
 
+def with_pools_of_engines(rng: Random, fleet: Fleet) -> Fleet:
+    """For the API's campaign: each region's engines are in two reserved pools, which may be kept apart."""
+    regions = []
+    for region in fleet.regions:
+        engines, kv_group = region.engines, rng.choice(("", "apart", "apart"))
+        first = Pool(name="first", market="reserved", pods=1, engines=engines[:1], kv_group=kv_group)
+        rest = Pool(name="rest", market="reserved", pods=region.pods - 1, engines=engines[1:])
+        regions.append(replace(region, pools=(first, rest), engines=(), engines_hand_off=bool(engines)))
+    return replace(fleet, regions=tuple(regions))
+
+
 def move_the_market(stage: Stage, rng: Random, seconds: float) -> None:
     for region in stage.cluster.config.fleet.regions:
         for pool in [pool.name for pool in region.pools if not pool.is_reserved]:
@@ -73,16 +88,14 @@ def move_the_market(stage: Stage, rng: Random, seconds: float) -> None:
 class PoolsWitness:
     """Judges every message by the fleet file alone, and by no node's belief."""
 
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, world: VirtualEmulation, seen: Counter[str]) -> None:
         self.breaches: list[str] = []
-        self._stage, self._fleet = stage, stage.cluster.config.fleet
-        self._pools = {
-            f"{region.name}-pod-{pool.name}": pool for region in self._fleet.regions for pool in region.pools
-        }
-        stage.witnesses.append(self.judge)
+        self._world, self._cluster, self._seen = world, world.cluster, seen
+        regions = world.cluster.config.fleet.regions
+        self._pools = {f"{region.name}-pod-{pool.name}": pool for region in regions for pool in region.pools}
 
     def judge(self, sender: Host, to: str, message: Message) -> None:
-        seen, receiver = self._stage.clients.seen, self._stage.cluster.hosts.get(to)
+        seen, receiver = self._seen, self._cluster.hosts.get(to)
         is_between_pods = isinstance(message, Offer) and sender.me.role != "scheduler"
         if receiver and (is_between_pods or isinstance(message, Blocks | RemoteBlocks | Keep | Replicate)):
             seen["transfers between pools"] += self._pool_of(sender.me.name) != self._pool_of(to)
@@ -101,16 +114,16 @@ class PoolsWitness:
     def _is_wanted(self, pod: str) -> bool:
         """One that has been preempted is ended like any other."""
         running = [
-            each.order.name for each in self._stage.world.cloud.listing().instances if each.state == "running"
+            each.order.name for each in self._world.cloud.listing().instances if each.state == "running"
         ]
-        return pod in running and self._stage.clock.now_s < _REPLACED_AFTER_S
+        return pod in running and self._cluster.clock.now_s < _REPLACED_AFTER_S
 
     def _pool_of(self, pod: str) -> Pool | None:
         return self._pools.get(pod.rpartition("-")[0])
 
     def _cache_of(self, host: Host) -> tuple[int, str]:
         pool = self._pool_of(host.me.name)
-        return self._stage.pod(host.me.name).profile.kv_bytes_per_token, pool.kv_group if pool else ""
+        return cast(Pod, host.node).profile.kv_bytes_per_token, pool.kv_group if pool else ""
 
     def _breach(self, what: str) -> None:
-        self.breaches.append(f"{what}, at {self._stage.clock.now_s:.3f} s")
+        self.breaches.append(f"{what}, at {self._cluster.clock.now_s:.3f} s")

@@ -135,7 +135,8 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
         cores = replace(cores, controller=controller_for("dpp" if seed % 7 < 5 else "fixed"))
     fleet = scope.fleet(Random(f"fleet {seed}"))
     stage = (HostileStage if hostile else Stage)(fleet, cores, seed, scope.host)
-    pools = PoolsWitness(stage) if has_pools else None
+    pools = PoolsWitness(stage.world, stage.clients.seen)
+    stage.witnesses += [pools.judge] * has_pools
     report = SeedReport(seed)
     try:
         with cpu_limit(HUNG_CPU_S):
@@ -145,7 +146,7 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             fault_schedule = scope.fault_schedule(stage, Random(f"storm {seed}"), scope.seconds)
             if seed % _STALLS_EVERY == 0:
                 fault_schedule.add_stalls(Random(f"stalls {seed}"))
-            if pools:
+            if has_pools:
                 move_the_market(stage, Random(f"market {seed}"), scope.seconds)
             report.faults = fault_schedule.log
             stage.run_for(scope.seconds)
@@ -154,7 +155,7 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             else:
                 report.breaches += _settle(stage, fault_schedule)
                 report.breaches += stage.clients.borders.breaches
-                report.breaches += pools.breaches if pools else []
+                report.breaches += pools.breaches
     except Exception:
         report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
     report.seen = (

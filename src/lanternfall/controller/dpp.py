@@ -9,6 +9,7 @@ unwanted ones can go yet. So capacity moves to a cheaper region by arriving ther
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
@@ -136,10 +137,10 @@ def minimise(objective: Objective, limits: Limits) -> Vector:
         total: Vector = (pools.sum(axis=1) + regions.sum(axis=1)).round(6)
         return total
 
-    fleet = objective.start.clip(low, high)
+    fleet, moves = objective.start.clip(low, high), cache(table.moves)
     step = max(int(max(fleet.sum(), min(objective.shortfall.demand_pods, most.sum()))) // _COARSE_STEPS, 1)
     while step:
-        candidates = fleet + table.moves(step)
+        candidates = fleet + moves(step)
         breaches = breach(candidates)
         candidates = candidates[breaches == breaches.min()]
         values = objective(candidates)

@@ -6,6 +6,7 @@ run away. So each is checked here, and the sizer's answer is bounded here, in th
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from operator import attrgetter
 from statistics import fmean
 
 from msgspec.structs import replace
@@ -29,6 +30,9 @@ PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's pri
 _SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
 _MIN_STEP_PODS = 2
 _UNKNOWN_DECODE_SHARE = 0.5
+
+_Census = Counter[tuple[str, str]]  # One region's pods, by pool and phase.
+_pool_and_phase = attrgetter("pool.name", "phase")
 
 
 class Observer:
@@ -75,8 +79,9 @@ class Observer:
         for index, region in enumerate(self._fleet.regions):
             pods = self._inventory.staying(region.name)
             sizes = {n: size_of(region.name, pool, decode_share) for n, pool in region.pool_named.items()}
-            working = [sizes[pod.pool.name] for pod in pods if pod.phase == "serving"]
-            pod_size = self.pod_sizes[index] = fmean(working or sizes.values())
+            census = Counter(map(_pool_and_phase, self._inventory.by_region[region.name].values()))
+            working = [census[name, "serving"] for name in sizes]
+            pod_size = self.pod_sizes[index] = fmean(sizes.values(), working if any(working) else None)
             counts = Counter([pod.model for pod in pods])
             serving = Counter([pod.model for pod in pods if pod.takes_work])
             for model, pool in pools.items():
@@ -85,7 +90,7 @@ class Observer:
             quote = self._quote(region, listing.quotes.get(region.name))
             traffic = self._traffic(now_s, region, [p for p in pods if p.phase == "serving"], pod_size)
             supplies = {
-                name: self._supply(now_s, region, pool, quote.by_pool[name], sizes[name] / pod_size)
+                name: self._supply(now_s, region, pool, census, quote.by_pool[name], sizes[name] / pod_size)
                 for name, pool in region.pool_named.items()
             }
             is_seen = region.name not in listing.unseen
@@ -99,8 +104,8 @@ class Observer:
                 on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
                 spot_in_stock=any(each.in_stock for each in supplies.values() if each.market == "spot"),
                 noticed_pods=self._inventory.open_but_leaving(region.name),
-                room_pods=self._room(region, len(pods)) if is_seen else 0,
-                unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
+                room_pods=self._room(region, census, len(pods)) if is_seen else 0,
+                unhealthy_pods=sum(each.unhealthy for each in supplies.values()),
                 supplies=supplies,
                 pod_size=pod_size,
             )
@@ -127,20 +132,24 @@ class Observer:
                 room -= max(pods[name] - supply.rented, 0)
         return pods
 
-    def _supply(self, now_s: float, region: Region, pool: Pool, usd_per_hour: float, size: float) -> Supply:
-        everyone = self._inventory.by_region[region.name].values()
-        listed = [pod for pod in everyone if pod.pool.name == pool.name]
-        pods = [pod for pod in listed if pod.phase != "leaving"]
+    def _supply(
+        self, now_s: float, region: Region, pool: Pool, census: _Census, usd: float, size: float
+    ) -> Supply:
+        rented = census[pool.name, "booting"] + census[pool.name, "serving"]
+        unsettled = [
+            p for p in self._inventory.unsettled.values() if p.order.region == region.name and p.pool == pool
+        ]
         in_stock = now_s >= self._sold_out_until_s.get((region.name, pool.name), now_s) and not pool.engines
-        room = min(region.quota_of(pool) - len(listed), region.quota_pods - len(everyone))
+        spare = region.quota_of(pool) - rented
+        room = min(spare - census[pool.name, "leaving"], region.quota_pods - census.total())
         return Supply(
             pool.market,
-            usd_per_hour,
-            rented=len(pods),
+            usd,
+            rented,
             # A pod that is changing model is no new order, and most are back within seconds.
-            booting=sum([pod.phase == "booting" and not pod.is_changing_model for pod in pods]),
-            unhealthy=sum([pod.is_unhealthy for pod in pods]),
-            room=min(max(room, 0) * in_stock, region.quota_of(pool) - len(pods)),
+            booting=sum([pod.phase == "booting" and not pod.is_changing_model for pod in unsettled]),
+            unhealthy=sum([pod.is_unhealthy for pod in unsettled]),
+            room=min(max(room, 0) * in_stock, spare),
             in_stock=in_stock,
             size=size,
         )
@@ -153,13 +162,12 @@ class Observer:
         rented = {n: last[n].rented if n in last else pool.pods for n, pool in region.pool_named.items()}
         return {n: replace(each, rented=rented[n], booting=0, room=0) for n, each in supplies.items()}
 
-    def _room(self, region: Region, staying: int) -> int:
+    def _room(self, region: Region, census: _Census, staying: int) -> int:
         """A reserved pool keeps its part of the quota even while its pods are missing."""
-        listed = self._inventory.by_region[region.name].values()
-        rented = sum([not pod.pool.is_reserved for pod in listed])
+        rented = sum([pods for (name, _), pods in census.items() if not region.pool_named[name].is_reserved])
         reserved = sum([pool.pods for pool in region.pool_named.values() if pool.is_reserved])
         step = max(staying, _MIN_STEP_PODS, region.pods - staying)
-        return max(min(step, region.quota_pods - max(len(listed), rented + reserved)), 0)
+        return max(min(step, region.quota_pods - max(census.total(), rented + reserved)), 0)
 
     def _traffic(self, now_s: float, region: Region, serving: list[Rented], pod_size: float) -> Traffic:
         heard = sum([pod.standing is not None for pod in serving])

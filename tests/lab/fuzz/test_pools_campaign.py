@@ -1,5 +1,6 @@
 """The campaign with pools, and faults that it must catch."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -9,6 +10,7 @@ from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.pools import Pool
 from lanternfall.controller.observation import Observer
 from lanternfall.runtime.cores import Cores
+from lanternfall_lab.fuzz.api.run import run_api_seed
 from lanternfall_lab.fuzz.pools import FIRST_POOLS_SEED, PoolsWitness
 from lanternfall_lab.fuzz.run import run_seed
 from lanternfall_lab.fuzz.stage import Stage
@@ -20,6 +22,11 @@ SEEDS = range(FIRST_POOLS_SEED, FIRST_POOLS_SEED + 60)
 @pytest.mark.parametrize("seed", SEEDS[:8])
 def test_every_promise_holds_with_pools(seed):
     assert run_seed(seed).breaches == []
+
+
+@pytest.mark.parametrize("seed", SEEDS[5:8])
+def test_every_promise_holds_with_pools_of_real_engines(seed):
+    assert run_api_seed(seed).breaches == []
 
 
 def is_caught(check):
@@ -45,7 +52,8 @@ def test_servers_that_cannot_share_kv_cache_share_the_load(others):
     pools = Pool(name="a", market="reserved", pods=4), Pool(name="b", market="spot", profile="fp8")
     region = Region(name="us", cloud="any", prefill_pods=0, decode_pods=4 + others, pools=pools)
     stage = Stage(Fleet(name="unlike", regions=(region,), profiles=profiles, stores=1), Cores())
-    witness, rng = PoolsWitness(stage), Random(0)
+    witness, rng = PoolsWitness(stage.world, Counter()), Random(0)
+    stage.witnesses.append(witness.judge)
     stage.run_for(2)
     for _ in range(200):
         stage.clients.send(Ask(0, "us", "default", words(rng, 2000), 20))

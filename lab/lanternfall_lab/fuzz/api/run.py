@@ -35,6 +35,7 @@ from lanternfall_lab.fuzz.api.visitors import visit, with_visitors
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
 from lanternfall_lab.fuzz.geos import draw_geos_fleet, has_geos
 from lanternfall_lab.fuzz.models import has_several_models
+from lanternfall_lab.fuzz.pools import FIRST_POOLS_SEED, PoolsWitness, with_pools_of_engines
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
 
 # Each seed has the next of these in turn.
@@ -255,6 +256,8 @@ def run_api_seed(seed: int) -> SeedReport:
         fleet = replace(fleet, profiles={DEFAULT_PROFILE: profile})
     if seed in SEEDS_OF_IMAGES:
         fleet = replace(fleet, inputs=("text", "image"))
+    if seed >= FIRST_POOLS_SEED:
+        fleet = with_pools_of_engines(rng, fleet)
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
@@ -280,6 +283,7 @@ def run_api_seed(seed: int) -> SeedReport:
 async def _story(report: SeedReport, world: World) -> None:
     rng = Random(f"clients {report.seed}")
     world.set_token_s(_TOKEN_S)
+    world.pools = PoolsWitness(world.emulation, report.seen) if world.fleet.has_pools else None
     is_calm = report.seed % CALM_EVERY == 0 and report.seed not in SEEDS_OF_OUTAGES
     if is_unborn := world.is_log_away:
         report.breaches += await _check_no_resume_hangs(world, rng)
@@ -382,6 +386,7 @@ async def _story(report: SeedReport, world: World) -> None:
     if backup and not report.breaches:
         upheaval = later.choice(list(Upheaval))
         report.breaches += await check_upheaval(report, world, later, upheaval, await backup, finals)
+    report.breaches += world.pools.breaches if world.pools else []
     if world.borders:
         report.breaches += world.borders.breaches
         report.seen += world.borders.seen

@@ -46,6 +46,7 @@ from lanternfall_lab.fuzz.api.machine import virtual_machine
 from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe
 from lanternfall_lab.fuzz.api.witness import Loss, Strike, WatchedVllm, Witness
 from lanternfall_lab.fuzz.borders import Borders
+from lanternfall_lab.fuzz.pools import PoolsWitness
 from lanternfall_lab.fuzz.stage import off_the_wire
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.emulation import VirtualEmulation
@@ -114,6 +115,7 @@ class World:
         self.relieved_by: dict[str, str] = {}  # The scheduler that each interim stands in for.
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.borders: Borders | None = None  # Only while some request is bound.
+        self.pools: PoolsWitness | None = None
         self.tamper: Callable[[Message], Message] = lambda message: message  # As it enters the network.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
@@ -316,6 +318,8 @@ class World:
     def _send(self, sender: Host, to: str, message: Message) -> None:
         if self.borders:
             self.borders.judge(sender, to, message)
+        if self.pools:
+            self.pools.judge(sender, to, message)
         if sender.alive and self.can_reach(sender.me.name, to):
             self._carry(sender, to, off_the_wire(self.tamper(message)))
 
