@@ -12,8 +12,8 @@ from lanternfall.engine.remote.client import ASK_HEADER, PROCESS_HEADER
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.plugin import DELIVERED, HIT_FIRST, PLAIN_THROUGH_DOOR
 from tests.engine.vllm.agents import events_in
-from tests.engine.vllm.rig import counted
-from tests.real.servers import prompt_of, vllm_servers
+from tests.engine.vllm.rig import ask, await_engines, counted, wrapping
+from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -96,3 +96,14 @@ def test_a_caller_that_hangs_up_between_ticks_ends_its_reply(url):
     made = counted([url], "vllm:generation_tokens_total")
     time.sleep(1)
     assert counted([url], "vllm:generation_tokens_total") == made
+
+
+def test_a_pod_uses_it_on_an_engine_with_several_api_servers(tools, model, tmp_path, start_cluster):
+    """Only the door can tell this pod of a hit."""
+    with vllm_servers(tools, model, tmp_path / "log", ["--api-server-count=2"], with_plugin=(0,)) as pids:
+        cluster = start_cluster(wrapping(list(pids), CPU_ENGINE))
+        await_engines(cluster)
+        url, prompt = cluster.nodes("scheduler")[0].url, prompt_of(1, 200)
+        replies = [ask(url, cluster.api_key, prompt, 40) for _ in range(8)]
+        assert [each.cached_tokens for each in replies] == [0] + [128] * 7
+        assert all(each.tokens == ask(next(iter(pids)), "none", prompt, 40).tokens for each in replies)
