@@ -54,11 +54,12 @@ def test_a_warm_reply_takes_one_call_and_no_scrape(monkeypatch, api_servers, mor
 
 
 @pytest.mark.parametrize("has_door", [True, False])
-def test_no_token_is_taken_from_another_model_that_a_proxy_swaps_in(has_door):
+@pytest.mark.parametrize("after_s", [1.4, 2.2])  # A health check, which comes every 2 s, cannot catch both.
+def test_no_token_is_taken_from_another_model_that_a_proxy_swaps_in(has_door, after_s):
     async def story(world: World) -> None:
         engine = await only_engine(world)
-        running = Reader(world, GREEDY)  # A busy engine is checked only every 2 s.
-        await asyncio.sleep(1)
+        running = Reader(world, GREEDY)
+        await asyncio.sleep(after_s)
         engine.started_s, engine.weights, engine.plugin_has_door = engine.started_s + 60, 1, has_door
         replies, reader = len(engine.replies), Reader(world, SHORT, 1)
         await asyncio.sleep(5)
