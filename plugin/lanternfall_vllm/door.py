@@ -20,7 +20,7 @@ from lanternfall_vllm.hooks import Hooks
 
 ASK_HEADER, PROCESS_HEADER = b"x-lanternfall-door", b"x-lanternfall-process"
 HIT_FIRST, ONLY_TOKENS = "lanternfall_hit", "lanternfall_only_tokens"
-_TICK_S = 0.04  # Under the interval of a pod's frames. An engine with slower steps is not held up.
+_TICK_S = 0.05  # A pod sends frames no more often. An engine with slower steps is not held up.
 _BURST_S = 0.003  # For a tick's steps to pass from the core to the API server.
 _PROMPT_EVENTS = 2  # A stream's first events are never held, since a pod times its first frames by them.
 

@@ -10,7 +10,7 @@ from zlib import crc32
 from lanternfall.engine.vllm.plugin import BY_TOKEN, DELIVERED, GRAMMAR_FIRST, HIT_FIRST, ONLY_TOKENS
 
 _NAMES = {DELIVERED: "delivered", BY_TOKEN: "by_token", GRAMMAR_FIRST: "grammar_first"}
-_TICK_S = 0.04
+_TICK_S = 0.05
 
 
 def fields_in(body: dict[str, Any]) -> dict[str, Any]:

@@ -36,7 +36,6 @@ def test_a_warm_reply_takes_one_call_and_no_scrape(monkeypatch, api_servers, mor
 
     async def note_and_get(self, http):
         pages.extend([http.path] * (http.query.get("name[]") == "process_start_time_seconds"))
-        pages.extend([http.path] * (http.path == "/health"))
         return await get(self, http)
 
     async def story(world: World) -> None:
@@ -47,7 +46,7 @@ def test_a_warm_reply_takes_one_call_and_no_scrape(monkeypatch, api_servers, mor
             for _ in range(10):
                 await (reader := Reader(world, SHORT | {"prompt": prompt} | more)).task
         assert reader.usage["prompt_tokens_details"]["cached_tokens"] == 3 * BLOCK_TOKENS
-        assert len(engine.calls) == 10 and pages.count("/metrics/") <= pages.count("/health") + 1
+        assert len(engine.calls) == 10 and not pages
 
     monkeypatch.setattr(FakeVllm, "_get", note_and_get)
     run(story, api_servers=api_servers)

@@ -160,10 +160,8 @@ class EngineClient(ABC):
         self.seen_block_tokens = 0  # As its hits showed it, if its metrics do not.
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
-        self.known_processes: set[str] = (
-            set()
-        )  # As in `PROCESS_HEADER`. They belong to the engine's known start.
-        self.stranger_s = -inf  # When a POST was last answered by any other, or by one that gave no name.
+        self.known_processes: set[str] = set()  # Those that came with the engine's present `Start`.
+        self.stranger_s = -inf  # When a call was last answered by any other, or by one that gave no name.
         self.open_calls: set[object] = set()  # For completions.
         self.overflow = Overflow()
         self._aborting: set[asyncio.Task[None]] = set()
@@ -379,7 +377,7 @@ class EngineClient(ABC):
 
         async def send() -> aiohttp.ClientResponse:
             response = await self._session.request(method, self.url + path, **options)
-            if method == "POST" and response.headers.get(PROCESS_HEADER) not in self.known_processes:
+            if response.headers.get(PROCESS_HEADER) not in self.known_processes:
                 self.stranger_s = time.monotonic()
             if response.status == 200:
                 return response

@@ -138,7 +138,7 @@ class EngineHealth:
         """Returns once the engine that has just answered a call is known to have the model that was examined."""
         process = None
         try:
-            await self._read_process(since_s=None if adapter else self._client.stranger_s)
+            await self._read_process(trusts_names=not adapter)
             process = self._process
         except EngineError as error:
             self._raise_doubt(error)
@@ -167,9 +167,9 @@ class EngineHealth:
                     raise error
                 self._examined_s[name] = began_s
 
-    async def _read_process(self, since_s: float | None = None) -> None:
-        """Doubts the engine's model if its process is new. A read that began since then, or since now, will do."""
-        client, asked_s = self._client, time.monotonic() if since_s is None else since_s
+    async def _read_process(self, *, trusts_names: bool = False) -> None:
+        """Doubts the engine's model if its process is new. Callers that wait together share one read."""
+        client, asked_s = self._client, self._client.stranger_s if trusts_names else time.monotonic()
         async with self._reading_process:
             if self._process_read_s > asked_s:
                 return
@@ -320,7 +320,7 @@ class EngineHealth:
                 suspicion = asyncio.create_task(self._suspect(limit))
                 try:
                     await self._client.check()
-                    await self._read_process()
+                    await self._read_process(trusts_names=not self._identity.adapter_names)
                 finally:
                     suspicion.cancel()
         except TimeoutError:

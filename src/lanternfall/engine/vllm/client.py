@@ -44,6 +44,7 @@ from lanternfall.engine.vllm.wire import (
     ENDS,
     STREAMED,
     Answer,
+    Detokenized,
     Tokenized,
     answers_in,
     check_counted,
@@ -107,10 +108,6 @@ class _Said(Struct):
 
 class _Forced(Struct):
     choices: list[_Said]
-
-
-class _Detokenized(Struct):
-    prompt: str
 
 
 class VllmClient(EngineClient):
@@ -275,7 +272,7 @@ class VllmClient(EngineClient):
             return msgspec.json.decode(await response.read(), type=kind)
 
     async def detokenize(self, tokens: list[int]) -> str:
-        return (await self.post("/detokenize", {"tokens": tokens}, _Detokenized)).prompt
+        return (await self.post("/detokenize", {"tokens": tokens}, Detokenized)).prompt
 
     async def shows_text_of(self, token: int) -> bool | None:
         body = {"prompt": [0], "logit_bias": {token: 100}, "ignore_eos": True, "return_token_ids": True}
@@ -357,6 +354,8 @@ class VllmClient(EngineClient):
             if generation.needs_seed:
                 raise EngineError("a long prompt with a seed would kill it", NO_LONG_SEEDED_PROMPTS)
             generation = generation._replace(sends_seed=False)
+        if not generation.sampling.passthrough:  # It has one choice, and no deltas to count.
+            return self._generate_choice(generation, 0)
         return (self._generate_whole if generation.sampling.is_whole else self._generate_streamed)(generation)
 
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, EngineFull, Refused
 from lanternfall.engine.remote.evidence import MOST_NOISE, Evidence
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.wire import COMPLETIONS, new_probe_salt
+from lanternfall.engine.vllm.wire import COMPLETIONS, Detokenized, new_probe_salt
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sampling import SamplingDefaults
 
@@ -35,10 +35,6 @@ _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
 _EXACT_PROMPTS, _EXACT_TOKENS, _EXACT_TRIES = 2, 192, 4
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
-
-
-class _Detokenized(Struct):
-    prompt: str
 
 
 class _Drawn(Struct):
@@ -66,7 +62,7 @@ class _Rendered(Struct):
 
 async def identify(client: VllmClient, alphabet: Tokens, noise: float | None = None) -> Evidence:
     prompt = _prompt_in(alphabet)
-    if spelled := await _if_offered(client, "/detokenize", {"tokens": prompt}, _Detokenized):
+    if spelled := await _if_offered(client, "/detokenize", {"tokens": prompt}, Detokenized):
         words = spelled.prompt.split()
         if len(words) != len(prompt) or not all(map(_WORD.fullmatch, words)):
             raise Refused("its vocabulary is not that of the fleet's tokenizer")

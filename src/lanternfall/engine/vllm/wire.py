@@ -66,6 +66,10 @@ class Answer(Struct):
         return details.cached_tokens if details else None
 
 
+class Detokenized(Struct):
+    prompt: str
+
+
 class Tokenized(Struct):
     tokens: list[int]
 
