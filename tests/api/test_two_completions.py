@@ -509,6 +509,21 @@ async def test_a_resume_that_cannot_be_saved_is_told_to_try_another_scheduler(ri
         assert b": move-to *" in (await resumed.until(lambda heard: b"move-to" in heard.raw)).raw
 
 
+async def test_a_client_that_no_scheduler_can_save_for_is_sent_on_ever_more_seldom(rig, east):
+    """Hints every 1.5 s once kept every such reply of a fleet moving, and each move ejected a scheduler."""
+    _, event_id = await begin(east)
+    rig.cut_off, tries = {"a"}, 0
+    with suppress(TimeoutError):
+        async with asyncio.timeout(60):
+            while True:
+                resumed = await east.open(
+                    STREAMED, last_event_id=event_id, x_sent_before=str(tries), **LATEST
+                )
+                await hang_up(east, await resumed.until(lambda heard: b"move-to" in heard.raw))
+                tries += 1
+    assert 3 <= tries <= 5
+
+
 async def test_a_latest_resume_whose_attempt_has_stopped_does_not_wait_for_a_region_that_is_away(rig, east):
     first, event_id = await begin(east)
     await hang_up(east, first)

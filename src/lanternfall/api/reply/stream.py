@@ -43,7 +43,7 @@ log = logging.getLogger(__name__)
 _RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
 OPEN_WAIT_S = 5.0  # For the open to be saved. The request is then refused.
 _ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway.
-SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
+_SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
 _TIMER_WITHIN_S = 1.0  # Nearly every wait for the record is over long before its limit, and needs no timer.
 _NO_TEXT = Text(array("I"), "")
 _WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
@@ -322,6 +322,14 @@ class ResponseStream:
             self.connection.send(b": move-to %b\n" % move_to.encode())
 
     @property
+    def suggests_moving_in_s(self) -> float:
+        """How long a save may take. It doubles with each resume, since no scheduler may be able to save."""
+        left_s = self.parsed.request.give_up_s - time.monotonic()
+        return max(
+            min(_SUGGEST_MOVING_S * 2.0 ** min(self.outcome.leg.rank, 10), left_s / 4), _SUGGEST_MOVING_S
+        )
+
+    @property
     def may_be_padded(self) -> bool:
         return self._open_record is not None and self._open_record.is_saved
 
@@ -546,7 +554,7 @@ class ResponseStream:
     def _hold_ending(self, wait: Wait, send_ending: Callable[[], None], longest_s: float) -> None:
         self._move(Cause.FINISHED)
         self._wait, self._send_ending = wait, send_ending
-        self._suggest_moving_s = time.monotonic() + SUGGEST_MOVING_S
+        self._suggest_moving_s = time.monotonic() + self.suggests_moving_in_s
         self.sse_encoder.check_s = self.sse_encoder.written_s + self.parsed.request.heartbeat_s / 2
         self._limit_wait(longest_s)
 
@@ -556,8 +564,8 @@ class ResponseStream:
             return
         self.sse_encoder.check_s = now_s + self.parsed.request.heartbeat_s / 2
         self.time_wait(now_s)
-        if now_s > self._suggest_moving_s:
-            self._suggest_moving_s = now_s + SUGGEST_MOVING_S
+        if now_s > self._suggest_moving_s and not self._wait.is_saved:
+            self._suggest_moving_s = now_s + self.suggests_moving_in_s
             self.suggest_moving(ANY_OTHER)
         if self.parsed.has_events and not self.connection.congested:
             self.writer.send_keep_alive(now_s)

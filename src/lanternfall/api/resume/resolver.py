@@ -24,7 +24,7 @@ from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stages import LATE_MARGIN_S
-from lanternfall.api.reply.stream import SUGGEST_MOVING_S, ResponseStream
+from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
 from lanternfall.protocol.attempts import AWAIT_INTERVAL_S, AwaitAttempt
@@ -418,9 +418,12 @@ class Resolver:
 
     async def _save(self, not_after_ms: int) -> bool:
         """If this scheduler reaches no recorders, another may."""
-        hint = asyncio.get_running_loop().call_later(SUGGEST_MOVING_S, self._stream.suggest_moving, ANY_OTHER)
+        stream = self._stream
+        hint = asyncio.get_running_loop().call_later(
+            stream.suggests_moving_in_s, stream.suggest_moving, ANY_OTHER
+        )
         try:
-            return await self._stream.outcome.save(not_after_ms)
+            return await stream.outcome.save(not_after_ms)
         finally:
             hint.cancel()
 
