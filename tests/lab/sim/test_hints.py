@@ -26,13 +26,13 @@ def simulation(*events, options=LIGHT, only_region=None, follows_hints=True):
     return made, judged
 
 
-def stutter(made, names, from_s, until_s):
+def stutter(made, names, from_s, until_s, every_s=0.25):
     """Each stall is too short to miss a heartbeat."""
     for name in names:
         host, clock = made.cluster.hosts[name], made.cluster.clock
-        for cycle in range(int((until_s - from_s) / 0.25)):
-            clock.call_at(READY_S + from_s + 0.25 * cycle, host.pause)
-            clock.call_at(READY_S + from_s + 0.25 * cycle + 0.2, host.wake)
+        for cycle in range(int((until_s - from_s) / every_s)):
+            clock.call_at(READY_S + from_s + every_s * cycle, host.pause)
+            clock.call_at(READY_S + from_s + every_s * cycle + 0.2, host.wake)
 
 
 def streams_at(made, name, times_s):
@@ -54,6 +54,15 @@ def test_a_stuttering_scheduler_is_emptied_within_two_seconds_and_later_let_back
     counts = streams_at(made, VICTIM, [3.9, 6, 8, 15.9])
     assert made.run().kept_promises
     assert counts[0] > 10 and counts[1:3] == [0, 0] and counts[3] > 5
+
+
+@pytest.mark.parametrize(("until_s", "are_moved"), [(7, False), (12, True)])
+def test_moderate_stalls_move_streams_only_if_they_last(until_s, are_moved):
+    made, _ = simulation()
+    stutter(made, [VICTIM], 4, until_s, every_s=0.45)
+    degraded, health = [], made.cluster.hosts[VICTIM].node.health
+    made.cluster.clock.call_at(READY_S + 7, lambda: degraded.append(health.is_degraded))
+    assert (made.run().resumes > 0) == are_moved and degraded == [True]
 
 
 def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other(monkeypatch):

@@ -191,7 +191,10 @@ class SchedulerHealth:
         if is_degraded != self.is_degraded:
             self.is_degraded = is_degraded
             api_server.set_degraded(is_degraded)
-        if is_degraded and self.move_budget.balance > 0 and now_s - self._hinted_s > _DEGRADED_HINT_EVERY_S:
+        # A move pauses a stream too, so it is not worth making for a few seconds of moderate stalls.
+        is_severe = self._late_share > 0.5 or self._stalled_share(now_s, _LONG_WINDOW_S) > _MAX_STALLED_SHARE
+        may_move = is_degraded and is_severe and self.move_budget.balance > 0
+        if may_move and now_s - self._hinted_s > _DEGRADED_HINT_EVERY_S:
             self._hinted_s = now_s
             streams = [stream for stream in self._sequencer.by_request.values() if stream.accepted]
             count = max(_HINTS_PER_NEIGHBOUR * len(self._on_time_s), _MIN_HINTS)
