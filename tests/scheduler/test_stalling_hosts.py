@@ -70,6 +70,28 @@ def test_a_hiccup_that_all_pods_had_does_not_long_excuse_one_that_stutters():
     assert ejected(rig) == {"r0-pod-0"}
 
 
+def test_streams_leave_a_decode_server_that_stalls_half_of_the_time_for_one_on_a_steady_host():
+    rig = Rig(decode=12, **SERVER)
+    clients = []
+    for number in range(600):
+        rig.clock.call_at(rig.clock.now_s + 0.05 * number, lambda: clients.append(rig.ask(1000, 100)))
+    rig.run_for(5)
+    host, pod = max(rig.world.pods(), key=lambda each: len(each[1].streams.by_attempt))
+    assert pod.streams.by_attempt
+    stutter(rig, [host.me.name], 20, stopped_s=0.08, period_s=0.17)
+    assert not pod.streams.by_attempt and rig.schedulers()[0].counters.refused == 0
+
+
+def test_a_pod_that_comes_to_rest_drops_its_allowance_for_stalls():
+    rig = Rig(decode=1, **SERVER)
+    ((host, pod),) = rig.world.pods()
+    rig.ask(1000, 400, ignore_eos=True)
+    stutter(rig, [host.me.name], 10, stopped_s=0.15, period_s=0.23)
+    assert pod.jitter.stall_s > 0.05
+    rig.run_for(20)
+    assert pod.jitter.stall_s == 0
+
+
 def test_one_long_pause_is_not_allowed_for_again():
     jitter = Jitter()
     jitter.note(30.0)

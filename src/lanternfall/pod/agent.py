@@ -168,6 +168,7 @@ class StatusReporter:
         self.rest.note_status(load, has_work=bool(changes) or self._has_jobs())
         if self._may_rest():
             load, self._due_s = replace(load, is_resting=True), inf
+            self._pod.jitter.forget()  # It has kept time for seconds, and would now forget too slowly.
         elif self.is_resting:
             self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
         self._recent.append(status := Status(self._number, load, changes))
@@ -218,6 +219,7 @@ class StatusReporter:
             is_hurried=prefills.is_hurried,
             is_starved=pod.is_starved,
             gone_in_s=0 if pod.gone_s == inf else max(round(pod.gone_s - now_s), 1),
+            jitter_ms=pod.jitter.level_ms,
             is_recovering=prefills.is_recovering,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,

@@ -174,11 +174,11 @@ class DecodeStreams:
             self._stop(stream, end)
             self._prefills.on_decode_changed()
             return
-        self.early_frames.add(stream)
+        self.early_frames.add(stream, self.owners.stalls_s.get(stream.scheduler, 0.0))
         if self.tick_s == inf:
             # The first tick comes soon, since a very short reply keeps a lane from prefill until it is polled.
             self._plan_tick(-inf)
-        elif stream.slo_s < self.tick_s:  # Otherwise it can wait for the regular frames.
+        elif stream.slo_s - stream.ahead_s < self.tick_s:  # Otherwise it can wait for the regular frames.
             self._plan_early_frames()
 
     def _tick(self) -> None:

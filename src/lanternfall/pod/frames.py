@@ -30,7 +30,8 @@ class OwningSchedulers:
         self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
         self._checked_s = pod.io.now_s()
         self.jittery_until_s = -inf  # Until then, one of them is taken to be jittery.
-        self.stall_s = 0.0  # The mean of what they have lately said, so that one cannot hurry every stream.
+        self.stalls_s: dict[str, float] = {}  # How long each last said that its stalls are.
+        self.stall_s = 0.0  # The recent mean of those, so that one cannot hurry every stream.
 
     def number_of(self, scheduler: str) -> int:
         if scheduler not in self._numbers:
@@ -75,13 +76,15 @@ class OwningSchedulers:
         if listening.is_jittery:
             self.jittery_until_s = self._io.now_s() + 2 * _ASK_EVERY_S
         self.stall_s += _STALL_WEIGHT * (listening.stall_s - self.stall_s)
+        self.stalls_s[scheduler] = listening.stall_s
         self._heard_s[scheduler] = self._io.now_s()
         self._asked_s.pop(scheduler, None)
 
 
-_SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
+_SEND_AHEAD_S = 0.04  # For the request's way here and a token's way back, when no host stalls.
 _JITTER_S = 0.1  # What busy machines and a real network now and then add to a token's way to its client.
 _MAX_EARLY_SHARE = 0.25  # Early deliveries are limited to this share of those in the last regular frames.
+_MIN_EARLY_DELIVERIES = 48  # A server that has just begun to decode has few streams, and all are new.
 _ROUNDING_S = 1e-6
 
 _rank = attrgetter("rank_s")
@@ -94,10 +97,8 @@ class EarlyFrames:
     packet. Most streams are well ahead of their SLO and lose nothing by that. But one whose prefill ended at the
     last moment is ahead by just that interval, and a few slow steps would make a token late that the engine had
     made in good time. So such a stream, and no other, is also sent its tokens between frames, as late as still
-    keeps them on time.
-
-    The last moment leaves no room for a delay on the way. So every stream that the regular frames would keep only
-    just on time is also sent its tokens halfway between them, which adds at most one frame for each scheduler.
+    keeps them on time through a usual stall of this pod and of its scheduler. Against longer delays, a stream that
+    the regular frames would keep only just on time is also sent its tokens halfway between them.
 
     That is extra work when a pod is behind, so it is bounded. A stream that has missed its SLO gets no more early
     frames, and early deliveries are limited to a share of the regular ones.
@@ -111,8 +112,9 @@ class EarlyFrames:
         self._polled_steps = 0.0  # The engine's count at the last regular frames.
         self._deliveries_left = 0.0
 
-    def add(self, stream: DecodeStream) -> None:
-        """Call once it has had its first token from this pod."""
+    def add(self, stream: DecodeStream, stall_s: float) -> None:
+        """Call once it has had its first token from this pod. `stall_s` is that of its scheduler."""
+        stream.ahead_s = _SEND_AHEAD_S + stall_s + self._pod.jitter.stall_s
         stream.rank_s = self._send_by_s(stream) - self._pod.engine.steps() * self._pod.objectives.tpot_s
         if stream.rank_s < inf:
             insort(self._streams, stream, key=_rank)
@@ -125,7 +127,8 @@ class EarlyFrames:
             index += 1
 
     def on_regular_frames(self, streams: int) -> None:
-        self._polled_steps, self._deliveries_left = self._pod.engine.steps(), streams * _MAX_EARLY_SHARE
+        self._polled_steps = self._pod.engine.steps()
+        self._deliveries_left = max(streams * _MAX_EARLY_SHARE, _MIN_EARLY_DELIVERIES)
 
     def next_s(self, regular_s: float) -> float:
         """When to send early frames, given the time of the next regular ones. Infinite if none are needed."""
@@ -151,13 +154,12 @@ class EarlyFrames:
     def slack_s(self) -> float:
         """How long decode could pause without making a token late for any stream that is now on time."""
         now_s = self._pod.io.now_s()
-        return next(
-            (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
-        )
+        slacks = ((self._send_by_s(each) - now_s, each.ahead_s) for each in self._streams)
+        return next((max(slack_s, 0.0) for slack_s, ahead_s in slacks if slack_s >= -ahead_s), inf)
 
     def can_pause(self, stream: DecodeStream, for_s: float) -> bool:
         """Whether that would leave it on time, or it is late already."""
-        return not 0 <= self._send_by_s(stream) - self._pod.io.now_s() < for_s
+        return not -stream.ahead_s <= self._send_by_s(stream) - self._pod.io.now_s() < for_s
 
     def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
         now_s = self._pod.io.now_s()
@@ -166,9 +168,12 @@ class EarlyFrames:
             if len(found) + 1 > self._deliveries_left:
                 break
             send_by_s = self._send_by_s(stream)
-            if send_by_s + _SEND_AHEAD_S < now_s:
+            if send_by_s + stream.ahead_s < now_s:
                 self.remove(stream)
-            elif stream.polled_early_s < send_by_s < regular_s:  # An empty poll is not repeated.
+                continue
+            if send_by_s <= stream.polled_early_s:  # With no token to spare, it is sent each as it is made.
+                send_by_s = stream.polled_early_s + self._pod.prefills.step_target_s
+            if send_by_s < regular_s:
                 found[stream] = send_by_s
         return found
 
@@ -180,4 +185,4 @@ class EarlyFrames:
     def _send_by_s(self, stream: DecodeStream) -> float:
         """When its next token must leave."""
         position = len(self._pod.engine.reply_of(stream.sequence)) // TOKEN_BYTES
-        return stream.slo_s + position * self._pod.objectives.tpot_s - _SEND_AHEAD_S
+        return stream.slo_s + position * self._pod.objectives.tpot_s - stream.ahead_s

@@ -42,7 +42,7 @@ from lanternfall.protocol.tokens import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 _CLOSE_SLACK_S = 0.05  # A job whose KV cache has left may hold its memory this much longer.
 _SOURCE_BIT = 1 << 31
 # On stalling hosts a first token is planned sooner, since the offer and the token each wait for pods' agents.
-_STALLS_ON_THE_WAY, _MAX_STALLS_SHARE = 3, 0.25  # The share is of the time that it has.
+_STALLS_AT_A_POD, _MAX_STALLS_SHARE = 2, 0.25  # The share is of the time that it has.
 _MAX_COUNTED_S = 0.5  # The cap keeps one huge declined prompt from making the pod look overloaded.
 _LONG_JOB_S = 5.0  # Nearly all are over by then, and so need no questions.
 _MAX_UNANSWERED = 30  # One a second. That is far longer than any stall which a scheduler waits out.
@@ -222,8 +222,8 @@ class Jobs:
             job.answer.supplies_blocks = cached_blocks
             if cached_blocks > offer.have_blocks:
                 job.task = self._export_task_for(job, job.answer.cached_tokens)
-        if offer.reply and offer.urgency is Urgency.NEW and (stall_s := self._pod.jitter.stall_s):
-            job.bring_forward(min(_STALLS_ON_THE_WAY * stall_s, _MAX_STALLS_SHARE * max(offer.due_in_s, 0.0)))
+        if offer.urgency is Urgency.NEW and (stall_s := self._pod.jitter.stall_s):
+            job.bring_forward(min(_STALLS_AT_A_POD * stall_s, _MAX_STALLS_SHARE * max(offer.due_in_s, 0.0)))
         load_s = self._prefills.profile.decode_load_s(1, offer.context_tokens) if offer.reply else 0.0
         decline_reason = self._admission.reason_to_decline(job, load_s, receives=bool(onward))
         if decline_reason is not None:

@@ -145,6 +145,7 @@ class DecodeStream:
     measured_hit_tokens: int | None = None  # As in `Job`.
     residency: Residency | None = None
     stay: Stay = Stay.PASSING
+    ahead_s: float = 0.0  # Its tokens leave this much sooner than that, for stalls on their way.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")

@@ -29,8 +29,13 @@ class Jitter:
         self.stall_s = self._rare_late_s if self._rare_late_s > _LATE_S else 0.0
 
     def forget(self) -> None:
-        """Call whenever the node turns work away for want of CPU, since more frames would make that worse."""
+        """For a pod that rests, and a scheduler that is short of CPU, which more frames would make worse."""
         self.late_share = self.stall_s = self._rare_late_s = 0.0
+
+    @property
+    def level_ms(self) -> int:
+        """`stall_s` in whole steps, so that it seldom changes."""
+        return round(self.stall_s / _STEP_S) * round(1000 * _STEP_S)
 
     @property
     def is_high(self) -> bool:

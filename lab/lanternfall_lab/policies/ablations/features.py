@@ -38,7 +38,7 @@ def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
 
 def _pod_without_early_frames(io: NodeIO, config: ClusterConfig) -> Pod:
     pod = Pod(io, config)
-    pod.streams.early_frames.add = lambda stream: None  # type: ignore[method-assign]
+    pod.streams.early_frames.add = lambda *_: None  # type: ignore[method-assign]
     return pod
 
 

@@ -1,6 +1,7 @@
 """Decides which of a region's servers decode, from their load reports alone."""
 
 from enum import IntEnum, auto
+from functools import partial
 from math import ceil, inf
 
 from lanternfall.protocol.control import MEMORY_BINDS_FROM, Load
@@ -21,6 +22,7 @@ _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once
 _STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
 _NEARLY_FULL = 0.85
 _SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
+_JITTER_MARGIN_MS = 25  # So that noise in their estimates does not make servers trade places.
 
 # The rest are for a pool that is bound by memory.
 _MIN_SERVERS = 8  # A smaller region cannot afford to keep whole servers from decoding.
@@ -97,14 +99,16 @@ class Split:
         else:
             standby = self._follow_at_once(decoding, idle, least)
         self._size = min(self._size, len(loads))
-        ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
+        steadiest_ms = sorted([load.jitter_ms for load in loads])[: self._size + standby + 1]
+        most_ms = max(steadiest_ms, default=0) + _JITTER_MARGIN_MS
+        ranked = sorted(loads, key=partial(_place_in_line, most_ms))
         return {
-            name: CurrentRole.DECODE
+            load.pod: CurrentRole.DECODE
             if place < self._size
             else CurrentRole.STANDBY
             if place < self._size + standby
             else CurrentRole.PREFILL
-            for place, (_, _, name) in enumerate(ranked)
+            for place, load in enumerate(ranked)
         }
 
     def _review(self, decoding: list[Load], servers: int, idle: float, now_s: float) -> None:
@@ -144,6 +148,12 @@ class Split:
         if not spare:
             self.memory_fill = max(_memory_held(decoding), self._memory) / self._size
         return min(ceil(self._size * _STANDBY_SHARE), spare)
+
+
+def _place_in_line(most_ms: int, load: Load) -> tuple[bool, float, bool, int, str]:
+    """A stall holds up every stream of a server, and only one batch of prefills. So steady hosts decode."""
+    is_queued = load.queued_s > _SHORT_QUEUE_S
+    return load.jitter_ms > most_ms, -load.decode_fill, is_queued, load.jitter_ms, load.pod
 
 
 def _servers_needed(decoding: list[Load]) -> float:
