@@ -136,6 +136,7 @@ class FakeVllm:
         self.reply_to: Callable[[dict[str, Any], int], list[int]] = reply_to
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
+        self.image_s = 0.0  # For a step that encodes images.
         self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
         self.defaults: dict[str, Any] = {}  # The model's own settings for sampling.
         self.quirk = 0  # Engines with different quirks sample differently.
@@ -490,6 +491,8 @@ class FakeVllm:
         assert max(prompt) < 2**31, "a mark for an image has reached an engine"
         prompt = fake_images.as_cached(prompt, body.get("images", []))
         await self._fetch(body)
+        if self.image_s and "images" in body:
+            self.steps_again_s = time.monotonic() + self.image_s
         ends = range(self.block_tokens, len(prompt), self.block_tokens)
         rank = int(http.headers.get(_RANK, next(self._turns) % self.ranks))
         if rank >= self.ranks:

@@ -250,6 +250,7 @@ class Jobs:
         due_s = job.due_s - job.offer.route[0].transfer_s
         task = Prefill(job.sequence, cached_tokens, end_tokens, work_s, due_s, partial(self._finish, job))
         task.early_s = self._early_s(job, cached_tokens)
+        task.has_images = job.offer.reply is not None and job.offer.reply.image_chat != b""
         task.urgent, task.needed_s = job.offer.urgency is Urgency.RECOVERY, job.needed_s
         return task
 

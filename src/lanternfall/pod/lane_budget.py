@@ -93,6 +93,7 @@ class LaneBudget:
         self.slowdown = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals since the pod started.
         self.batches_alone = 0
+        self._image_batches: set[PrefillBatch] = set()  # While any runs, no slowdown is measured.
         self.servers_in_region = self.planned_servers = 1
         self._unsplit_offers = 0  # How many in a row have asked it both to prefill and to decode.
         self._decode_pods: deque[str] = deque(maxlen=_REMEMBERED_OFFERS)  # Those that it last prefilled for.
@@ -127,7 +128,11 @@ class LaneBudget:
         lanes = max(self._load_s / self._room_s, 0.0 if self.running else self.streams_memory)
         self.decode_lane_s += elapsed_s * min(lanes, self.profile.lanes)
         is_mixing = bool(self.running) and self.running[0].mixed  # No other batch runs beside a mixed one.
-        if self._streams and (step_s := self._modelled_step_s(len(self.running) - is_mixing)):
+        if (
+            self._streams
+            and not self._image_batches
+            and (step_s := self._modelled_step_s(len(self.running) - is_mixing))
+        ):
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
         lends = (self._streams or self.promised_s) and self._may_lend()
@@ -321,7 +326,7 @@ class LaneBudget:
         # the agent's own its end may be waiting to be read.
         looked_s, self._looked_s = self._looked_s, self.io.now_s()
         for batch in self.running:
-            if batch.overdue_s(looked_s):
+            if not self._image_batches and batch.overdue_s(looked_s):
                 modelled_s = batch.lane_s + batch.mixed * MIXED_STEPS * self.step_target_s
                 slowdown = min((looked_s - batch.started_s) / modelled_s, self._worst_slowdown_beside(batch))
                 self._observe(max(slowdown, self.slowdown))

@@ -256,6 +256,7 @@ class PrefillScheduler(LaneBudget):
 
     def _submit(self, shares: dict[Prefill, float], *, mixed: bool) -> None:
         chunks, work_s, now_s, spare_s = [], 0.0, self._steps_at_s, self._mixed_spare_s()
+        has_images = False
         for task, share_s in shares.items():
             end_tokens, left_s = self._end_of_chunk(task, share_s), task.work_s
             is_last, task.running = end_tokens == task.end_tokens, True
@@ -264,6 +265,7 @@ class PrefillScheduler(LaneBudget):
             if not is_last:
                 self.enqueue(task)
             work_s += left_s - task.work_s
+            has_images |= is_last and task.has_images
             chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer, task.crosses_link))
         if mixed:
             work_s += self.profile.request_s * len(chunks)
@@ -281,6 +283,11 @@ class PrefillScheduler(LaneBudget):
             batch.host_wait_s = max(loading_s, self._meter.host_backlog_s())
         batch.started_steps = self._steps
         self.running.append(batch)
+        if has_images:
+            self._image_batches.add(batch)
+        if self._image_batches:  # An engine's other work waits for its vision encoder.
+            for each in self.running:
+                each.stopwatch = None
         self.engine.prefill(chunks, partial(self._on_done, batch), mixed=mixed)
 
     @staticmethod
@@ -308,8 +315,10 @@ class PrefillScheduler(LaneBudget):
             self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, batch.host_wait_s)
         else:
             self.prefill_lane_s += batch.lane_s * self.slowdown
-            if self._streams:
+            if batch.mixed and self._streams and not self._image_batches:
                 self._meter.note_mixed_prefill(batch.lane_s, batch.host_wait_s)
+        if self._image_batches:
+            self._image_batches.discard(batch)
         self.batches_alone += not batch.mixed
         for task in batch.tasks:
             if task.cancelled:

@@ -31,6 +31,9 @@ class Prefill:
     urgent: bool = False  # It goes ahead of every task that is not urgent.
     needed_s: float | None = None  # A recovery that ends after this may miss its deadline.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
+    has_images: bool = (
+        False  # The cost model leaves those out, so its time says nothing of the engine's speed.
+    )
     early_s: float = 0.0  # A warm turn is wanted this long before it is due.
     rank_s: float = 0.0
     ready: bool = False  # Until its prefix is here, it only holds its place.

@@ -8,7 +8,7 @@ pieces within a region too, so that other messages to their pod pass between the
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
-from typing import Annotated
+from typing import Annotated, cast
 
 from msgspec import Meta, msgpack
 
@@ -46,10 +46,14 @@ def for_a_link(offer: Offer) -> list[Message]:
 
 
 def pieces_of(message: Offer | Render, name: int) -> list[Message]:
+    """The pieces are views, which are copied only as each is sent."""
     content = memoryview(msgpack.encode(message))
     size_bytes = max(_PIECE_BYTES, -(-len(content) // _MAX_PIECES))
     parts = [content[start : start + size_bytes] for start in range(0, len(content), size_bytes)]
-    return [OfferPiece(name, at, len(parts), bytes(part), message.residency) for at, part in enumerate(parts)]
+    return [
+        OfferPiece(name, at, len(parts), cast(bytes, part), message.residency)
+        for at, part in enumerate(parts)
+    ]
 
 
 class OfferAssembler:

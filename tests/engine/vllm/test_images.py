@@ -11,6 +11,7 @@ import pytest
 from PIL import Image
 
 from lanternfall.api.prompt import images
+from lanternfall.engine.remote import health
 from lanternfall.protocol.pieces import OfferPiece
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
 from lanternfall_lab.emulation.fake_images import PLACEHOLDERS, data_url, picture
@@ -138,6 +139,17 @@ async def test_a_stream_outlives_its_engine(rig, has_plugin, fault):
     taken_up = rig.engines[1 - busy].calls
     assert any("delivered" in call for call in taken_up) == has_plugin
     assert all(call["images"][0][1] == crc32(CAT) for call in taken_up)
+
+
+async def test_the_time_of_a_vision_encoder_does_not_make_a_pod_look_slow_or_hung(rig, monkeypatch):
+    monkeypatch.setattr(health, "QUIET_S", 0.5)
+    monkeypatch.setattr(health, "HUNG_S", 1.0)
+    del rig.engines[1]
+    rig.set_all(image_s=3.0)
+    site, (pod,), slowdowns = await rig.start(**SEES), rig.pods, []
+    pod.prefills._observe = pod.prefills._meter._on_measured = slowdowns.append
+    assert len((await site.run(chat(data_url(CAT)))).tokens) == 5
+    assert (max(slowdowns, default=1.0), pod.engine.fault, len(rig.calls)) == (1.0, "", 1)
 
 
 async def test_a_resume_must_have_the_same_image(rig):

@@ -77,6 +77,7 @@ _AWAIT_ACCEPTANCE_S = 0.25
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
 _FETCH_S = 0.5
+_IMAGES_S = 60.0  # On a CPU, a vision encoder can take this long over one step. The engine is not hung.
 
 
 def _capabilities(*, has_connector: bool = False, has_shelf: bool = False) -> Capabilities:
@@ -421,6 +422,8 @@ class RemoteEngine(Engine[RemoteSequence]):
         for chunk in chunks:
             cached_tokens = min(chunk.sequence.cached_blocks * BLOCK_TOKENS, chunk.end_tokens - 1)
             modelled_s += profile.work_s(chunk.end_tokens - cached_tokens, cached_tokens)
+            if chunk.is_last and (reply := chunk.sequence.offer.reply) and reply.image_chat:
+                modelled_s += _IMAGES_S
 
         def on_chunk_done(sequence: RemoteSequence) -> None:
             waiting.remove(sequence)
