@@ -12,7 +12,7 @@ from typing import NamedTuple
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.peers import KeepReply, TellReply, TellUnfinished
-from lanternfall.protocol.pieces import OfferPiece
+from lanternfall.protocol.pieces import OfferAssembler, OfferPiece
 from lanternfall.protocol.serving import (
     Attach,
     Blocks,
@@ -52,12 +52,15 @@ class Borders:
         )  # Each request's name, with each scheduler that its client chose.
         self.owner_of: Callable[[Offer | Render], Binding | None] = self._by_id
         self._geo_of = {region.name: region.geo for region in fleet.regions}
+        self._pieces = OfferAssembler()
         self._hosts, self._now_s = hosts, now_s
         self._by_attempt: dict[int, Binding] = {}  # Renderings too.
         self._by_block: dict[bytes, Binding] = {}
         self._blocks_of: dict[int, list[Binding]] = {}  # By attempt: whose cached blocks it may move.
 
     def judge(self, sender: Host, to: str, message: Message) -> None:
+        if isinstance(message, OfferPiece) and (whole := self._pieces.add(f"{sender.me.name} {to}", message)):
+            message = whole
         self._learn(message)
         if not (receiver := self._hosts.get(to)):
             return

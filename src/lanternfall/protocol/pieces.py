@@ -25,7 +25,8 @@ _MAX_PIECES = 64
 _MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
 _QUEUED_S, _FULL_S = 0.5, 1.0  # The most of the link's queue that later pieces fill, and that first ones do.
 _QUOTA_SHARE = 0.8
-_LOCAL_BYTES_PER_S, _LOCAL_QUEUED_S = 250e6, 0.004  # For a sender that paces itself where there is no link.
+# For a sender that `gives_way`: its rate where there is no link, and the queue that it builds anywhere.
+_LOCAL_BYTES_PER_S, _SHORT_QUEUED_S = 250e6, 0.004
 
 
 class OfferPiece(Message, tag="OfferPiece"):
@@ -90,9 +91,11 @@ class PieceSender:
     So pieces are made only as they can go, which also leaves room on the link for the node's other streams.
     """
 
-    def __init__(self, node: Node, *, paces_locally: bool = False) -> None:
+    def __init__(self, node: Node, *, gives_way: bool = False) -> None:
+        """With `gives_way`, the node's other messages wait for about one piece."""
         self._node, self._io = node, node.io
-        self._local_bytes_per_s = _LOCAL_BYTES_PER_S * paces_locally
+        self._local_bytes_per_s = _LOCAL_BYTES_PER_S * gives_way
+        self._queued_s = _SHORT_QUEUED_S if gives_way else _QUEUED_S
         # By region: when the link will have carried what it was given, and what waits for it, by attempt.
         self._sent_by_s: dict[str, float] = {}
         self._waiting: dict[str, dict[int, _Unsent]] = {}
@@ -114,10 +117,7 @@ class PieceSender:
 
     def has_room_at_s(self, region: str) -> float:
         now_s = self._io.now_s()
-        return max(self._sent_by_s.get(region, now_s) - self._queued_s(region), now_s)
-
-    def _queued_s(self, region: str) -> float:
-        return _LOCAL_QUEUED_S if region == self._io.me.region else _QUEUED_S
+        return max(self._sent_by_s.get(region, now_s) - self._queued_s, now_s)
 
     def cancel(self, attempt: int) -> None:
         for waiting in self._waiting.values():
@@ -146,7 +146,7 @@ class PieceSender:
                 sent_by_s = max(self._sent_by_s.get(region, now_s), now_s)
                 sent_by_s = self._sent_by_s[region] = sent_by_s + len(msgpack.encode(piece)) / bytes_per_s
             piece = unsent.next_piece = next(unsent.pieces, None)
-            if sent_by_s > now_s + self._queued_s(region):
+            if sent_by_s > now_s + self._queued_s:
                 break
         return piece is None
 

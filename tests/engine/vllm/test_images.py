@@ -5,6 +5,7 @@ import re
 import struct
 import zlib
 from base64 import b64encode, encodebytes
+from hashlib import sha256
 from zlib import crc32
 
 import pytest
@@ -236,6 +237,18 @@ async def test_a_bad_image_is_refused_with_its_cause_and_reaches_no_engine(rig):
     assert (await error_for(site, asking(RESPONSES, URL), RESPONSES))["param"] == "input[0].content[1]"
     assert (await site.open(chat("x" * 2**25))).response.status_code == 413
     assert not any(engine.renders for engine in rig.engines)
+
+
+async def test_no_image_reaches_a_record_or_a_log(rig, caplog):
+    caplog.set_level("DEBUG", "lanternfall")
+    site, file = await rig.start(**SEES), picture("secret", side=50)
+    heard = await site.run(chat(data_url(file)))
+    await error_for(site, chat(data_url(file[:-900])))
+    rig.set_all(fails_with=500)
+    await site.open(chat(data_url(file)))
+    kept = caplog.text + (await site.look_up(heard.events[0]["id"])).text + repr(vars(rig.log))
+    assert heard.events[0]["id"] in kept
+    assert not any(each in kept for each in (b64encode(file).decode()[90:110], sha256(file).hexdigest()))
 
 
 async def test_a_file_that_was_cut_short_is_refused_in_the_engines_words(rig):

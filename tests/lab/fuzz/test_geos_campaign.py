@@ -6,7 +6,7 @@ from msgspec import structs
 from lanternfall.api.prompt.workers import EngineRendering
 from lanternfall.api.resume import kept
 from lanternfall.protocol.versions import all_kinds
-from lanternfall_lab.fuzz.api.run import run_api_seed
+from lanternfall_lab.fuzz.api.run import SEEDS_OF_IMAGES, run_api_seed
 from lanternfall_lab.fuzz.geos import FIRST_GEOS_SEED
 from lanternfall_lab.fuzz.run import run_seed
 
@@ -34,10 +34,11 @@ def test_a_reply_that_is_kept_abroad_is_caught(monkeypatch):
     assert has_escape(map(run_api_seed, SEEDS))
 
 
-def test_a_prompt_that_is_rendered_abroad_is_caught(monkeypatch):
+@pytest.mark.parametrize("seeds", [SEEDS, SEEDS_OF_IMAGES[:20]], ids=["text", "images"])
+def test_a_prompt_that_is_rendered_abroad_is_caught(monkeypatch, seeds):
     usable_pods = EngineRendering._usable_pods
     monkeypatch.setattr(EngineRendering, "_usable_pods", lambda self, model, _: usable_pods(self, model))
-    assert has_escape(map(run_api_seed, SEEDS))
+    assert has_escape(map(run_api_seed, seeds))
 
 
 def test_each_kind_of_message_with_bytes_of_its_own_is_known_to_hold_content_or_not():

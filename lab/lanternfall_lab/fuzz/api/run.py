@@ -69,7 +69,7 @@ _UNBORN_S = 120
 # One pod has most of each prompt, so attempts have different hits. Prefill is slow enough for clients to leave.
 SEEDS_OF_HITS = range(380_000_000, 381_000_000)
 # Most clients send an image, which may travel in pieces. Half have the plugin, and a third hand KV cache off.
-SEEDS_OF_IMAGES = range(72_000_000, 73_000_000)
+SEEDS_OF_IMAGES = range(472_000_000, 473_000_000)
 _MORE_TOKENS_FOR_HITS, _SLOW_PREFILL_MS = 400, 4
 _SMALL_SPOOL = SpoolLimits(segment_bytes=2000, memory_bytes=12_000)
 _HOLES_SHOW_WITHIN_S = 70
@@ -259,7 +259,7 @@ def run_api_seed(seed: int) -> SeedReport:
     if seed >= FIRST_POOLS_SEED:
         fleet = with_pools_of_engines(rng, fleet)
     if has_several_models(seed):
-        models = Model(name="old"), Model(name="new")
+        models = Model(name="old", inputs=fleet.inputs), Model(name="new", inputs=fleet.inputs)
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
     report = SeedReport(seed)
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")

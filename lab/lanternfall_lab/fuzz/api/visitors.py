@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.serving import Offer, Render
+from lanternfall_lab.emulation import fake_images
 from lanternfall_lab.fuzz.api.world import World
 from lanternfall_lab.fuzz.borders import Binding, Borders
 
@@ -52,8 +53,17 @@ async def visit(world: World, rng: Random, within_s: float) -> None:
 
 
 async def _call(world: World, borders: Borders, binding: Binding, rng: Random, within_s: float) -> None:
-    body = {"prompt": f"{binding.name} " * _WORDS, "max_tokens": rng.choice((4, 12, 40)), "stream": True}
+    body: dict[str, object] = {
+        "prompt": f"{binding.name} " * _WORDS,
+        "max_tokens": rng.choice((4, 12, 40)),
+        "stream": True,
+    }
     body |= {"inference_geo": binding.inference_geo or "global"}
+    target = "POST /v1/completions"
+    if "image" in world.fleet.inputs:
+        url = fake_images.data_url(fake_images.picture(binding.name, side=rng.choice((8, 400))))
+        parts = [{"type": "text", "text": body.pop("prompt")}, {"type": "image_url", "image_url": url}]
+        target, body["messages"] = "POST /v1/chat/completions", [{"role": "user", "content": parts}]
     headers: dict[str, object] = {"X-Resumable": 1, "X-Deadline-Ms": rng.choice((3000, 6000, 30_000))}
     key = rng.choice((binding.name, _GATEWAY.name))
     headers |= {"X-Tenant": binding.name} if key == _GATEWAY.name else {}
@@ -64,7 +74,7 @@ async def _call(world: World, borders: Borders, binding: Binding, rng: Random, w
         geo = world.fleet.region_named[world.host(scheduler).me.region].geo
         borders.callers.add((binding.name, scheduler))
         resume = {"Last-Event-ID": rng.choice(event_ids[-3:])} if event_ids else {}
-        call = world.call(scheduler, "POST /v1/completions", headers | resume, body, key)
+        call = world.call(scheduler, target, headers | resume, body, key)
         with suppress(TimeoutError):
             async with asyncio.timeout(rng.uniform(0.5, within_s / 3)):
                 while (line := await call.lines.get()) is not None:

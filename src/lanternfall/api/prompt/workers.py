@@ -244,7 +244,7 @@ class EngineRendering:
         self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
         self._answers: dict[int, asyncio.Queue[Rendered]] = {}
         self._jobs: dict[tuple[int, str], _Job] = {}  # By the id of the `Render`, and the pod.
-        self._pieces = PieceSender(scheduler, paces_locally=True)
+        self._pieces = PieceSender(scheduler, gives_way=True)
         scheduler.handlers[Rendered] = self._on_rendered
 
     async def parse(

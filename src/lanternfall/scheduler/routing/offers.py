@@ -50,7 +50,7 @@ class Offers:
         self._lag = shared.lag
         self._pod_health = shared.pod_health
         self._hasher = PrefixHasher(shared.node.config.secret)
-        self._pieces = PieceSender(shared.node, paces_locally=True)
+        self._pieces = PieceSender(shared.node, gives_way=True)
         self._long_offers: defaultdict[str, deque[_LongOffer]] = defaultdict(deque)  # By region.
 
     def make(
