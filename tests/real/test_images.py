@@ -1,5 +1,6 @@
 """Chats with images on SmolVLM-256M, from Hugging Face, in float32. Replies must be vLLM's own."""
 
+import asyncio
 import json
 import os
 import signal
@@ -14,15 +15,28 @@ import anthropic
 import httpx2
 import openai
 import pytest
+from msgspec import Raw
 from msgspec.structs import replace
 from PIL import Image, ImageDraw
 
 import lanternfall.client
+from lanternfall.api.options.fields import read_options
+from lanternfall.api.prompt.images import checked_image_chat
+from lanternfall.config.engines import endpoints_in
 from lanternfall.config.objectives import Objectives
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
+from lanternfall.engine.vllm.renderer import Renderer
+from lanternfall.protocol.serving import Render
+from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from lanternfall_lab.emulation.fake_images import data_url
-from lanternfall_lab.studies.peers.processes import free_port, kill, program
+from lanternfall_lab.studies.peers.processes import free_port, kill, program, running
+from tests.api.rig import eventually
+from tests.cluster.live import fetch
 from tests.engine.vllm.rig import await_engines, counted, wrapping
-from tests.real.servers import CPU_ENGINE, vllm_servers
+from tests.real.servers import CPU_ENGINE, LANTERNFALL, vllm_servers
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -66,14 +80,21 @@ def openai_at(url: str, key: str = "none") -> openai.OpenAI:
     return openai.OpenAI(base_url=f"{url}/v1", api_key=key, max_retries=0)
 
 
+def smol_vlm(tools: Path) -> Path:
+    return Path(subprocess.check_output([program(tools, "vllm"), "-c", DOWNLOAD], text=True).strip())
+
+
+def flags_with_events_at(port: int) -> list[str]:
+    events = {"enable_kv_cache_events": True, "endpoint": f"tcp://*:{port}"}
+    return [*FLAGS, f"--kv-events-config={json.dumps(events)}"]
+
+
 @pytest.fixture
 def start(tools, tmp_path, start_cluster):
     @contextmanager
     def start(engines: int, with_plugin: range = range(0)) -> Iterator:
-        folder = Path(subprocess.check_output([program(tools, "vllm"), "-c", DOWNLOAD], text=True).strip())
-        ports = [free_port() for _ in range(engines)]
-        events = [{"enable_kv_cache_events": True, "endpoint": f"tcp://*:{port}"} for port in ports]
-        flags = [[*FLAGS, f"--kv-events-config={json.dumps(each)}"] for each in events]
+        folder, ports = smol_vlm(tools), [free_port() for _ in range(engines)]
+        flags = map(flags_with_events_at, ports)
         with vllm_servers(tools, folder, tmp_path / "log", *flags, with_plugin=with_plugin) as pids:
             urls = [f"{url}?device=cpu&kv_events={port}" for url, port in zip(pids, ports, strict=True)]
             fleet = replace(
@@ -152,3 +173,47 @@ def test_a_stream_about_an_image_outlives_two_engines_and_its_scheduler(start, h
                 faults.pop(0)()
         assert (text, faults) == (own, [])
         assert httpx2.get(f"{second.url}/health").is_success
+
+
+def test_a_stream_through_the_front_moves_off_a_draining_pod(start, tmp_path):
+    with start(2, range(2)) as (cluster, pids):
+        port, urls = free_port(), ",".join(node.url for node in cluster.nodes("scheduler"))
+        body = GREEDY | {"messages": chat_about(drawing("red")), "max_tokens": 150}
+        body["extra_body"] = {"ignore_eos": True}
+        with running([*LANTERNFALL, "front", urls, f"--port={port}"], tmp_path / "front.log", {}):
+            own = openai_at(next(iter(pids))).chat.completions.create(**body).choices[0].message.content
+            front, text, busy = openai_at(f"http://127.0.0.1:{port}", cluster.api_key), "", None
+            for chunk in front.chat.completions.create(**body, stream=True):
+                text += chunk.choices[0].delta.content or ""
+                if busy is None and len(text) > 10:
+                    busy = [counted([url], "vllm:num_requests_running") for url in pids].index(1)
+                    cluster.drain(cluster.nodes("decode")[busy].name, 60)
+        assert text == own
+        look_up = f"{cluster.nodes('scheduler')[0].url}/v1/requests/{chunk.id}"
+        assert json.loads(fetch(cluster, look_up))["continued"]
+
+
+async def test_the_engines_cache_events_name_the_blocks_that_a_scheduler_would(tools, tmp_path):
+    port, hasher = free_port(), PrefixHasher(b"secret")
+    with vllm_servers(tools, smol_vlm(tools), tmp_path / "log", flags_with_events_at(port)) as (url,):
+        publisher = KvEventPublisher("pod", "us-east", wrapping([url], PROFILE))
+        cache, root, client = CacheIndex(publisher, 100), hasher.root("ours"), VllmClient(url)
+        events = EventSubscriber(endpoints_in(f"{url}?kv_events={port}"), BlockIndex(cache, hasher, 1).apply)
+        following, renderer = asyncio.create_task(events.keep_receiving()), Renderer(client)
+        await client.check()
+
+        def chat_of(colour, root):
+            options = read_options({"messages": chat_about(drawing(colour))}, 0, samples=True)
+            return checked_image_chat(options, root)
+
+        chats = [chat_of("red", root), chat_of("blue", root), chat_of("red", hasher.root("theirs"))]
+        red, blue, elsewhere = [
+            (await renderer.render(Render(0, b"{}", True, image_chat=c))).tokens for c in chats
+        ]
+        body = {"messages": Raw(chats[0]), "max_tokens": 1, "cache_salt": root.hex()}
+        await client.post("/v1/chat/completions", body, Raw)
+        await eventually(lambda: len(cache))
+        following.cancel()
+        await client.aclose()
+    found = [len(cache.prefix(hasher.chain(root, prompt))) // BLOCK_BYTES for prompt in (red, blue)]
+    assert (found, elsewhere) == ([len(red) // BLOCK_BYTES, 1], red)

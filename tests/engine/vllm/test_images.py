@@ -9,6 +9,7 @@ from hashlib import sha256
 from zlib import crc32
 
 import pytest
+from msgspec.structs import replace
 from PIL import Image
 
 from lanternfall.api.prompt import images
@@ -16,6 +17,7 @@ from lanternfall.engine.remote import health
 from lanternfall.protocol.pieces import OfferPiece
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
 from lanternfall_lab.emulation.fake_images import PLACEHOLDERS, data_url, picture
+from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, body_for
 from tests.api.dialects import CHAT
 from tests.api.rig import TENANTS, eventually
@@ -121,6 +123,15 @@ async def test_no_kv_cache_of_an_image_is_moved_or_prefilled_by_its_tokens(rig, 
         assert (len(heard.tokens), seen_by(rig)) == (5, [crc32(file)])
 
 
+async def test_a_long_chat_is_served_outside_a_decode_pool(rig):
+    rig.engines += [FakeVllm() for _ in range(4)]
+    rig.set_all(has_connector=True)
+    site = await rig.start(hands_off=True, profile=replace(SERVER, decode_d_ms=23.0), **SEES)
+    await eventually(lambda: site.core.pool.cluster_state.local.has_prefill_pool)
+    for file in (CAT, CAT, DOG):
+        assert len((await site.run(chat(data_url(file), after="more " * 2500))).tokens) == 5
+
+
 @pytest.mark.parametrize("has_plugin", [False, True])
 @pytest.mark.parametrize("fault", ["death", "drain"])
 async def test_a_stream_outlives_its_engine(rig, has_plugin, fault):
@@ -213,7 +224,8 @@ REFUSED = {
         "data:image/png,abc",
         "",
     ],
-    "not valid base64": [data_url(CAT) + "é", "data:image/png;base64,abcde"],
+    "not valid base64": [data_url(CAT) + "é", "data:image/png;base64,abcde", data_url(CAT).replace("/", "_")],
+    "too many parts": [data_url(b"\xff\xd8\xff\xfe\0\2" + bytes(2**22))],
     "PNG, JPEG, WebP or GIF": [data_url(each) for each in (b"", b"<svg/>", picture(1, kind="BMP"), CAT[:9])],
     "too many pixels": [data_url(png_of_size(side, side)) for side in (8193, 11_000, 2**31 - 1)],
 }

@@ -8,7 +8,7 @@ from urllib.parse import quote_from_bytes, unquote_to_bytes
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
-from lanternfall.api.options.sizes import body_too_large
+from lanternfall.api.options.sizes import body_too_large, max_body_bytes
 from lanternfall.protocol.request import DEFERRABLE_DEADLINE_S
 
 _MAX_ID_BYTES = 512  # As at OpenAI.
@@ -96,10 +96,10 @@ def answer_preflight(method: bytes, connection: HttpConnection, http: HttpReques
 
 
 def inflate_body(http: HttpRequest) -> None:
-    """The limit on a body's size applies to what it becomes, and no more than that is ever made."""
+    """The limit for text applies to what it becomes, even if it has images, since this holds the event loop."""
     if _encoding(http) != b"gzip" or not http.body:
         return
-    inflater, most_bytes = zlib.decompressobj(_GZIP), http.max_body_bytes
+    inflater, most_bytes = zlib.decompressobj(_GZIP), max_body_bytes(http.window_tokens)
     try:
         body = inflater.decompress(http.body, most_bytes + 1)
     except zlib.error:

@@ -5,9 +5,11 @@ file that is damaged. The media type that a client names is ignored, since it is
 """
 
 import warnings
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from hashlib import sha256
 from io import BytesIO
+from itertools import count
 
 import pybase64
 from msgspec import Raw
@@ -24,8 +26,9 @@ MAX_IMAGES = 100
 MAX_PIXELS, MAX_TOTAL_PIXELS = 8192 * 8192, 400_000_000  # An engine holds four bytes for each.
 _FORMATS = ("PNG", "JPEG", "WEBP", "GIF")
 _MAX_PREFIX_CHARACTERS = 256
+_MAX_READS = 20_000  # Of all of a request's headers. A photo's take a few hundred at most.
 
-warnings.simplefilter("error", Image.DecompressionBombWarning)  # Or it would log, and open the file.
+warnings.filterwarnings("ignore", module="PIL")  # Or a client's odd files would fill the log.
 
 
 def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
@@ -43,13 +46,14 @@ class _ImageChecker:
     root: bytes
     images: int = 0
     pixels: int = 0
+    reads: Iterator[int] = field(default_factory=count)
 
     def engine_part(self, part: ImagePart) -> Fields:
         self.images += 1
         if self.images > MAX_IMAGES:
             raise invalid(part.place, f"is one image too many: a request may have {MAX_IMAGES}")
         file = _file_in(part)
-        pixels = _pixels_in(file, part.place)
+        pixels = _pixels_in(_CountedFile(file, self.reads), part.place)
         self.pixels += pixels
         if pixels > MAX_PIXELS or self.pixels > MAX_TOTAL_PIXELS:
             rule = f"an image may have {MAX_PIXELS:,}, and a request {MAX_TOTAL_PIXELS:,}"
@@ -65,16 +69,29 @@ def _file_in(part: ImagePart) -> bytes:
     if not (prefix.startswith("data:") and prefix.endswith(";base64,")):
         raise unsupported(part.place, "nothing is fetched, so send the image itself, in base64")
     try:
-        return pybase64.b64decode(url[len(prefix) :])
+        return pybase64.b64decode(url[len(prefix) :], ignorechars=b" \t\r\n")
     except ValueError as error:
         raise invalid(part.place, f"is not valid base64: {error}", "invalid_image") from None
 
 
-def _pixels_in(file: bytes, place: str) -> int:
+class _CountedFile(BytesIO):
+    """Pillow walks a header in Python, and a file may have millions of empty parts before its pixels."""
+
+    def __init__(self, file: bytes, reads: Iterator[int]) -> None:
+        super().__init__(file)
+        self._reads = reads
+
+    def read(self, size: int | None = -1) -> bytes:
+        if next(self._reads) > _MAX_READS:
+            raise ValueError("its header has too many parts")
+        return super().read(size)
+
+
+def _pixels_in(file: BytesIO, place: str) -> int:
     try:
-        with Image.open(BytesIO(file), formats=_FORMATS) as image:
+        with Image.open(file, formats=_FORMATS) as image:
             return image.width * image.height
-    except (Image.DecompressionBombError, Image.DecompressionBombWarning):
+    except Image.DecompressionBombError:
         return MAX_PIXELS + 1
     except UnidentifiedImageError:
         raise invalid(place, "is not a whole PNG, JPEG, WebP or GIF file", "invalid_image") from None

@@ -27,7 +27,7 @@ from lanternfall.scheduler.routing.scoring import Option, OverlapScores, Prefill
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
 
-_LOSERS_KEPT = 2
+_LOSERS_KEPT, _HOLDERS_TRIED = 2, 4
 _USUAL_DECODE_LANE_S = 0.1
 _SLOW = 2.0
 # A large pool grows by several servers at once, or the one new server's fabric would be swamped.
@@ -111,7 +111,13 @@ class PlanSearch(Planner):
 
     def _plan_in_place(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
         """KV cache moves by token ids, which cannot name an image. So one pod both prefills and decodes."""
-        pods: list[PodState | None] = [*islice(filter(attrgetter("load.decodes"), overlap.blocks), 4)]
+
+        def may_decode(pod: PodState) -> bool:
+            """A decode pool takes no long prefill, so a server outside it may have to keep the stream."""
+            is_outside = pod.current_role is CurrentRole.PREFILL
+            return PlanSearch._decodes(self, routing, pod) if is_outside else self._decodes(routing, pod)
+
+        pods: list[PodState | None] = [*islice(filter(may_decode, overlap.blocks), _HOLDERS_TRIED)]
         for region in self.cluster_state.regions.values():
             pods += [
                 self._decoder(routing, region),
@@ -120,14 +126,7 @@ class PlanSearch(Planner):
             ]
         options = [
             option
-            for pod in dict.fromkeys(pods)
-            # A decode pool takes no long prefill, so a server outside it may have to keep the stream.
-            if pod
-            and (
-                PlanSearch._decodes(self, routing, pod)
-                if pod.current_role is CurrentRole.PREFILL
-                else self._decodes(routing, pod)
-            )
+            for pod in filter(may_decode, filter(None, dict.fromkeys(pods)))
             if (prefill := self.pricing.prefill(routing, overlap, pod, None))
             if (option := self.pricing.join(routing, overlap, prefill, pod))
         ]
