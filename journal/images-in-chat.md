@@ -33,3 +33,35 @@ The messages travel beside the passthrough's fields, and not in them. Those fiel
 the event id's fingerprint, where a new field would break resumes across a roll.
 
 A decode pool refuses long prefills, which would have left a long chat with images no plan in a large region. So a server outside the pool may keep such a stream.
+
+## What large bodies cost
+
+`python -m lanternfall_lab.studies.large_images`, live on four cores, with the stand-in engine. Each time is the median of five requests, and each cell
+has the range of three runs. A *wait* is a node's slowest answer to another caller meanwhile.
+
+| Body | Chat, Messages or Responses, ms | Through the front, ms | Wait at the scheduler, the pod and the front, ms |
+|---|---|---|---|
+| 500 bytes | 77-86 | 79-85 | 2-10, 3, 2 |
+| 1 MB | 111-124 | 123-132 | 3-4, 5-6, 2-6 |
+| 5.8 MB | 335-376 | 352-389 | 9-12, 11-15, 11-12 |
+| 31 MB | 1,760-1,910 | 1,928-2,070 | 37-63, 69-94, 65-70 |
+
+The stand-in spends about 330 ms on each of its three calls with 31 MB, most of it in decoding the PNG.
+
+- **The worst gap was not in the bytes.** At first 5.8 MB took 2,260 ms, and 31 MB 4,300 (one run). I guessed at lost pieces. In fact the pod took the engine's time on images for
+  its own slowdown, reached 4.3, and then declined every tenant's offers for two seconds. So no slowdown is measured while a batch has images, and the health check allows such a batch longer.
+- **A message to a pod may have 16 MiB, and its queue drops all beyond 32.** So images travel in the pieces that long prompts use on links, and those are paced within a region too.
+  With a 1 Gb/s link on the way, 31 MB takes 10 s, since it crosses twice: to be rendered, and with the offer. Another tenant's first token there rose from 0.31 to 0.77 s
+  behind half a second of queued pieces, and to 0.46 s once only one piece was queued (one run each).
+- Pieces that are views, and not copies, cut the scheduler's wait at 31 MB from 119 ms (one run) to 37-63.
+- **Opening a file is not always cheap.** Pillow took 7 s over a PNG with 1.9 million empty chunks before its pixels, and 1.8 s over a JPEG padded with zeros. A count of its reads refuses them in 89 and 24 ms.
+- Lenient base64 skips unknown characters, so a JPEG in the URL-safe alphabet could become another picture. Only white space is skipped.
+
+On real SmolVLM-256M in float32 on one core, a 12-megapixel JPEG of 4.8 MB took 33.5 s through us and 33.8 s directly. Repeated with a seed, it took 1.2 s against 0.7 (one run each).
+
+## What stands in the way
+
+- The waits that are left are single calls that hold the GIL over 31 MB: decoding the body's JSON takes 31 ms, and is done twice, and a call's key takes 60 ms.
+- A chat's images go to a pod twice, and to an engine two or three times. The pod that rendered them could keep them for the offer, if plans preferred that pod.
+- The cost model has no term for the encoder, so plans and SLOs take an image for as many tokens of text.
+- Only a header is checked. A file that is slow to decode costs the engine that time, within the limit on pixels.

@@ -30,6 +30,7 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.protocol.serving import Render
+from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S
 from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from lanternfall_lab.emulation.fake_images import data_url
 from lanternfall_lab.studies.peers.processes import free_port, kill, program, running
@@ -178,7 +179,7 @@ def test_a_stream_about_an_image_outlives_two_engines_and_its_scheduler(start, h
 def test_a_stream_through_the_front_moves_off_a_draining_pod(start, tmp_path):
     with start(2, range(2)) as (cluster, pids):
         port, urls = free_port(), ",".join(node.url for node in cluster.nodes("scheduler"))
-        body = GREEDY | {"messages": chat_about(drawing("red")), "max_tokens": 150}
+        body = GREEDY | {"messages": chat_about(drawing("red")), "max_tokens": 300}
         body["extra_body"] = {"ignore_eos": True}
         with running([*LANTERNFALL, "front", urls, f"--port={port}"], tmp_path / "front.log", {}):
             own = openai_at(next(iter(pids))).chat.completions.create(**body).choices[0].message.content
@@ -187,7 +188,7 @@ def test_a_stream_through_the_front_moves_off_a_draining_pod(start, tmp_path):
                 text += chunk.choices[0].delta.content or ""
                 if busy is None and len(text) > 10:
                     busy = [counted([url], "vllm:num_requests_running") for url in pids].index(1)
-                    cluster.drain(cluster.nodes("decode")[busy].name, 60)
+                    cluster.drain(cluster.nodes("decode")[busy].name, NOTICE_MIGRATIONS_S)
         assert text == own
         look_up = f"{cluster.nodes('scheduler')[0].url}/v1/requests/{chunk.id}"
         assert json.loads(fetch(cluster, look_up))["continued"]
