@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.records.facts import pack
 from lanternfall.records.horizons import Horizon, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind, Pages
 from lanternfall.records.lookups import Expired
@@ -84,7 +85,7 @@ async def test_drops_restarts_and_repeated_facts_change_no_bill(rig, seed):
 
 async def test_a_migrated_request_whose_verdict_was_dropped_has_expired():
     rig = Rig()
-    await append_verdicts(rig.log, 0, [verdict_of(outcome([OLD]))])
+    await append_verdicts(rig.log, 0, [pack(verdict_of(outcome([OLD])))])
     await rig.settle()
     rig.drop_released()
     with pytest.raises(Expired):

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Plan, Resumes
+from lanternfall.records.facts import Plan, Resumes, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Expired, PartlyKnown
 from lanternfall.records.reading import MarkReader, PageCache
@@ -202,7 +202,7 @@ async def test_a_migrated_answer_is_given_as_it_was(rig):
     names = {"tenant": "acme", "model": "m"}
     answer = msgspec.json.encode(old)
     verdict = Verdict(id=REF.id, arrived_ms=NOON_MS, status="completed", answer=answer, **usage, **names)
-    await append_verdicts(rig.log, REF.page, [verdict])
+    await append_verdicts(rig.log, REF.page, [pack(verdict)])
     assert await rig.look_up(REF) == old | names
 
 

@@ -58,12 +58,10 @@ def test_a_plain_request_has_the_verdict_and_the_time_that_its_outcome_gives():
         leg = rng.choice((0, 0, 0, 7))
         facts = any_leg(rng, ref, resumes=rng.choice(list(Resumes)), call=rng.choice((b"", b"call")), leg=leg)
         facts = facts[: rng.randint(2, 5)]
-        if is_plain(last := decode_outline(packed := pack(facts[-1]))):
+        if is_plain(last := decode_outline(pack(facts[-1]))):
             plain += 1
-            found, is_waived = outcome(facts, {"scheduler-0": NOON_MS + 5000}), rng.random() < 0.5
-            assert pack(plain_verdict(last, packed, is_waived)) == pack(
-                verdict_of(found, is_from_credit=is_waived)
-            )
+            found = outcome(facts, {"scheduler-0": NOON_MS + 5000})
+            assert plain_verdict(last) == pack(verdict_of(found))
             assert plain_covered_ms(last) == due_of(found).covered_ms
     assert 800 < plain < 1600
 

@@ -227,7 +227,7 @@ async def test_only_the_first_verdict_counts(rig):
         verdict = Verdict(
             id=REF.id, arrived_ms=NOON_MS, tenant="acme", model="m", status="completed", **fields
         )
-        await append_verdicts(rig.log, 0, [verdict])
+        await append_verdicts(rig.log, 0, [pack(verdict)])
         await rig.settle()
     assert [(row.requests, row.completion_tokens) for row in await rig.usage()] == [(1, 5)]
     assert (await rig.look_up(REF))["usage"]["completion_tokens"] == 5

@@ -157,6 +157,16 @@ def test_a_completion_is_left_out_only_of_a_shipment_that_has_its_receipt():
         assert Counter(rig.stored()) == Counter(kept)
 
 
+def test_a_first_legs_open_fact_is_left_out_of_a_shipment_that_has_a_later_one():
+    with running() as rig:
+        going, resumed, late, withdrawn = (rig.fact(rig.request(), leg=leg) for leg in (0, 1, 0, 0))
+        kept = [replace(going, step=2), resumed, replace(resumed, step=1), replace(late, step=1), late]
+        kept += [withdrawn, replace(withdrawn, step=2, ending="cancelled", is_unsent=True)]
+        facts = [going, replace(going, step=1), *kept]
+        rig.finish(FIRST, rig.records[FIRST]._shipper.ship(map(packed_fact, facts)))
+        assert Counter(rig.stored()) == Counter(kept)
+
+
 def test_the_holders_that_a_late_batch_gains_get_its_receipt():
     with running() as rig:
         rig.kill(rig.records[FIRST]._reach.far_recorder)

@@ -21,6 +21,7 @@ from time import monotonic
 
 import uvloop
 
+from lanternfall.native.arenas import use_huge_pages
 from lanternfall.records.jetstream import StoreLog, UsageTable
 from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.settling import Pace, Progress, Report, keep_settling
@@ -153,6 +154,7 @@ async def _settle(route: StoreRoute, access: LogAccess) -> None:
 
     threading.Thread(target=follow_node, daemon=True).start()
     tune_garbage_collector()
+    use_huge_pages()
     (main, connection), progress = route.connections(), Progress()
     records, table = access.open(connection)
 

@@ -8,7 +8,8 @@ carries one bill.
 All of this follows from the log's entries alone, so settlers that overlap choose the same try.
 """
 
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,11 +20,10 @@ SILENT_AFTER_MS = 15_000
 _MISSED_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
 _LONGEST_STEP_MS = SILENT_AFTER_MS // 3
-_STEP_MS = 50
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
 
 
-class CallClaim(NamedTuple):
+class CallClaim(Struct, frozen=True, array_like=True, gc=False):
     """A try of a call, whose whole reply was written."""
 
     request_id: str
@@ -48,16 +48,11 @@ class ContestsState(Struct, frozen=True, array_like=True):
 
 class Contests:
     def __init__(self, state: ContestsState) -> None:
-        self._claims = OrderedDict[bytes, CallClaim]()
-        self.calls: dict[
-            str, bytes
-        ] = {}  # By request, of the claims that could still lose to an earlier one.
-        self._by_time = defaultdict[int, dict[str, int]](dict)  # Their times, in steps and by request.
-        for claim in state.claims:
-            self._open(claim)
+        # In the log's order. Those from before `shipped_ms` are no longer contested, and leave from the front.
+        self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
-        self._shipped_ms = self._shipped_by_all_ms()
+        self.shipped_ms = self._shipped_by_all_ms()
 
     def state(self) -> ContestsState:
         words = {trio: words.copy() for trio, words in self._words.items()}
@@ -65,27 +60,23 @@ class Contests:
 
     def begin(self, claim: CallClaim) -> None:
         """Takes a call's first claim."""
-        if claim.at_ms > self._shipped_ms:
-            self._open(claim)
-        if len(self._claims) > _MAX_CLAIMS:
-            self.close(next(iter(self._claims.values())).request_id)
-
-    def _open(self, claim: CallClaim) -> None:
-        self._claims[claim.call], self.calls[claim.request_id] = claim, claim.call
-        self._by_time[claim.at_ms // _STEP_MS][claim.request_id] = claim.at_ms
+        if claim.at_ms > self.shipped_ms:
+            self._claims[claim.call] = claim
+            if len(self._claims) > _MAX_CLAIMS:
+                self._claims.popitem(last=False)
 
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
         leader = self._claims.get(claim.call)
-        if not leader or leader.at_ms <= claim.at_ms:
+        if not leader or leader.at_ms <= max(claim.at_ms, self.shipped_ms):
             return claim
-        self.close(leader.request_id)
+        del self._claims[claim.call]
         self.begin(claim)
         return leader
 
-    def close(self, request_id: str) -> None:
-        if call := self.calls.pop(request_id, None):
-            del self._by_time[self._claims.pop(call).at_ms // _STEP_MS][request_id]
+    def close(self, request_id: str, call: bytes) -> None:
+        if (claim := self._claims.get(call)) and claim.request_id == request_id:
+            del self._claims[call]
 
     def note_mark(self, mark: Mark, newest_ms: int) -> None:
         """`newest_ms` is how far the earlier marks had got."""
@@ -98,19 +89,19 @@ class Contests:
             if not mark.is_closing:
                 words[mark.recorder] = _Word(shipped_ms, max(heard_ms, last.heard_ms) if last else heard_ms)
         since_ms = self._marked_ms - SILENT_AFTER_MS
-        self._words = {
-            trio: heard
-            for trio, words in self._words.items()
-            if (heard := {name: word for name, word in words.items() if word.heard_ms > since_ms})
-        }
-        self._shipped_ms = self._shipped_by_all_ms()
-        for step in [each for each in self._by_time if each <= self._shipped_ms // _STEP_MS]:
-            for request_id in [
-                name for name, at_ms in self._by_time[step].items() if at_ms <= self._shipped_ms
-            ]:
-                self.close(request_id)
-            if not self._by_time[step]:
-                del self._by_time[step]
+        for trio, words in list(self._words.items()):
+            for name in [name for name, word in words.items() if word.heard_ms <= since_ms]:
+                del words[name]
+            if not words:
+                del self._words[trio]
+        before_ms, self.shipped_ms = self.shipped_ms, self._shipped_by_all_ms()
+        claims = self._claims.values()
+        if self.shipped_ms < before_ms:  # A trio is waited for again, but no contest may open again.
+            ended = [each for each in claims if each.at_ms <= before_ms]
+        else:
+            ended = list(takewhile(lambda each: each.at_ms <= self.shipped_ms, claims))
+        for claim in ended:
+            del self._claims[claim.call]
 
     def _shipped_by_all_ms(self) -> int:
         return min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)

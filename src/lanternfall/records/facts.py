@@ -165,6 +165,6 @@ pack = msgspec.msgpack.Encoder().encode
 decode_facts = msgspec.msgpack.Decoder(list[Fact]).decode
 
 
-def body_of(packed_facts: Iterable[bytes]) -> bytes:
-    """Joins packed facts into the body of one entry of the log, which `decode_facts` reads."""
-    return pack([msgspec.Raw(packed) for packed in packed_facts])
+def body_of(packed: Iterable[bytes]) -> bytes:
+    """Joins packed facts or verdicts into the body of one entry of the log, which is a MessagePack array."""
+    return pack([msgspec.Raw(each) for each in packed])

@@ -1,22 +1,26 @@
 """What a settler holds in memory of one page, and of each of its requests that has no verdict yet."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import Struct
 
 from lanternfall.records.contests import CallClaim
-from lanternfall.records.facts import Fact, RequestRef
+from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import Lull
+from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.outcome import is_receipt
-from lanternfall.records.verdicts import Verdict
+from lanternfall.records.verdicts import Verdict, decode_verdicts
 
 ENDED = 1 << 64  # Added to a fact's step, this orders the facts of a leg as `legs_of` does.
+_LIST = b"\xdd"  # In MessagePack, this and a length begin an array.
 
 
 class Pending(Struct, gc=False):
-    facts: list[bytes] = []  # Packed, since they then take a quarter of the memory.
+    # Packed end to end. A settler mostly waits for memory, so each request has as few objects as it can.
+    facts: bytes = b""
+    count: int = 0  # Of those.
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     completed_ms: int = 0
@@ -25,9 +29,18 @@ class Pending(Struct, gc=False):
     may_be_counted: bool = False  # Entries that may have had its verdict were counted, and then lost.
     # While all its facts are of the first leg, `facts` has only the last, and this is its step, plus `ENDED`.
     order: int | None = None
-    is_plain: bool = False
+    is_plain: bool = False  # `facts` is then its verdict, made while its receipt was at hand.
+    arrived_ms: int = 0
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
+    is_decided: bool = False
+
+    def decoded_facts(self) -> list[Fact]:
+        body = _LIST + self.count.to_bytes(4) + self.facts
+        return decode_facts(decode_verdicts(body)[0].legs if self.is_plain else body)
+
+    def keep(self, facts: Sequence[Fact]) -> None:
+        self.facts, self.count, self.is_plain = b"".join(map(pack, facts)), len(facts), False
 
     @property
     def has_claimed(self) -> bool:
@@ -78,20 +91,24 @@ class Page:
     unfinished: set[str] = field(default_factory=set)  # Those of them that were not found completed.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
-    # By the second of its `covered_ms`, every pending request. It also has them under seconds that no longer hold.
-    agenda: defaultdict[int, list[str]] = field(default_factory=lambda: defaultdict(list))
+    # The pending requests by the second of their `covered_ms`, and perhaps by seconds that no longer hold.
+    agenda: defaultdict[int, dict[str, Pending]] = field(default_factory=lambda: defaultdict(dict))
+    unlisted_ms: int = FOREVER_MS  # It leaves out open first legs until the first of their deadlines.
 
     def take_from_agenda(self, covered_ms: int | None) -> dict[str, Pending]:
         """Returns those that may be due by then, or else all. The caller puts back each that stays pending."""
-        if covered_ms is None:
+        if covered_ms is None or covered_ms >= self.unlisted_ms:
             self.agenda.clear()
+            self.unlisted_ms = FOREVER_MS
             return self.pending
-        pending, seconds = self.pending, sorted(each for each in self.agenda if each <= covered_ms // 1000)
-        return {name: pending[name] for each in seconds for name in self.agenda.pop(each) if name in pending}
+        taken: dict[str, Pending] = {}
+        for second in sorted(filter((covered_ms // 1000).__ge__, self.agenda)):
+            taken |= self.agenda.pop(second)
+        return taken
 
     def renew_agenda(self) -> None:
         for name, each in self.take_from_agenda(None).items():
-            self.agenda[each.covered_ms // 1000].append(name)
+            self.agenda[each.covered_ms // 1000][name] = each
 
     def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec import Raw
 
-from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes, pack
+from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes, decode_facts, pack
 from lanternfall.records.outcome import cache_hit
 from lanternfall.records.verdicts import Verdict
 
@@ -25,8 +25,6 @@ else:
 
 decode_outlines = msgspec.msgpack.Decoder(list[FactOutline]).decode
 decode_outline = msgspec.msgpack.Decoder(FactOutline).decode
-decode_fact = msgspec.msgpack.Decoder(Fact).decode
-_LIST_OF_ONE = pack([None])[:-1]
 
 
 def is_plain(last: FactOutline) -> bool:
@@ -41,12 +39,13 @@ def plain_covered_ms(receipt: FactOutline) -> int:
     return min(receipt.request.deadline_ms, receipt.at_ms + LATEST_WITHIN_MS)
 
 
-def plain_verdict(receipt: FactOutline, packed: bytes, is_from_credit: bool) -> Verdict:
-    """It holds only if the marks show that there is no other leg, or the request is due at once."""
+def plain_verdict(receipt: FactOutline) -> bytes:
+    """It holds only if the marks show that there is no other leg, or the request is due at once, and is billed."""
+    legs = pack([receipt])
     if (cached_tokens := receipt.cached_tokens) is None:
-        whole = decode_fact(packed)
+        (whole,) = decode_facts(legs)
         cached_tokens = cache_hit(whole, (whole,))
-    return Verdict(
+    verdict = Verdict(
         id=receipt.request.id,
         arrived_ms=receipt.request.arrived_ms,
         tenant=receipt.tenant,
@@ -56,6 +55,6 @@ def plain_verdict(receipt: FactOutline, packed: bytes, is_from_credit: bool) -> 
         prompt_tokens=receipt.prompt_tokens,
         cached_tokens=cached_tokens,
         completion_tokens=receipt.position,
-        is_waived=is_from_credit,
-        legs=Raw(_LIST_OF_ONE + packed),
+        legs=Raw(legs),
     )
+    return pack(verdict)

@@ -16,8 +16,6 @@ The log keeps all from the oldest such page on. When the store needs that room, 
 from collections import OrderedDict
 from collections.abc import Iterable
 
-import msgspec
-from msgspec import Raw
 from msgspec.structs import replace
 
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
@@ -28,14 +26,7 @@ from lanternfall.records.log import Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import ENDED, Page, Pending
-from lanternfall.records.plain import (
-    decode_fact,
-    decode_outline,
-    decode_outlines,
-    is_plain,
-    plain_covered_ms,
-    plain_verdict,
-)
+from lanternfall.records.plain import decode_outlines, is_plain, plain_covered_ms, plain_verdict
 from lanternfall.records.retirements import Retirement, may_be_resumed_unseen, retirements_in
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
@@ -47,7 +38,7 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 2000
-_FEW_REQUESTS = 64  # Looking at so many takes less than keeping to an agenda.
+_FEW_REQUESTS = 8  # Looking at so many takes less than keeping to an agenda.
 _YOUNG_MS = MAX_DOUBT_MS // 2
 _DATING_MARKS = 6  # Any one may be of a recorder that is behind.
 _CLOCK_ERROR_MS = 1000  # A resume may seem to have opened this long before its request was accepted.
@@ -59,9 +50,6 @@ _LONG_OUTAGE_MS = 3600_000
 _CATCH_UP_MS = 600_000
 _UNSEEN_LEAD_MS = 3600_000  # Far more than a request in the log can have arrived after the next mark's time.
 _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request with no new fact stays pending.
-
-
-_split = msgspec.msgpack.Decoder(list[Raw]).decode
 
 
 class Settler:
@@ -212,8 +200,7 @@ class Settler:
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
             ):
                 if fact.carried_through >= max(history.dropped_through, 1):
-                    page.pending[fact.request.id] = Pending()
-                    page.agenda[0].append(fact.request.id)
+                    page.pending[fact.request.id] = page.agenda[0][fact.request.id] = Pending()
         expired_facts, contradicted = self.expired_facts, self.contradicted.copy()
         doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
         if doubted_through:
@@ -324,44 +311,47 @@ class Settler:
         ]
         return sorted(due, key=lambda number: number not in self._unread_pages)
 
-    def decide(self, number: int) -> list[Verdict]:
-        """Returns the page's verdicts that are due. It returns each once, so the caller must see it appended."""
+    def decide(self, number: int) -> dict[str, bytes]:
+        """Returns the verdicts that are due, packed and by request. Each comes once, and so must be appended."""
         if not (opened := self.open_pages.get(number)):
-            return []
+            return {}
         page = self._pages[number]
-        contested, covered_ms = self._waivers.contests.calls, self.covered_ms
+        shipped_ms, covered_ms = self._waivers.contests.shipped_ms, self.covered_ms
         past_ms = self.now_ms if self._is_past(0) else -1
         # No request of a young page is overdue, so its agenda has all that can be due.
         young_until_ms = page.last_arrival_ms + _YOUNG_MS
         has_agenda = len(page.pending) > _FEW_REQUESTS and self.now_ms < young_until_ms
         requests = page.take_from_agenda(covered_ms if has_agenda else None)
-        verdicts = []
+        verdicts = {}
         for request_id, each in requests.items():
-            is_due = (
-                each.covered_ms <= covered_ms or each.latest_ms <= past_ms
-            ) and request_id not in contested
-            if is_due and (verdict := self._judge_plain(each) or self._judge(page, each)):
-                verdicts.append(verdict)
+            if each.is_decided:
+                continue
+            is_due = each.covered_ms <= covered_ms or each.latest_ms <= past_ms
+            if each.completed_ms > shipped_ms and each.call:  # An earlier try may yet be shipped.
+                is_due = False
+            if is_due and (verdict := self._judge_plain(request_id, each) or self._judge(page, each)):
+                verdicts[request_id] = verdict
             else:
-                page.agenda[each.covered_ms // 1000].append(request_id)
+                page.agenda[each.covered_ms // 1000][request_id] = each
         self.note_decided(number, verdicts)
         if page.decided:  # It stays due, since a successor may have to write those verdicts.
             return verdicts
         if has_agenda:
-            opened.covered_ms, opened.latest_ms = 1000 * min(page.agenda), young_until_ms
+            opened.covered_ms = min(1000 * min(page.agenda, default=FOREVER_MS), page.unlisted_ms)
+            opened.latest_ms = young_until_ms
         else:
             opened.covered_ms = min(each.covered_ms for each in requests.values())
             opened.latest_ms = min(each.latest_ms for each in requests.values())
         return verdicts
 
-    def note_decided(self, number: int, verdicts: Iterable[Verdict]) -> None:
+    def note_decided(self, number: int, request_ids: Iterable[str]) -> None:
         """A page that is loaded again must be told of the verdicts that are still to be appended."""
         page, freed = self._pages[number], 0
-        for verdict in verdicts:
-            if pending := page.pending.pop(verdict.id, None):
-                page.decided[verdict.id] = pending
-                freed += _FACT_SIZE * len(pending.facts) - 1
-                pending.facts.clear()
+        for request_id in request_ids:
+            if pending := page.pending.pop(request_id, None):
+                page.decided[request_id] = pending
+                freed += _FACT_SIZE * pending.count - 1
+                pending.facts, pending.is_decided = b"", True
         self._resize(page, -freed)
 
     def note_written(self, number: int, sequence: int) -> None:
@@ -385,7 +375,7 @@ class Settler:
         page = self._pages[number]
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
         page.copied_through, page.is_kept_whole = self.through, False
-        legs = [leg for each in requests for leg in legs_of(map(decode_fact, each.facts))]
+        legs = [leg for each in requests for leg in legs_of(each.decoded_facts())]
         return [replace(leg, carried_through=self.through) for leg in legs]
 
     def note_carried(self, number: int, sequence: int) -> None:
@@ -463,8 +453,7 @@ class Settler:
         """This runs four times for each request, so a fact that only replaces its leg's last takes a short way."""
         claims: list[CallClaim] = []
         completions: list[tuple[str, Pending]] = []
-        facts = self._facts_in.pop(entry.sequence, None) or decode_outlines(entry.body)
-        for fact, packed in zip(facts, _split(entry.body), strict=True):
+        for fact in self._facts_in.pop(entry.sequence, None) or decode_outlines(entry.body):
             pending = page.pending.get(request_id := fact.request.id)
             if not pending or pending.order is None or fact.leg:
                 pending = self._admit(page, fact, claims)
@@ -472,29 +461,33 @@ class Settler:
                 continue
             was_due_ms = pending.covered_ms
             if pending.order is None:
-                pending.facts.append(bytes(packed))
-                pending.covered_ms = 0
+                pending.facts += pack(fact)
+                pending.count, pending.covered_ms = pending.count + 1, 0
                 self._resize(page, _FACT_SIZE)
             elif not fact.ending:
                 if fact.step >= pending.order:
-                    pending.order, pending.facts[0] = fact.step, bytes(packed)
+                    pending.order, pending.facts = fact.step, pack(fact)
             elif ENDED + fact.step >= pending.order:
-                pending.order, pending.facts[0] = ENDED + fact.step, bytes(packed)
-                pending.is_plain = is_plain(fact)
-                pending.covered_ms = plain_covered_ms(fact) if pending.is_plain else 0
+                pending.order, pending.is_plain = ENDED + fact.step, is_plain(fact)
                 if pending.is_plain:
-                    pending.latest_ms = pending.covered_ms + MAX_DOUBT_MS
+                    pending.facts, pending.covered_ms = plain_verdict(fact), plain_covered_ms(fact)
+                    pending.arrived_ms, pending.latest_ms = (
+                        fact.request.arrived_ms,
+                        pending.covered_ms + MAX_DOUBT_MS,
+                    )
+                else:
+                    pending.facts, pending.covered_ms = pack(fact), 0
             if fact.ending or fact.call != pending.call:
                 if claim := pending.note(fact, needs_receipt=needs_receipt):
                     claims.append(claim)
                 elif pending.has_completion and pending.call:
                     completions.append((request_id, pending))
             if pending.covered_ms != was_due_ms:
-                page.agenda[pending.covered_ms // 1000].append(request_id)
+                page.agenda[pending.covered_ms // 1000][request_id] = pending
         for request_id, pending in completions:
             if not pending.has_claimed:
                 pending.covered_ms = 0  # If it was withdrawn, the next look at it ends that expectation.
-                page.agenda[0].append(request_id)
+                page.agenda[0][request_id] = pending
                 self._waivers.expect_claim(request_id, pending.call)
         return claims
 
@@ -517,18 +510,22 @@ class Settler:
                 claims.append(claim)
             return None
         if pending := page.pending.get(request.id):
-            pending.order, pending.is_plain = None, False
+            if pending.order is not None:
+                pending.order = None
+                pending.keep(pending.decoded_facts())
         elif not self._is_new(page, begun_ms):
             self.expired_facts += 1
             return None
         else:
             pending = page.pending[request.id] = Pending(call=fact.call)
             pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
-            if not fact.leg:  # Nothing can come of an open first leg before its deadline.
-                pending.order, pending.facts = -1, [b""]
+            if fact.leg:
+                page.agenda[0][request.id] = pending
+            else:  # Nothing can come of an open first leg before its deadline.
+                pending.order, pending.count = -1, 1
                 pending.covered_ms, pending.latest_ms = request.deadline_ms, request.arrived_ms + MAX_DOUBT_MS
+                page.unlisted_ms = min(page.unlisted_ms, request.deadline_ms)
                 self._resize(page, _FACT_SIZE)
-            page.agenda[pending.covered_ms // 1000].append(request.id)
         if not fact.leg:
             pending.has_first_leg = True
         page.heard_ms.append((request.arrived_ms, begun_ms))
@@ -553,7 +550,7 @@ class Settler:
     def _file_verdicts(self, page: Page, entry: Entry) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
-        freed = 0
+        freed, contests = 0, self._waivers.contests
         for verdict in self._verdicts_in.pop(entry.sequence, None) or decode_verdicts(entry.body):
             if verdict.id not in page.settled:
                 page.settled.add(verdict.id)
@@ -562,10 +559,13 @@ class Settler:
                 if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
-                    freed += _FACT_SIZE * len(pending.facts)
+                    freed += _FACT_SIZE * pending.count
+                    pending.is_decided = True
                 else:
                     page.last_arrival_ms = max(page.last_arrival_ms, verdict.arrived_ms)
                     self.begun_ms = max(self.begun_ms, verdict.arrived_ms)
+                if pending and pending.completed_ms > contests.shipped_ms:
+                    contests.close(verdict.id, pending.call)
                 if not (pending and pending.has_first_leg):
                     page.accepted_ms = self.begun_ms
                     page.heard_ms.append((verdict.arrived_ms, self.begun_ms))
@@ -584,19 +584,17 @@ class Settler:
     def _is_past(self, latest_ms: int) -> bool:
         return max(latest_ms, self._patient_until_ms) <= self.now_ms
 
-    def _judge_plain(self, pending: Pending) -> Verdict | None:
+    def _judge_plain(self, request_id: str, pending: Pending) -> bytes | None:
         """Returns what `_judge` would, if the request is plain and nothing is amiss."""
         if not pending.is_plain or pending.may_be_counted or self._retirements:
             return None
-        receipt = decode_outline(packed := pending.facts[0])
-        request, covered_ms = receipt.request, plain_covered_ms(receipt)
-        if covered_ms and not self._covers(request, covered_ms):
+        if pending.covered_ms and not self._covers(pending.arrived_ms, pending.covered_ms):
             return None
-        return plain_verdict(receipt, packed, self._waivers.is_granted(request.id, pending.has_claimed))
+        return None if self._waivers.is_granted(request_id, bool(pending.call)) else pending.facts
 
-    def _judge(self, page: Page, pending: Pending) -> Verdict | None:
+    def _judge(self, page: Page, pending: Pending) -> bytes | None:
         """Returns the request's verdict, or notes when to look at it again."""
-        found = outcome(map(decode_fact, pending.facts), self.coverage.starts_ms)
+        found = outcome(pending.decoded_facts(), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
@@ -604,22 +602,24 @@ class Settler:
             if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
                 pending.covered_ms = covered_ms
                 return None
-        request = found.deciding.request
-        is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(request, covered_ms))
+        arrived_ms = found.deciding.request.arrived_ms
+        is_sure = covered_ms == 0 or (
+            found.ends_sent_by_ms is not None and self._covers(arrived_ms, covered_ms)
+        )
         if self._is_past(pending.latest_ms) and self._reached_ms < covered_ms:
             pending.latest_ms = FOREVER_MS  # A silent trio may have served it, and only its marks can tell.
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
             is_unseen = self._retirements and may_be_resumed_unseen(found.legs, covered_ms, self._retirements)
             if not is_sure or is_unseen:
-                is_covered = self._covers(request, covered_ms) and not is_unseen
+                is_covered = self._covers(arrived_ms, covered_ms) and not is_unseen
                 found = outcome(
                     found.legs, self.coverage.starts_ms, has_every_leg=is_covered, is_overdue=True
                 )
             if pending.may_be_counted:
-                return verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING))
-            return verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed))
-        self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
-        pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
+                return pack(verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING)))
+            return pack(verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed)))
+        self._resize(page, _FACT_SIZE * (len(found.legs) - pending.count))
+        pending.keep(found.legs)  # A leg's last fact stands alone.
         if found.call and found.lacks_receipt:
             pending.covered_ms = 0
         elif covered_ms > self.covered_ms:
@@ -634,9 +634,8 @@ class Settler:
             return False
         return self.coverage.has_lasting_gap(found.deciding.request.arrived_ms, through_ms)
 
-    def _covers(self, request: RequestRef, through_ms: int) -> bool:
+    def _covers(self, arrived_ms: int, through_ms: int) -> bool:
         """Asks first from the start of the request's second, since one answer then serves thousands of requests."""
-        arrived_ms = request.arrived_ms
         second_ms = arrived_ms - arrived_ms % 1000
         if second_ms not in self._covered_from:
             self._covered_from[second_ms] = self.coverage.covered_through_ms(second_ms)

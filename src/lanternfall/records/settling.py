@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from traceback import clear_frames
 
 import msgspec
@@ -273,7 +274,7 @@ class PartitionRunner:
         self._settler: Settler | None = None
         self._unapplied: list[Entry] = []
         self._has_more = False  # After those.
-        self._unwritten: dict[int, list[Verdict]] = {}  # By page.
+        self._unwritten: dict[int, dict[str, bytes]] = {}  # Packed verdicts, by page and request.
         self._has_undecided = False  # The last round left due pages for the next.
         self._pages_written = 0  # In this round.
         self._saved_through = 0
@@ -519,7 +520,7 @@ class PartitionRunner:
     async def _decide(self, settler: Settler) -> None:
         def decide(page: int) -> bool:
             if verdicts := settler.decide(page):
-                self._unwritten.setdefault(page, []).extend(verdicts)
+                self._unwritten.setdefault(page, {}).update(verdicts)
             return bool(verdicts)
 
         async def load_and_decide(page: int) -> None:
@@ -542,13 +543,12 @@ class PartitionRunner:
 
     async def _append(self, settler: Settler) -> None:
         async def append(page: int) -> None:
-            verdicts = self._unwritten[page]
-            count = len(verdicts)
-            settler.note_written(page, await append_verdicts(self._log, page, verdicts[:count]))
+            verdicts = self._unwritten[page].copy()
+            settler.note_written(page, await append_verdicts(self._log, page, verdicts.values()))
             self._pages_written += 1
-            del verdicts[:count]
-            if not verdicts:
-                del self._unwritten[page]
+            unwritten = self._unwritten.pop(page)
+            if len(unwritten) > len(verdicts):  # More were decided meanwhile.
+                self._unwritten[page] = dict(islice(unwritten.items(), len(verdicts), None))
 
         await map_concurrently(append, list(self._unwritten), _APPENDS_AT_ONCE)
 

@@ -12,19 +12,22 @@ from lanternfall.records.log import PARTITIONS, Kind, Log, partition_of
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.outcome import is_receipt
 from lanternfall.records.plain import decode_outline
-from lanternfall.records.tasks import map_concurrently
+from lanternfall.records.tasks import in_batches, map_concurrently
 
 ENTRY_BYTES = 128 * 1024
 _ENTRIES_AT_ONCE = 64  # A busy recorder's shipment then takes one round trip.
 
 
-def _is_receipt_of(later: bytes, earlier: bytes) -> bool:
-    """The completion then says nothing more, and the log can do without a fifth of a request's facts."""
-    if len(later) == len(earlier):
-        with suppress(msgspec.DecodeError):  # A later release's facts are shipped as they are.
-            receipt, first = decode_outline(later), decode_outline(earlier)
-            is_next = (first.leg, first.step + 1) == (receipt.leg, receipt.step)
-            return is_next and is_receipt(receipt) and first.ending == "completed" and first.is_unsent
+def _supersedes(later: bytes, earlier: bytes) -> bool:
+    """Whether the earlier fact says nothing more. The log then does without it, and a backlog shrinks most."""
+    with suppress(msgspec.DecodeError):  # A later release's facts are shipped as they are.
+        last, first = decode_outline(later), decode_outline(earlier)
+        if first.leg == last.leg and first.step < last.step:
+            if first.ending:
+                return first.ending == "completed" and first.is_unsent and is_receipt(last)
+            return not (
+                first.leg or (last.is_unsent and last.ending != "completed")
+            )  # Resumes ignore withdrawals.
     return False
 
 
@@ -52,15 +55,10 @@ class Shipper:
         places: dict[tuple[int, str], int] = {}  # Of each request's last fact, in its page's list.
         for fact in facts:
             packed, place = pages[fact.page], places.get(key := (fact.page, fact.request_id))
-            if place is not None and _is_receipt_of(fact.packed, packed[place]):
+            if place is not None and _supersedes(fact.packed, packed[place]):
                 packed[place] = fact.packed
             else:
                 places[key] = len(packed)
                 packed.append(fact.packed)
         for page, packed in sorted(pages.items(), key=lambda each: partition_of(each[0])):
-            first = size_bytes = 0
-            for count, each in enumerate(packed, 1):
-                size_bytes += len(each)
-                if size_bytes >= self.entry_bytes or count == len(packed):
-                    yield page, body_of(packed[first:count])
-                    first, size_bytes = count, 0
+            yield from ((page, body_of(some)) for some in in_batches(packed, len, self.entry_bytes))

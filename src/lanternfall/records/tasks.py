@@ -1,7 +1,7 @@
-"""Runs many calls to the store at once."""
+"""Runs many calls to the store at once, and fills them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from traceback import clear_frames
 from typing import TypeVar
 
@@ -37,3 +37,15 @@ async def finish_all(*jobs: Awaitable[None]) -> None:
         for failure in failures:  # Each may be in a cycle, and our garbage collector seldom runs.
             clear_frames(failure.__traceback__)
         raise min(failures, key=lambda each: isinstance(each, StoreAway))
+
+
+def in_batches(items: Iterable[T], size_of: Callable[[T], int], full: float) -> Iterator[list[T]]:
+    """Ends each batch with the item that fills it."""
+    batch, size = list[T](), 0
+    for item in items:
+        batch.append(item)
+        if (size := size + size_of(item)) >= full:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch

@@ -4,15 +4,16 @@ A request may have several verdicts in the log, since a settler that hears no re
 may overlap. Only the first counts, for look-ups and for usage alike.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct
 
-from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Resumes, pack
+from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Resumes, body_of, pack
 from lanternfall.records.log import Kind, Log
 from lanternfall.records.outcome import Bill, Outcome, Status
+from lanternfall.records.tasks import in_batches
 
 # How long a request waits for a missing end, or for a gap in the marks to be filled, before it is billed.
 MAX_DOUBT_MS = 6 * 3600 * 1000
@@ -106,20 +107,7 @@ def verdict_of(found: Outcome, *, is_from_credit: bool = False) -> Verdict:
     )
 
 
-async def append_verdicts(log: Log, page: int, verdicts: Iterable[Verdict]) -> int:
+async def append_verdicts(log: Log, page: int, packed: Iterable[bytes]) -> int:
     """Returns the last sequence number that they took. To append the same ones again is harmless."""
-    return max([await log.append(Kind.VERDICTS, page, body) for body in _bodies(verdicts)], default=0)
-
-
-def _bodies(verdicts: Iterable[Verdict]) -> Iterator[bytes]:
-    batch: list[Verdict] = []
-    size_bytes = 0
-    for verdict in verdicts:
-        batch.append(verdict)
-        size_bytes += len(verdict.legs) + len(verdict.answer)
-        if size_bytes > _ENTRY_BYTES:
-            yield pack(batch)
-            batch = []
-            size_bytes = 0
-    if batch:
-        yield pack(batch)
+    bodies = map(body_of, in_batches(packed, len, _ENTRY_BYTES))
+    return max([await log.append(Kind.VERDICTS, page, body) for body in bodies], default=0)

@@ -21,8 +21,9 @@ MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of
 FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
 MAX_CREDIT_TOKENS = 100_000_000
 BILLED_PER_WAIVED = 10
+_FIRST_SHARE, _MAX_SHARE = FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED
 MAX_CREDITS = 50_000  # Tenants in each partition. A checkpoint holds them all, and must fit in one message.
-_BUCKETS = 4096
+_BUCKETS = 32_768
 
 
 class Calls:
@@ -40,15 +41,20 @@ class Calls:
         return self.first_chunk + len(self.chunks)
 
     def __contains__(self, call: bytes) -> bool:
-        key = _key_of(call)
-        return key in self._bucket(key)
+        return (key := _key_of(call)) in self._bucket(key)
 
-    def add(self, call: bytes) -> None:
-        key = _key_of(call)
-        self._bucket(key).extend(key)
+    def add(self, call: bytes) -> bool:
+        """Returns False if it has that call already."""
+        bucket = self._bucket(key := _key_of(call))
+        if key in bucket:
+            return False
+        bucket += key
         self.tail += key
-        if len(self.tail) < CHUNK_BYTES:
-            return
+        if len(self.tail) == CHUNK_BYTES:
+            self._close_chunk()
+        return True
+
+    def _close_chunk(self) -> None:
         self.chunks.append(bytes(self.tail))
         self.tail.clear()
         if len(self.chunks) > self._max_chunks:
@@ -57,8 +63,12 @@ class Calls:
                 del self._bucket(forgotten)[:KEY_BYTES]
 
     def add_all(self, keys: bytes) -> None:
+        """Takes a stored chunk, or the tail that follows the last."""
         for key in _keys_in(keys):
-            self.add(key)
+            self._bucket(key).extend(key)
+        self.tail += keys
+        if len(self.tail) == CHUNK_BYTES:
+            self._close_chunk()
 
     def _bucket(self, key: bytes) -> bytearray:
         return self._buckets[int.from_bytes(key) % _BUCKETS]
@@ -80,22 +90,17 @@ class Credits:
         self.shares = OrderedDict(list(shares.items())[-MAX_CREDITS:])
 
     def tokens(self, tenant: str) -> int:
-        return self._share(tenant) // BILLED_PER_WAIVED
+        return self.shares.get(tenant, _FIRST_SHARE) // BILLED_PER_WAIVED
 
     def earn(self, tenant: str, billed_tokens: int) -> None:
-        self._set(tenant, min(self._share(tenant) + billed_tokens, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED))
-
-    def spend(self, tenant: str, waived_tokens: int) -> None:
-        self._set(tenant, self._share(tenant) - waived_tokens * BILLED_PER_WAIVED)
-
-    def _set(self, tenant: str, share: int) -> None:
-        self.shares[tenant] = share
+        share = self.shares.get(tenant, _FIRST_SHARE) + billed_tokens
+        self.shares[tenant] = share if share < _MAX_SHARE else _MAX_SHARE
         self.shares.move_to_end(tenant)
         if len(self.shares) > MAX_CREDITS:
             self.shares.popitem(last=False)
 
-    def _share(self, tenant: str) -> int:
-        return self.shares.get(tenant, FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED)
+    def spend(self, tenant: str, waived_tokens: int) -> None:
+        self.earn(tenant, -waived_tokens * BILLED_PER_WAIVED)
 
 
 class Waivers:
@@ -131,8 +136,8 @@ class Waivers:
         return call in self._expected_calls and not self._is_claimed(call, "")
 
     def claim(self, claim: CallClaim) -> None:
-        if not self._is_claimed(claim.call, claim.request_id):
-            self._calls.add(claim.call)
+        is_taken = self._claiming and self._is_claimed(claim.call, claim.request_id)
+        if not is_taken and self._calls.add(claim.call):
             self.contests.begin(claim)
         elif (repeat := self.contests.loser(claim)).tokens <= self.credits.tokens(claim.tenant):
             self.credits.spend(repeat.tenant, repeat.tokens)
@@ -163,7 +168,6 @@ class Waivers:
         """Takes a request's first verdict, as it is read from the log."""
         tenant, tokens = verdict.tenant, verdict.prompt_tokens + verdict.completion_tokens
         self._claiming.pop(verdict.id, None)
-        self.contests.close(verdict.id)
         if promised_tokens := self._promises.pop(verdict.id, 0):
             self._promised_tokens[tenant] -= promised_tokens
             if not self._promised_tokens[tenant]:
@@ -172,13 +176,16 @@ class Waivers:
             self.repeats.remove(verdict.id)
         elif not verdict.is_waived:
             self.credits.earn(tenant, tokens)
-            legs = decode_facts(verdict.legs) if verdict.is_in_doubt else []
-            if any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs):
-                for leg in legs:
-                    if leg.call and leg.call not in self._calls:
-                        self._calls.add(leg.call)
+            if verdict.is_in_doubt:
+                self._claim_without_receipt(verdict)
         elif not verdict.is_free:
             self.credits.spend(tenant, tokens)
+
+    def _claim_without_receipt(self, verdict: Verdict) -> None:
+        legs = decode_facts(verdict.legs)
+        if any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs):
+            for call in filter(None, (leg.call for leg in legs)):
+                self._calls.add(call)
 
     def _is_claimed(self, call: bytes, request_id: str) -> bool:
         """Whether another request than that one carries the call's bill."""

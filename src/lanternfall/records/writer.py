@@ -16,7 +16,7 @@ up for once another region answers (see `relay`).
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -40,6 +40,7 @@ from lanternfall.records.reach import Reach
 from lanternfall.records.relay import FarCopies
 from lanternfall.records.retirements import tag_of
 from lanternfall.records.shipping import Shipper
+from lanternfall.records.tasks import in_batches
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
@@ -400,7 +401,7 @@ class Writer:
             self._parked += timely[tries:]
             del timely[tries:]
         for _, alike in groupby(sorted(timely, key=_retired_of), _retired_of):
-            for some in _in_batches(list(alike)):
+            for some in in_batches(alike, lambda save: len(save.fact.packed), _BATCH_BYTES):
                 self._send_saves(some, stamp_ms)
 
     def _send_saves(self, saves: list[_Save], stamp_ms: int) -> None:
@@ -534,12 +535,3 @@ def _tell(wait: Wait) -> None:
 
 def packed_fact(fact: Fact) -> PackedFact:
     return PackedFact(fact.request.id, fact.request.page, pack(fact))
-
-
-def _in_batches(saves: list[_Save]) -> Iterator[list[_Save]]:
-    first = size_bytes = 0
-    for count, save in enumerate(saves, 1):
-        size_bytes += len(save.fact.packed)
-        if size_bytes >= _BATCH_BYTES or count == len(saves):
-            yield saves[first:count]
-            first, size_bytes = count, 0

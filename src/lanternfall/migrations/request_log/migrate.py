@@ -26,6 +26,7 @@ from lanternfall.migrations.request_log.ids import Owners, RequestId
 from lanternfall.migrations.request_log.pages import STREAM, Page, Shard, has_messages_after, patiently
 from lanternfall.migrations.request_log.records import decisive
 from lanternfall.migrations.request_log.watermarks import Watermark, Watermarks
+from lanternfall.records.facts import pack
 from lanternfall.records.log import Log
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import Verdict, append_verdicts
@@ -179,7 +180,7 @@ class _Run:
         await patiently(partial(control.put, _PROGRESS, msgspec.json.encode(progress)))
 
     async def _copy_page(self, shard: Shard, page: Page) -> None:
-        verdicts = [self._verdict(*each) for each in self._answers(shard, page)]
+        verdicts = [pack(self._verdict(*each)) for each in self._answers(shard, page)]
         await patiently(partial(append_verdicts, self._records, page.number, verdicts))
         self._report.statuses.update(verdict.status for verdict in verdicts)
 
