@@ -388,7 +388,11 @@ class ResponseStream:
 
     def _abandon(self, ending: Ending, reason: str) -> None:
         if not self.closed:
-            self.parsed.request.may_resume &= self.accepted
+            request = self.parsed.request
+            is_overdue = request.arrived_s < request.give_up_s < time.monotonic()
+            if reason == HUNG_UP.code and is_overdue and self.accepted and not self.sse_encoder.position:
+                ending, reason = "failed", DEADLINE.code  # This process was frozen, and its client gave up.
+            request.may_resume &= self.accepted
             self._owner.withdraw(self)
             self.outcome.end(ending, reason, is_after_fault=ending == "failed" and reason != DEADLINE.code)
             self.outcome.record_end(is_refused=not self.accepted)
