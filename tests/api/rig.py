@@ -33,7 +33,6 @@ from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, 
 from lanternfall.records.facts import Fact
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.marks import NO_TRIO, start_mark
-from lanternfall.records.memory import MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.outcome import legs_of
 from lanternfall.records.service import Records
 from lanternfall.records.settling import Pace, Progress, keep_settling
@@ -41,7 +40,7 @@ from lanternfall.records.trios import Trio
 from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.admission.token_buckets import TokenBuckets
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 
 TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.
 PLACEMENT = Placement(

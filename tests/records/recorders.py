@@ -17,13 +17,12 @@ from lanternfall.records.clock import FleetClock
 from lanternfall.records.facts import Fact, RequestRef, Resumes, decode_facts
 from lanternfall.records.log import Kind
 from lanternfall.records.marks import Coverage, decode_mark
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall_lab.fuzz.api.loop import LoopHost
 from lanternfall_lab.native.clock import Clock
 
@@ -81,7 +80,7 @@ class Fleet:
         trip = partial(self._trip, host)
         platters = self.platters[name]
         self.records[name] = host.enter(
-            Records,
+            partial(Records, slots=MemorySlots()),
             host.node,
             MemoryLog(self.store, trip),
             MemoryTable(self.store, trip),

@@ -6,12 +6,11 @@ from lanternfall.records.facts import Fact, Plan, RequestRef, Resumes, body_of, 
 from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marks import Mark, encode_mark, start_mark
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.reading import PageCache
 from lanternfall.records.settling import Pace, PartitionRunner, Progress
 from lanternfall.records.usage import Query, export_usage
 from lanternfall.records.verdicts import decode_verdicts
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemoryStore, MemoryTable
 
 NOON_MS = 1_799_409_600_000  # 2027-01-08T12:00:00Z
 DEADLINE_MS = NOON_MS + 600_000

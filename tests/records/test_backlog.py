@@ -11,10 +11,10 @@ from lanternfall.protocol.node import Member
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.following import LogFollower
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Stretch
-from lanternfall.records.memory import MemoryTable
 from lanternfall.records.settler import MAX_HELD
 from lanternfall.records.usage import read_settled
 from lanternfall.records.verdicts import decode_verdicts
+from lanternfall_lab.emulation.memory_log import MemoryTable
 from lanternfall_lab.fuzz.api.loop import LoopHost
 from lanternfall_lab.native.clock import Clock
 from tests.records.rig import NOON_MS, Rig, ended, opened, request

@@ -4,10 +4,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lanternfall.records.log import Kind
-from lanternfall.records.memory import MemoryStore
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.runtime.store import StoreAway
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemoryStore
 
 PAGE = 4
 

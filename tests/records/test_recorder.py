@@ -14,11 +14,11 @@ from lanternfall.protocol.node import starting_nodes
 from lanternfall.protocol.records import FactsSaved, SaveFacts
 from lanternfall.records import writer
 from lanternfall.records.marking import MARK_FILE
-from lanternfall.records.memory import MemoryStore
 from lanternfall.records.roster import listed_trios, retire
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
+from lanternfall_lab.emulation.memory_log import MemoryStore
 from tests.records.recorders import (
     FIRST,
     GATE,

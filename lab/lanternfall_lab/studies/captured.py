@@ -54,7 +54,7 @@ def captured_stories() -> list[Story]:
         write_atomically(_KEPT, pack(_capture()))
     rng = Random(0)
     stories = msgspec.msgpack.decode(_KEPT.read_bytes(), type=list[Story])
-    return [_on_other_pods(story, rng) for story in stories]
+    return [_on_other_pods(_as_written(story), rng) for story in stories]
 
 
 @cache
@@ -91,6 +91,21 @@ def _capture() -> list[Story]:
     if not whole:
         raise SystemExit("no request completed, so there is nothing to play")
     return whole
+
+
+def _as_written(story: Story) -> Story:
+    """Puts back the facts that a recorder did not ship, since the next said all that they did."""
+    facts = {fact.step: fact for fact in story}
+    for step in reversed(range(story[-1].step)):
+        if is_receipt(later := facts[step + 1]):
+            facts.setdefault(step, replace(later, step=step, is_unsent=True))
+        else:
+            at_ms = later.first_token_ms if step else later.opened_ms
+            going = replace(
+                later, ending=None, reason="", is_unsent=False, position=min(step, later.position)
+            )
+            facts.setdefault(step, replace(going, step=step, at_ms=at_ms or later.opened_ms))
+    return [facts[step] for step in sorted(facts)]
 
 
 def _on_other_pods(story: Story, rng: Random) -> Story:

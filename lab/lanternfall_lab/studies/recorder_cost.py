@@ -29,11 +29,10 @@ from lanternfall.protocol.node import ClusterConfig, Member, Node, starting_node
 from lanternfall.records.disk import FolderDisk
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Kind
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall_lab.studies.captured import Traffic, captured_stories, scheduler_names, write
 
 _WARM_UP_S, _MEASURED_S = 30.0, 10.0
@@ -65,7 +64,11 @@ async def _run_node(
     io = SocketIO(me, config, no_store, members)
     node, store = Node(io, config), MemoryStore()
     records = Records(
-        node, _CompressingLog(store), MemoryTable(store), lambda _: FolderDisk(folder / me.name)
+        node,
+        _CompressingLog(store),
+        MemoryTable(store),
+        lambda _: FolderDisk(folder / me.name),
+        slots=MemorySlots(),
     )
     await io.open(node, "127.0.0.1")
     held_s: list[float] = []

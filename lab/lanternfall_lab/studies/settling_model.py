@@ -20,10 +20,9 @@ from lanternfall.records.apart import LARGE_PACE
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch
 from lanternfall.records.marks import Mark, encode_mark
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.settling import PartitionRunner, Progress
 from lanternfall.runtime.process import tune_garbage_collector
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemoryStore, MemoryTable
 from lanternfall_lab.studies.captured import (
     START_MS,
     Traffic,

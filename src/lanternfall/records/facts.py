@@ -156,10 +156,6 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
         """Whether it told its client that the request failed. A resume's timeout leaves that open."""
         return self.ending == "failed" and self.reason != "deadline_exceeded"
 
-    @property
-    def kind(self) -> Literal["open", "move", "end"]:
-        return "end" if self.ending else "move" if self.step else "open"
-
 
 pack = msgspec.msgpack.Encoder().encode
 decode_facts = msgspec.msgpack.Decoder(list[Fact]).decode

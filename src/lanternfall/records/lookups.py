@@ -120,7 +120,7 @@ class Lookups:
 
     async def _awaits_verdict(self, facts: Sequence[Fact]) -> bool:
         """Facts from a time that has been dropped may have come late, or again from a recorder's old disk."""
-        first = next((fact for fact in facts if _has_first_open([fact])), None)
+        first = next((fact for fact in facts if not fact.leg), None)
         return first is not None and first.begun_ms >= await self._pages.settles_since_ms(first.request.page)
 
     def _without_store(self, request: RequestRef, view: View, running: list[Fact]) -> Answer:

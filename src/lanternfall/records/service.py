@@ -14,7 +14,6 @@ from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
 from lanternfall.records.marks import NO_TRIO, Mark, start_mark
-from lanternfall.records.memory import MemorySlots
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
@@ -52,7 +51,8 @@ class Records:
         clock: FleetClock | None = None,
         limits: SpoolLimits | None = None,
         entry_bytes: float = ENTRY_BYTES,
-        slots: Slots | None = None,
+        *,
+        slots: Slots,
     ) -> None:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
@@ -74,7 +74,7 @@ class Records:
         self.marks = MarkReader(log, table)
         self._reach = Reach(node, self._trios)
         self.writer = Writer(node, self.clock, self._reach, self._shipper, self.marks)
-        self.withdrawals = Withdrawals(slots or MemorySlots(), self.writer)
+        self.withdrawals = Withdrawals(slots, self.writer)
         self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
         self.lookups = Lookups(self.pages, self.views.view, self.clock)
 

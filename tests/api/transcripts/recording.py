@@ -125,7 +125,8 @@ def _line_of(fact: Fact):
     shown["resumes"] = fact.resumes.name
     if fact.plans:
         shown["plans"] = "+".join(f"{plan.decode_pod}/{plan.transport}" for plan in fact.plans)
-    return " ".join([fact.kind, fact.request.id, *(f"{name}={value}" for name, value in shown.items())])
+    kind = "end" if fact.ending else "move" if fact.step else "open"
+    return " ".join([kind, fact.request.id, *(f"{name}={value}" for name, value in shown.items())])
 
 
 def _masked_event_id(found):

@@ -24,7 +24,6 @@ from lanternfall.engine.vllm.cpu import PrefillGuard
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
-from lanternfall.records import memory
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.service import Records
 from lanternfall.records.settling import Pace, Progress, keep_settling
@@ -33,6 +32,7 @@ from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.routing.scoring import Pricing
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.emulation import memory_log as memory
 from lanternfall_lab.emulation.fake_vllm import (
     CPU_CONFIG,
     GPU_CONFIG,
@@ -150,7 +150,7 @@ class Rig:
         with patch(
             "lanternfall.records.service.planned_trios", return_value=[Trio(me.region, (RECORDER,), ())]
         ):
-            records = Records(node, log, table, lambda _: disk, clock=self.clock)
+            records = Records(node, log, table, lambda _: disk, clock=self.clock, slots=memory.MemorySlots())
         self._tasks.append(asyncio.create_task(records.run()))
         return records
 

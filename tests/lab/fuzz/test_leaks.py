@@ -33,7 +33,7 @@ def held_by(*roots):
     while waiting:
         each, owner = waiting.pop()
         module = type(each).__module__
-        is_ours = module.startswith("lanternfall.") and module != "lanternfall.records.memory"
+        is_ours = module.startswith("lanternfall.")
         if (is_ours or isinstance(each, HOLDERS)) and id(each) not in seen:
             seen.add(id(each))
             owner, referents = type(each).__name__ if is_ours else owner, gc.get_referents(each)

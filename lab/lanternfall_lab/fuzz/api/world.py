@@ -31,7 +31,6 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
-from lanternfall.records.memory import MemorySlots, MemoryStore, MemoryTable
 from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
 from lanternfall.records.spool import SpoolLimits
@@ -40,7 +39,7 @@ from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
-from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.emulation.memory_log import MemoryLog, MemorySlots, MemoryStore, MemoryTable
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 from lanternfall_lab.fuzz.api.machine import virtual_machine
 from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe

@@ -23,7 +23,6 @@ from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.jetstream import stream_name
 from lanternfall.records.log import Kind
 from lanternfall.records.marks import FOREVER_MS
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.usage import add_usage
 from lanternfall.records.verdicts import Verdict, decode_verdicts
 from lanternfall.runtime.archive import Message
@@ -41,6 +40,23 @@ class _Gap(NamedTuple):
     until_ms: int  # No request that arrived later can have had a verdict there.
 
 
+class _ScratchTable:
+    """A copy of the usage table in memory, which nobody else writes to."""
+
+    def __init__(self, entries: dict[str, StoreEntry]) -> None:
+        self.entries = entries.copy()
+
+    async def get(self, key: str) -> StoreEntry:
+        return self.entries.get(key, StoreEntry(b"", 0))
+
+    async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
+        self.entries[key] = StoreEntry(value, 1)
+        return 1
+
+    async def keys_under(self, prefix: str) -> list[str]:
+        return [key for key in self.entries if key.startswith(prefix)]
+
+
 def recount(
     sources: Sequence[Source],
     partition: int,
@@ -53,9 +69,9 @@ def recount(
 
     `origin` is the number that the log began with.
     """
-    store, firsts, stream = MemoryStore(), _FirstVerdicts(), stream_name(partition)
+    firsts, stream = _FirstVerdicts(), stream_name(partition)
     surviving = {key: StoreEntry(value, 1) for key, value in usage.items()}
-    store.table |= surviving
+    table = _ScratchTable(surviving)
     begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint.horizons else FOREVER_MS
     skipped = merged(each for source in sources for each in source.skipped(stream))
     gaps, done = list[_Gap](), origin - 1
@@ -69,7 +85,7 @@ def recount(
             done = message.seq
         if repeats := _possible_repeats(verdicts, gaps, surviving, partition, done):
             verdicts = [each for each in verdicts if each[1].id not in repeats]
-        asyncio.run(add_usage(MemoryTable(store), partition, verdicts, done, begun_ms=begun_ms))
+        asyncio.run(add_usage(table, partition, verdicts, done, begun_ms=begun_ms))
     if unread := [*(gap[:2] for gap in gaps), *missing_from(skipped, done + 1, checkpoint.through)]:
         named = ", ".join(f"{first} to {last}" for first, last in unread[:_MAX_NAMED])
         more = f", and {len(unread) - _MAX_NAMED:,} more ranges," if len(unread) > _MAX_NAMED else ""
@@ -79,7 +95,7 @@ def recount(
         )
     if firsts.doubted:
         warn(f"lost totals may lack {firsts.doubted:,} late verdicts of `{stream}`, which could be repeats")
-    return {key: entry.value for key, entry in store.table.items() if entry.value != usage.get(key)}
+    return {key: entry.value for key, entry in table.entries.items() if entry.value != usage.get(key)}
 
 
 def _oldest_first(sources: Sequence[Source], stream: str, last: int) -> Iterator[list[Message]]:
@@ -127,8 +143,7 @@ def _possible_repeats(
     ]
     added: list[Verdict] = []
     if moved:
-        (trial := MemoryStore()).table.update(surviving)
-        asyncio.run(add_usage(MemoryTable(trial), partition, moved, through, added.extend))
+        asyncio.run(add_usage(_ScratchTable(surviving), partition, moved, through, added.extend))
     return {verdict.id for _, verdict in moved} - {verdict.id for verdict in added}
 
 

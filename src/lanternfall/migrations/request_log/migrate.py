@@ -180,8 +180,8 @@ class _Run:
         await patiently(partial(control.put, _PROGRESS, msgspec.json.encode(progress)))
 
     async def _copy_page(self, shard: Shard, page: Page) -> None:
-        verdicts = [pack(self._verdict(*each)) for each in self._answers(shard, page)]
-        await patiently(partial(append_verdicts, self._records, page.number, verdicts))
+        verdicts = [self._verdict(*each) for each in self._answers(shard, page)]
+        await patiently(partial(append_verdicts, self._records, page.number, list(map(pack, verdicts))))
         self._report.statuses.update(verdict.status for verdict in verdicts)
 
     def _answers(self, shard: Shard, page: Page) -> list[tuple[RequestId, answers.Answer]]:

@@ -14,10 +14,10 @@ from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.log import Kind
-from lanternfall.records.memory import MemoryStore, MemoryTable
 from lanternfall.records.usage import Query, add_usage, export_usage
 from lanternfall.records.verdicts import Verdict
 from lanternfall.runtime.archive import Message, release_subject
+from lanternfall_lab.emulation.memory_log import MemoryStore, MemoryTable
 from tests.cluster.store.archive import test_restoring_a_bucket
 from tests.cluster.store.archive.test_restoring_a_bucket import CONFIGS
 
