@@ -171,6 +171,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and why short slices lost to the real routers.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
+- [the-stores-majority](the-stores-majority.md): why the store failed at 8,640 servers, and the rules that leave it only slow.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
 - [how-members-are-listed](how-members-are-listed.md): registrars, who knows whom, when a silent node is dropped, and the storm of lists when schedulers are slow.
@@ -778,7 +779,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A failed call with several prompts named none of its requests](bugs/bug-failed-batch-is-billed-under-hidden-ids.md)
 - [A failed response had no `response.failed`](bugs/bug-failed-response-never-says-failed.md)
 - [Pacing made far nodes and commands run out of time](bugs/bug-far-nodes-that-start-together-all-exit.md)
-- [Nodes that start on a large fleet file stop the store's writes](bugs/bug-far-readers-starve-the-stores-writes.md) (**open**)
+- [Nodes that start on a large fleet file stop the store's writes](bugs/bug-far-readers-starve-the-stores-writes.md)
 - [A fault while trios changed held up verdicts until the old trio was retired](bugs/bug-fault-while-trios-change-stops-verdicts.md) (**given up for a lost disk together with a removed node that did not close**)
 - [Running one scheduler fewer blocked verdicts](bugs/bug-fewer-schedulers-block-verdicts.md)
 - [The fleet file merged its tenant with one that `add` had made](bugs/bug-file-merges-its-tenant-with-an-added-one.md)

@@ -1,6 +1,6 @@
 # Nodes that start on a large fleet file stop the store's writes
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a model that tested the pacing of the store's clients
 
@@ -8,9 +8,8 @@
 
 **Cause.** By reading, a leader's answers of several megabytes cross the one paced route, and Raft's heartbeats wait behind them.
 
-**Fix.** None has been tried. Every node could read the fleet from a replica, as pods do. That alone would not be enough, since
-[NATS gives such a read to a random replica](../settling-from-afar.md), so two of three answers would still cross a route.
+**Fix.** Every node reads the fleet from a replica, as pods did, and [such a read now stays on the reader's own store node](../the-stores-majority.md). A route that is only slow no longer ends.
 
-**Test.** The last in `tests/cluster/store/test_far_clients.py` is expected to fail. It shows that the leader sends the fleet, and not the outage itself.
+**Test.** The last in `tests/cluster/store/test_far_clients.py`, and `tests/cluster/store/test_overload.py`. The start on 60,000 tenants was not repeated.
 
-**Cost.** None.
+**Cost.** One more call to the leader as a node starts.

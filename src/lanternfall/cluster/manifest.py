@@ -204,10 +204,11 @@ def fetch(
         nonlocal obstacle
         if table.connection.is_up:
             obstacle = "the store answers, but has no majority, and this node has no copy of its fleet"
-        if is_pod:
-            with suppress(StoreAway):  # The usual read then finds out why.
-                if content := (await table.get_from_nearest(BOOTSTRAP_KEY)).value:
-                    return content
+        with suppress(StoreAway):  # The usual read then finds out why.
+            if not is_pod:
+                await table.connection.confirm_leader(table.name)
+            if content := (await table.get_from_nearest(BOOTSTRAP_KEY)).value:
+                return content
         try:
             content = (await table.get(BOOTSTRAP_KEY)).value
         except StoreAway:

@@ -1,6 +1,6 @@
 """Reads a partition in order, and several ranges at once while it is far behind.
 
-Any replica may answer a read, however far away, and its link is idle for a round trip between two. Entries are
+A settler's store node may be far away, and its link is then idle for a round trip between two reads. Entries are
 numbered without gaps, so a reader knows where later reads will begin before the first has been answered.
 """
 

@@ -120,6 +120,8 @@ class StoreLog:
             0
         ] * PARTITIONS  # The number of the connection on which each one's size was checked.
         self._last_refusal = ""
+        self._unanswered: set[int] = set()  # Partitions.
+        self._making = [asyncio.Lock() for _ in range(PARTITIONS)]
 
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
         partition = partition_of(page)
@@ -127,12 +129,22 @@ class StoreLog:
             await self._prepare_once(partition)
         message = isal_zlib.compress(body, 1)
         await self.pace.await_turn(len(message))
-        reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
+        if partition in self._unanswered:
+            # That append may still be queued. To add more before it has gone would only lengthen the queue.
+            await self._connection.confirm_leader(stream_name(partition))
+            self._unanswered.discard(partition)
+        try:
+            reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
+        except StoreAway:
+            self._unanswered.add(partition)
+            raise
         if not (error := reply.get("error")):
             self._last_refusal = ""
             return int(reply["seq"])
-        if error.get("err_code") == _NO_STREAM:
-            await self._prepare(partition)
+        if error.get("err_code") == _NO_STREAM:  # So it says of one that has no leader, too.
+            if not (making := self._making[partition]).locked():
+                async with making:
+                    await self._prepare(partition)
         elif (refusal := error.get("description", "")) != self._last_refusal:
             self._last_refusal = refusal
             log.warning("the store refuses records for now: %s", refusal)

@@ -40,7 +40,7 @@ FOLDER = "recorder"
 _DRAIN_S = 2.0
 # The parts of a region's link quota for records. The rest is for the burst by which a pace may overshoot.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
-# Any replica may answer a settler's read, however far, so reads are large. But Raft's messages queue behind them.
+# A settler's store node may be far away, so reads are large. But Raft's messages queue behind them.
 _READ_S = 0.15
 
 

@@ -164,7 +164,7 @@ async def ask_archiver(
 
 
 class LiveLog:
-    """One JetStream stream. Any replica may answer a read, since each has a prefix of the leader's messages."""
+    """One JetStream stream. The nearest replica answers a read, and has a prefix of the leader's messages."""
 
     def __init__(self, connection: StoreConnection, stream: str, batch_bytes: int = BATCH_BYTES) -> None:
         self._connection, self._stream = connection, stream
@@ -324,21 +324,24 @@ class LogReader:
             return Batch(after, is_at_end=True)
         messages: list[Message] = []
         through, expected = after, 0
-        with _errors_as_away():
-            async with asyncio.timeout(TIMEOUT_S) as patience:
-                # A replica skips a message that it cannot read, but counts it among those to come.
-                while through < last or len(messages) < expected:
-                    more, pending = await self._live.read(through, subject)
-                    if not more:
-                        if (await self._refresh()).whole_from > after + 1:
-                            return Batch(after)
-                        await rest(_BEHIND_S)
-                        continue
-                    messages += more
-                    if through < last:
-                        expected = max(expected, len(messages) + pending)
-                    through = more[-1].seq
-                    patience.reschedule(asyncio.get_running_loop().time() + TIMEOUT_S)
+        advanced_s = time.monotonic()
+        # A replica skips a message that it cannot read, but counts it among those to come.
+        while through < last or len(messages) < expected:
+            asked_s = time.monotonic()
+            more, pending = await self._live.read(through, subject)
+            if more:
+                messages += more
+                if through < last:
+                    expected = max(expected, len(messages) + pending)
+                through, advanced_s = more[-1].seq, time.monotonic()
+            elif (await self._refresh()).whole_from > after + 1:
+                return Batch(after)
+            elif asked_s > advanced_s + TIMEOUT_S:
+                # The leader's answer came by the same route as its entries, so no slow link is to blame.
+                self._connection.note_replica_behind()
+                raise StoreAway
+            else:
+                await rest(_BEHIND_S)
         if (await self._refresh()).whole_from > after + 1:  # The start was purged before or as it was read.
             return Batch(after)
         return Batch(through, messages, is_at_end=True)

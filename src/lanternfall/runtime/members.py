@@ -163,6 +163,10 @@ class Membership:
             settled = self.in_touch and monotonic() > eager_until_s
             await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()) + back_off_s * random())
 
+    async def read_once(self) -> None:
+        await self._poll()
+        self._on_change()
+
     async def _poll(self) -> bool:
         try:
             await self._catch_up()

@@ -183,9 +183,8 @@ class NodeRuntime:
     def _membership_jobs(self, stays_connected: bool) -> list[Coroutine[None, None, None]]:
         if isinstance(self.registry, Registration):
             connected = nullcontext if stays_connected else self.connection.kept
-            return [
-                StoreVisits(self.io.me, self.config.fleet, self.registry, self.membership, connected).run()
-            ]
+            io, fleet = self.io, self.config.fleet
+            return [StoreVisits(io.me, fleet, self.registry, self.membership, connected, io.rng).run()]
         jobs = [self.membership.follow_until_replaced(), self.membership.beat()]
         if self.site.role == "scheduler":
             jobs += [self._introduce_without_store(), self.membership.vouch(), self._remember_the_silent()]

@@ -56,6 +56,7 @@ MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a 
 DISK_SIZES = "replicas.disks"  # Each node's keeper answers under its rank.
 UNOPENED = "unopened"  # The first word of the only subject of a stream that is still being made.
 NOTES_BACKUPS = "notes_backups"  # In the founding table's metadata, unless an earlier release made that.
+_NEEDS_ALL = "a new stream needs every node of the store"
 _RETRY_S = 0.2
 _BATCH = 500
 _WRONG_LAST_SEQUENCE, _KEY_IS_BEING_WRITTEN = 10071, 10164
@@ -112,13 +113,15 @@ async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> No
         info = await call("CREATE", msgspec.json.encode(new))
         if copies == 1:
             return
+    elif info["config"]["subjects"] == closed and not _is_on_every_node(info):
+        raise StoreAway(_NEEDS_ALL)  # If every caller committed to it, some node would always lag.
     if info["config"]["subjects"] != closed:
         return
     await call("PURGE", PURGE_NOTHING)
     give_up_at_s = time.monotonic() + TIMEOUT_S
     while not _is_on_every_node(info := await call("INFO")):
         if time.monotonic() > give_up_at_s:
-            raise StoreAway("a new stream needs every node of the store")
+            raise StoreAway(_NEEDS_ALL)
         await rest(_RETRY_S / 10)
     if info["config"]["subjects"] == closed:
         await call("UPDATE", msgspec.json.encode(info["config"] | {"subjects": config["subjects"]}))
@@ -176,7 +179,7 @@ class Table:
         raise StoreAway
 
     async def get_newer(self, key: str, revision: int) -> StoreEntry | None:
-        """The entry, if it is past that revision. Any replica answers, even with no majority, and may be behind."""
+        """The entry, if past that revision. The nearest replica answers even with no majority, and may lag."""
         query = msgspec.json.encode({"seq": revision + 1, "next_by_subj": self._subject(key)})
         try:
             reply = await self.connection.client.request(f"$JS.API.DIRECT.GET.{self.name}", query, TIMEOUT_S)
@@ -192,7 +195,7 @@ class Table:
         return None
 
     async def read_after(self, revision: int) -> list[StoreEntry]:
-        """Returns the next few entries past that revision. Any replica answers, and may be behind."""
+        """Returns the next few entries past that revision. The nearest replica answers, and may be behind."""
         entries = []
 
         def take(entry: StoreEntry, length: str | None) -> None:

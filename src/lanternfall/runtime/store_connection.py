@@ -95,6 +95,7 @@ class StoreConnection:
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
+        self._behind_on = 0  # The number of the last connection whose server lagged.
         self._commits: dict[str, _Commit] = {}  # By stream: the latest that has not failed.
         self.reached: dict[str, int] = {}  # By stream: the highest number that was confirmed or read.
 
@@ -167,6 +168,10 @@ class StoreConnection:
 
     def note_reached(self, stream: str, seq: int) -> None:
         self.reached[stream] = max(self.reached.get(stream, 0), seq)
+
+    def note_replica_behind(self) -> None:
+        """A server's own replicas answer its clients, so they move to another for a while if its disk lags."""
+        self._behind_on = self.count
 
     async def confirm_leader(self, stream: str) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
@@ -263,6 +268,11 @@ class StoreConnection:
                 if not await _reaches_leader(self._client):
                     await self._seek_leader(self._client)
                 probe_at_s = time.monotonic() + self._probe_s
+            if self._behind_on == self.count and self._address == nearest:
+                self._behind_on, try_at_s = 0, time.monotonic() + _RETRY_NEAREST_S
+                for address in self._addresses[1:]:
+                    if await self._move_to(address, _reaches_leader):
+                        break
             if self._address != nearest and time.monotonic() > try_at_s:
                 await self._move_to(nearest, _reaches_leader if is_probing else None)
                 try_at_s = time.monotonic() + _RETRY_NEAREST_S
@@ -393,6 +403,9 @@ class RelayedConnection(StoreConnection):
             self._main_count = self._main.count
             self.count += 1
         return super().client if self._main._relay else self._main.client
+
+    def note_replica_behind(self) -> None:
+        self._main.note_replica_behind()
 
     async def confirm_leader(self, stream: str) -> None:
         _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.

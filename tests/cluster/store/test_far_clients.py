@@ -121,7 +121,6 @@ async def test_a_command_names_the_port_that_it_cannot_reach(bare, firewall):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Raft's heartbeats wait behind that answer.")
 def test_a_starting_scheduler_does_not_have_the_leader_send_a_fleet_that_a_replica_has(tmp_path, monkeypatch):
     async def ask_leader(_, subject, body):
         sent_by_leader.extend([subject] * (b"last_by_subj" in body))

@@ -141,6 +141,32 @@ async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, h
         writer.close()
 
 
+@on_uvloop
+async def test_a_route_ends_only_once_nothing_comes_on_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(pacer, "_SILENT_S", 3)
+    async with pair(tmp_path, math.inf, echo) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        for _ in range(40):
+            writer.write(b".")
+            assert await reader.read(1) == b"."
+            await asyncio.sleep(0.1)
+        with suppress(ConnectionError):
+            assert await asyncio.wait_for(reader.read(), 60) == b""
+        writer.close()
+
+
+async def test_a_route_has_every_other_turn_however_many_clients_wait():
+    async def send(is_route):
+        for _ in range(5):
+            await pace.wait_to_send(1000, is_route=is_route)
+            turns.append(is_route)
+
+    pace, turns = pacer.Pace(1e6), []
+    pace.charge(100_000)
+    await asyncio.gather(*(send(number == 30) for number in range(31)))
+    assert sum(turns[:12]) == 5
+
+
 async def echo(reader, writer):
     with suppress(OSError):
         while chunk := await reader.read(2**16):

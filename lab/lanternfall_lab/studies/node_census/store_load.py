@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
+from random import Random
 from types import SimpleNamespace
 from typing import cast
 
@@ -93,7 +94,9 @@ async def _start_pod(me: Member, fleet: Fleet, access: StoreAccess, turn: asynci
     registered = asyncio.Event()
     pod = _Played(me, access, on_poll)
     seeking = cast(Registration, SimpleNamespace(in_touch=False, registrar=""))
-    visiting = asyncio.create_task(StoreVisits(me, fleet, seeking, pod.membership, pod.connection.kept).run())
+    visiting = asyncio.create_task(
+        StoreVisits(me, fleet, seeking, pod.membership, pod.connection.kept, Random()).run()
+    )
     await registered.wait()
     visiting.cancel()
     await asyncio.wait([visiting])

@@ -40,7 +40,7 @@ from lanternfall.cluster.store.streams import open_all
 from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.relays import RelayNotice, notice_subject
-from lanternfall.runtime.store import DISK_SIZES, StoreAway
+from lanternfall.runtime.store import DISK_SIZES, TIMEOUT_S, StoreAway
 from lanternfall.runtime.store_connection import until_answered
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
@@ -198,7 +198,7 @@ class Keeper:
     async def _open_streams(self) -> None:
         """Makes the streams that the store lacks, and stamps the disk with the store's id."""
         await rest(self._site.rank * _LOOK_S)  # Any node may, but two at once only hinder each other.
-        await open_all(self._connection)
+        await open_all(self._connection, lambda name: _say(f"The stream {name} takes no writes yet"))
         while not disk.store_id(self._site.disk):
             await rest(_POLL_S)
         with suppress(OSError):
@@ -295,6 +295,7 @@ class Keeper:
             leaving = asyncio.create_task(self._leave_peers_after(_LONG_STALL_S))
             syncing.add_done_callback(leaving.cancel)
             while not (await asyncio.wait([syncing], timeout=_STALLED_S))[0]:
+                _say(f"This store node's disk has not synced for {_STALLED_S:.0f} s")
                 steps = (step_down_if_mute(self._connection, name, self._site.name) for name in self._good)
                 await asyncio.gather(*steps, return_exceptions=True)
 
@@ -371,6 +372,8 @@ class Keeper:
         async def hear(reply: Msg) -> None:
             if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:
                 heard.append(report)
+                if (trip_s := time.monotonic() - int(reply.subject.rpartition(".")[2]) / 1000) > TIMEOUT_S:
+                    _say(f"A round trip to {report.name} took {trip_s:.1f} s, so calls time out")
                 with suppress(OSError):
                     eras.add(self._site.disk, report.notes)
 
@@ -380,10 +383,10 @@ class Keeper:
                 for subject in (_EVERY_KEEPER, subject_of(self._site.name)):
                     await client.subscribe(subject, cb=answer)
                 await client.subscribe(f"{DISK_SIZES}.{self._site.rank}", cb=tell_size)
-                inbox = await client.subscribe(client.new_inbox(), cb=hear)
+                await client.subscribe(f"{(inbox := client.new_inbox())}.*", cb=hear)
                 while client.is_connected:
                     known = msgspec.msgpack.encode(list(eras.read(self._site.disk)))
-                    await client.publish(_EVERY_KEEPER, known, inbox.subject)
+                    await client.publish(_EVERY_KEEPER, known, f"{inbox}.{1000 * time.monotonic():.0f}")
                     size_bytes = len(msgspec.msgpack.encode(self._good))
                     await rest(max(_EXCHANGE_S, size_bytes / _EXCHANGE_BYTES_PER_S))
                     self._reports, heard[:] = heard[:], []
@@ -406,4 +409,4 @@ def _sync(root: Path) -> None:
 def _say(line: str) -> None:
     """Writes to the server's log."""
     with suppress(OSError):
-        os.write(2, f"{line}\n".encode())
+        os.write(2, f"{time.strftime('%Y/%m/%d %H:%M:%S')} {line}\n".encode())

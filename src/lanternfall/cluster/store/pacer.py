@@ -4,6 +4,9 @@ NATS cannot limit a rate, so its routes run on loopback, and this process relays
 peer through one pace, whichever side dialled. It also guards the route port: a caller must begin with a key, and
 only a few that have yet to do so may stay. TLS starts after that key, and ends here.
 
+A route ends only when nothing comes on it. To end one that is merely slow would lose what is queued on it, which
+must then be sent again, and would cost elections meanwhile.
+
 A client in another region calls at that port too. Its answers take the pace of the peer in its region, which is
 idle while clients must go so far, or every pace if its region is not known. Its TLS passes through to the server.
 
@@ -22,7 +25,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -35,6 +38,7 @@ EVERY_PACE = 127  # For a client that does not know which link lies between them
 _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CUT_OFF_S = 4.0  # After each SIGUSR1, which the keeper sends every second.
 _STALLED_S = 20.0  # The server cannot stop while a write waits for a reader, so that wait has a limit.
+_SILENT_S = 6  # The servers ping every 2 s.
 _CHUNK_BYTES = 64 * 1024
 _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's Python does not name it.
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
@@ -65,8 +69,8 @@ class Pace:
     def __init__(self, quota_bytes_per_s: float) -> None:
         self.quota_bytes_per_s = quota_bytes_per_s
         self._paid_until_s = -math.inf
-        self._turn = asyncio.Lock()
-        self._waiting = 0
+        self._turn, self._clients_turn = asyncio.Lock(), asyncio.Lock()
+        self._waiting = self.full_s = 0
 
     @property
     def chunk_bytes(self) -> int:
@@ -81,10 +85,11 @@ class Pace:
         start_s = max(self._paid_until_s, time.monotonic() - _SAVED_S)
         self._paid_until_s = start_s + size_bytes / (_STEADY_FRACTION * self.quota_bytes_per_s)
 
-    async def wait_to_send(self, size_bytes: int) -> None:
+    async def wait_to_send(self, size_bytes: int, *, is_route: bool) -> None:
+        """Clients queue among themselves first, so that a route has every other turn however many they are."""
         self._waiting += 1
         try:
-            async with self._turn:
+            async with nullcontext() if is_route else self._clients_turn, self._turn:
                 if (early_s := self._paid_until_s - time.monotonic()) > 0:
                     await asyncio.sleep(early_s)
                 self.charge(size_bytes)
@@ -124,6 +129,8 @@ class RelayEnd(asyncio.BufferedProtocol):
     """
 
     transport: asyncio.Transport
+    is_route = False
+    silent_s = 0  # It is counted in ticks, so that a pacer which was frozen ends nothing as it wakes.
 
     def __init__(self, coalescer: Coalescer, paces: Sequence[Pace] = ()) -> None:
         self._coalescer, self._paces = coalescer, paces
@@ -140,7 +147,7 @@ class RelayEnd(asyncio.BufferedProtocol):
         return _BUFFER[: min([pace.chunk_bytes for pace in self._paces])] if self._paces else _BUFFER
 
     def buffer_updated(self, nbytes: int) -> None:
-        chunk, sink = bytes(_BUFFER[:nbytes]), self._sink
+        chunk, sink, self.silent_s = bytes(_BUFFER[:nbytes]), self._sink, 0
         if sink and sink._takes_more() and all(pace.is_free for pace in self._paces):
             for pace in self._paces:
                 pace.charge(nbytes)
@@ -185,7 +192,7 @@ class RelayEnd(asyncio.BufferedProtocol):
                     return
                 if self._chunks:
                     for pace in self._paces:
-                        await pace.wait_to_send(len(self._chunks[0]))
+                        await pace.wait_to_send(len(self._chunks[0]), is_route=self.is_route)
                     sink.transport.write(self._chunks.popleft())
                 else:
                     self._sink = sink
@@ -206,12 +213,13 @@ class Pacer:
 
     def cut_off(self) -> None:
         if self._routes:
-            print("This store node's disk is far behind, so it leaves its peers for a while", file=sys.stderr)
+            _say("This store node's disk is far behind, so it leaves its peers for a while")
         self._cut_off_until_s = time.monotonic() + _CUT_OFF_S
         for route in self._routes:
             route.close()
 
     async def _carry_route(self, inner: RelayEnd, outer: RelayEnd) -> None:
+        inner.is_route = True
         self._routes.add(outer)
         try:
             await _join(inner, outer)
@@ -226,9 +234,25 @@ class Pacer:
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self.cut_off)
         async with self._tasks:
             self._tasks.create_task(self._follow_published_quota())
+            self._tasks.create_task(self._watch_routes())
             self._tasks.create_task(self._accept_peers(socket.socket(fileno=self._plan.outer_fd)))
             for rank, fd in enumerate(self._plan.dialling_fds):
                 self._tasks.create_task(self._accept_own_server(socket.socket(fileno=fd), rank))
+
+    async def _watch_routes(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            for number, pace in enumerate(self._paces):
+                pace.full_s = 0 if pace.is_free else pace.full_s + 1
+                if pace.full_s % _SILENT_S == _SILENT_S - 1:
+                    _say(
+                        f"The quota towards peer {number} is full, at {pace.quota_bytes_per_s / 1e6:.1f} MB/s"
+                    )
+            for route in self._routes:
+                route.silent_s += 1
+                if route.silent_s == _SILENT_S:
+                    _say(f"Nothing has come on a route for {_SILENT_S - 1} s, so it ends")
+                    route.close()
 
     async def _follow_published_quota(self) -> None:
         while True:
@@ -283,7 +307,7 @@ class Pacer:
                             plain, outer, context, server_hostname=host, ssl_handshake_timeout=_CONNECT_S
                         )
                     except ssl.SSLError as error:
-                        print(f"TLS with the store node at {host}:{port} failed: {error}", file=sys.stderr)
+                        _say(f"TLS with the store node at {host}:{port} failed: {error}")
                         raise
                     if not secured:  # The peer hung up as the handshake ended.
                         return
@@ -345,6 +369,10 @@ class Pacer:
         if Path(certificate).read_bytes().strip() in Path(authority).read_bytes():  # As in `Tls.dialling`.
             context.check_hostname = False
         return context
+
+
+def _say(line: str) -> None:
+    print(time.strftime("%Y/%m/%d %H:%M:%S"), line, file=sys.stderr)
 
 
 async def _accept(listener: socket.socket) -> socket.socket:

@@ -104,11 +104,10 @@ class StoreSite:
 def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
     """Replaces this process, so that the pid in `cluster.json` is the server's own.
 
-    Only leaders answer most calls, but any replica answers a direct read. So one that may be behind hears none.
+    Only leaders answer most calls, but its own replicas answer direct reads. So one that may be behind hears none.
     """
-    settings = _open_settings(site)
+    settings = _open_settings(site, may_be_behind)
     if may_be_behind:
-        settings["cluster"]["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
         settings["authorization"]["users"][0]["permissions"] = {"publish": {"deny": [_DIRECT_READS]}}
     command = _command(site, settings)
     if sys.platform == "linux":
@@ -208,13 +207,12 @@ def lifelines() -> Iterator[list[int]]:
 
 
 def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
-    """To its own clients, since the peers' clients have replicas nearer to them.
+    """To its own clients.
 
     If its routes' permissions widened, NATS would send a malformed subscription, and a peer would hang up. Nothing
     else may change, or NATS refuses it all. The size of a disk can, where file systems share one.
     """
-    settings, path = _open_settings(site), site.disk / "nats.conf"
-    settings.get("cluster", {})["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
+    settings, path = _open_settings(site, may_be_behind=True), site.disk / "nats.conf"
     with suppress(OSError, msgspec.DecodeError):
         settings["jetstream"] = msgspec.json.decode(path.read_bytes())["jetstream"]
     _command(site, settings)
@@ -345,11 +343,18 @@ def _command(site: StoreSite, settings: dict[str, Any]) -> list[str]:
     return [program, "--config", str(path)]
 
 
-def _open_settings(site: StoreSite) -> dict[str, Any]:
-    """Its keeper has what `tails` and `backlog` need of NATS's own account."""
+def _open_settings(site: StoreSite, may_be_behind: bool) -> dict[str, Any]:
+    """Its clients' direct reads never leave it, or their answers would crowd Raft's messages off the routes.
+
+    Its keeper has what `tails` and `backlog` need of NATS's own account.
+    """
+    if "cluster" not in (settings := _settings(site)):
+        return settings
+    denied = {"deny": [_DIRECT_READS]}
+    settings["cluster"]["permissions"] = {"export": denied} | ({"import": denied} if may_be_behind else {})
     allowed = {"subscribe": ["$NRG.>", "_INBOX.>"], "publish": ["$NRG.CR.*", "$SYS.REQ.SERVER.*.IPQUEUESZ"]}
     user = {"user": KEEPER_USER, "password": key_for("store-client", site.secret), "permissions": allowed}
-    return _settings(site) | ({"accounts": {"$SYS": {"users": [user]}}} if site.peers else {})
+    return settings | {"accounts": {"$SYS": {"users": [user]}}}
 
 
 def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str, Any]:
@@ -397,6 +402,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "no_advertise": True,
         "pool_size": -1,
         "ping_interval": "2s",
+        "ping_max": 60,  # A pong waits behind all else on a busy route. The pacer ends a silent one.
         "write_deadline": "10s",
     }
     if site.monitor_port:

@@ -6,6 +6,8 @@ enlarge it.
 """
 
 import asyncio
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from lanternfall.cluster.tenants.table import TENANTS_TABLE
@@ -13,6 +15,8 @@ from lanternfall.records import jetstream
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.store import StoreConnection, open_stream, table_config
 from lanternfall.runtime.store_connection import until_answered
+
+_LATE_S = 30.0
 
 
 def stream_configs() -> list[dict[str, Any]]:
@@ -24,6 +28,13 @@ def stream_configs() -> list[dict[str, Any]]:
     ]
 
 
-async def open_all(connection: StoreConnection) -> None:
+async def open_all(connection: StoreConnection, on_late: Callable[[str], None] = lambda name: None) -> None:
     """Makes the streams that are missing, and returns once all of them take writes."""
-    await asyncio.gather(*(until_answered(open_stream, connection, config) for config in stream_configs()))
+
+    async def open_one(config: dict[str, Any]) -> None:
+        while True:
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(until_answered(open_stream, connection, config), _LATE_S)
+            on_late(config["name"])
+
+    await asyncio.gather(*map(open_one, stream_configs()))

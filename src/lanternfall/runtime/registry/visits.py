@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, suppress
-from random import random, sample
+from random import Random
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.cells import cell_of
@@ -31,8 +31,8 @@ class StoreVisits:
     scheduler, costs the store the same each second at any size. A few visitors stay, and read the whole table. If
     they still find no scheduler, they list themselves in it until one takes over.
 
-    Twice as many stay in each round that finds no record of those schedulers. They may only be late, and if every
-    pod stayed at once, the store would be too busy ever to list them.
+    Of the pods that find no record of those schedulers, twice as many in each round read the table once. The
+    schedulers may only be late, and every pod would otherwise register with the first few that are listed.
     """
 
     def __init__(
@@ -42,12 +42,14 @@ class StoreVisits:
         registration: Registration,
         membership: Membership,
         connected: Callable[[], AbstractAsyncContextManager[None]],
+        rng: Random,
     ) -> None:
+        self._rng = rng
         self._registration = registration
         self._membership = membership
         self._connected = connected
         self._fleet_pods = sum(region.pods for region in fleet.regions)
-        self._staying_pods = _STAYING_PODS
+        self._reading_pods = _STAYING_PODS
         names = scheduler_names(fleet, me.region)
         self._in_cell = [name for name in names if cell_of(fleet, me.region, name) == me.cell]
         self._in_other_cells = [name for name in names if name not in self._in_cell]
@@ -56,17 +58,19 @@ class StoreVisits:
         while True:
             await self._until_due()
             async with self._connected():
-                if random() * self._fleet_pods < self._staying_pods:
+                if (place := self._rng.random() * self._fleet_pods) < _STAYING_PODS:
                     await self._stay()
                 elif await self._finds_no_record():
-                    self._staying_pods *= 2
+                    self._reading_pods = min(2 * self._reading_pods, self._fleet_pods)
+                    if place < self._reading_pods:
+                        await self._membership.read_once()
             await rest(_REGISTER_S)
 
     async def _until_due(self) -> None:
-        place = random() * self._fleet_pods
+        place = self._rng.random() * self._fleet_pods
         while True:
             if self._registration.in_touch:
-                place, self._staying_pods = random() * self._fleet_pods, _STAYING_PODS
+                place, self._reading_pods = self._rng.random() * self._fleet_pods, _STAYING_PODS
                 await rest_in_step(_REGISTER_S)
                 continue
             per_s = _UNHURRIED_VISITS_PER_S if self._registration.registrar else VISITS_PER_S
@@ -77,7 +81,7 @@ class StoreVisits:
 
     async def _finds_no_record(self) -> bool:
         """Looks the schedulers up. If the store has heard of none of them, they may run under other names."""
-        others = sample(self._in_other_cells, min(len(self._in_other_cells), _OTHER_CELLS_ASKED))
+        others = self._rng.sample(self._in_other_cells, min(len(self._in_other_cells), _OTHER_CELLS_ASKED))
         with suppress(TimeoutError):
             async with asyncio.timeout(_AWAIT_STORE_S):
                 while not self._registration.in_touch:

@@ -1,7 +1,6 @@
 """Reads a live log from the files of this node's own replica, for its archiver and for busy settlers.
 
-NATS gives a direct read to any replica, and four in five of a large store's are across a link. There the answers
-hold up Raft's messages, and a reader that waits for each gets a quarter of what 22,000 requests a second append.
+This costs less than a direct read, which makes a message of NATS for each entry and gives at most 1 MiB.
 """
 
 from bisect import bisect_right

@@ -1,0 +1,54 @@
+# Why the store lost its majority
+
+**The problem.** In [both runs at 8,640 servers](where-the-time-goes.md) the store of five nodes stopped confirming writes, and did not come back. At 2,592 servers it was well.
+
+## What the logs showed
+
+There were two causes. The store's own machines were a third to two thirds idle, and waited for their disks for under 6% of the time.
+
+**In both runs, NATS ended routes that were only slow.** The first trouble in its logs is `Router connection closed: Stale Connection`, 7 to 20 s into the load, and elections come after that.
+NATS ends a route whose pong is 4 s late, and a pong waits behind everything else on the route. At that moment the link emulators' machines went from a fifth busy to 70 to 90%, and schedulers began to log that they could not connect.
+The first route to go crossed the machine whose host withheld 60% of its time. An ended route loses its queue, so the follower must be caught up over the same link, while recorders send their appends again.
+
+**In the second run, the stream `records-0` never opened.** No recorder was ever listed, no settler had read a mark, none had restored that partition, and NATS dropped 10,000 calls for a stream's state a minute before the load.
+A new stream takes writes only once every node has an entry in its Raft log. Each client that wanted the stream committed an empty write, and polled until no replica lagged. With 450 clients doing that, the farthest replica always lagged.
+Every client begins with partition 0. We inferred this from those signs, since no log named the stream, and then reproduced it.
+
+**Wrong guesses.** We had suspected four threads, the pacers' gathering and the number of connections, and found no sign of any. `NO quorum` in the logs before the load looked like the start of it, but each was a hand-over of 50 ms.
+
+## The rules
+
+| Rule | Why |
+|---|---|
+| A route ends when nothing has come on it for 5 s, and not when a pong is late | Raft minds silence, and not delay. The pacer keeps the old speed of noticing a dead peer |
+| A direct read never leaves the reader's store node | NATS gave four reads in five to a replica across a link, and reads were over ten times the appended bytes |
+| A client whose replica is still behind 2 s after the leader has answered moves to another node for 30 s | Readers had relied on meeting another replica. The leader's answer shares the route with its entries, so a slow link does not set this off |
+| After an append gets no answer, only one empty commit goes to that partition until one is confirmed | Appends that timed out were still in the queue, and their copies joined it |
+| A route has every other turn of its pace | It had one turn among all far clients |
+| A client joins in opening a stream only if no replica lags | Then the commits stop, and somebody sees the replicas level |
+
+## Reproductions
+
+`studies.store_overload --resumed 0.1 --rate 800 --link-mbps 2.5` plays 60 schedulers and 18 recorders, with real writers, views and settlers, and narrows every link for 60 s to less than the records need.
+Five clients meanwhile keep making small writes, as leases do. These are single runs on eight cores, which were a quarter to a half idle.
+
+| | Before | With all the rules |
+|---|--:|--:|
+| Routes ended; lines that say `NO quorum`; new leaders | 44; 56; 9 | 0; 0; 0 |
+| Small writes in each 10 s, where a calm store takes 70 | 11, 8, 2, 0, 0, 0 | 34, 37, 33, 38, 39, 35 |
+| The slowest of them | 60 s | 8.4 s |
+| Appends and questions a second at the end, where a calm store gets 290 and 350 | 917; 1,714 | 154; 290 |
+
+200 clients that ask three nodes for a new stream, with one node 250 ms away, had not opened it after 40 s and 141,800 calls. It now takes 550 calls. With links of 60 to 140 ms the old rule worked, which is why no test had met it.
+
+## Pods that start before their schedulers
+
+[An earlier fix](where-the-time-goes.md#the-fleet-did-not-start) let 64 pods stay at the store, and twice as many in each round that found no scheduler. That only put the crowd off. In virtual time, schedulers that were 22 to 170 s late
+found 1,100 to 3,200 pods staying at once, in 11 of 12 seeds. Now only the pods that read the table once double, and at most 173 stayed in 60 seeds. Every fiftieth seed of the campaign checks that (`fuzz/starts.py`), with a stand-in for the store.
+
+## Designs that we did not build
+
+- **A route of its own for Raft** (NATS's route pools). Reads would still cross the links, which were the scarce thing, and answers of JetStream's API share Raft's account.
+- **Asking the leader for what the nearest replica lacks.** NATS skips a message that it cannot read, and only a direct read counts those.
+- **Deleting the settlers' overlapped reads,** now that most are near. Three tests of a settler whose store node is far then fell behind.
+- **Cutting off a node whose replicas lag.** A burst could cut off several at once.

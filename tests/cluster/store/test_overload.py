@@ -1,0 +1,124 @@
+"""A crowd of clients, or a link that is too slow for them, makes the store slow but leaves it its majority."""
+
+import asyncio
+import os
+from collections import Counter
+from contextlib import AsyncExitStack
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.manifest import read_manifest
+from lanternfall.records.jetstream import StoreLog
+from lanternfall.records.log import Kind
+from lanternfall.runtime.archive import LiveLog
+from lanternfall.runtime.node import CONTROL_TABLE
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table, open_stream, table_config
+from lanternfall.runtime.store_connection import until_answered
+from lanternfall_lab.emulation.events import SetLink
+from tests.cluster.live import small_fleet
+
+pytestmark = pytest.mark.live
+
+
+def uneven_fleet():
+    """One store node is much farther from the others than they are from each other, as in the target."""
+    fleet = small_fleet()
+    far = fleet.regions[2].name
+    links = (replace(each, rtt_ms=250 if far in (each.source, each.target) else 20) for each in fleet.links)
+    return replace(fleet, links=tuple(links))
+
+
+def connections(cluster, count):
+    addresses, secret = read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes()
+    return [StoreConnection([addresses[n % 3]], secret, 3) for n in range(count)]
+
+
+async def test_a_stream_opens_though_a_crowd_asks_for_it(start_cluster, monkeypatch):
+    async def counted(connection, subject, *rest):
+        calls[subject.split(".")[3]] += 1
+        return await ask(connection, subject, *rest)
+
+    async def open_it(number, connection):
+        await asyncio.sleep(number / 100)
+        await until_answered(open_stream, connection, table_config("wanted"))
+
+    crowd, calls, ask = connections(start_cluster(uneven_fleet()), 200), Counter(), StoreConnection.ask
+    monkeypatch.setattr(StoreConnection, "ask", counted)
+    async with AsyncExitStack() as stack:
+        for connection in crowd:
+            await stack.enter_async_context(connection.kept())
+        await asyncio.wait_for(asyncio.gather(*map(open_it, range(len(crowd)), crowd)), 120)
+    assert calls["PURGE"] <= 2 * len(crowd)
+
+
+def nats_logs(cluster):
+    return "".join(path.read_text() for path in cluster.state.glob("logs/*.nats.log"))
+
+
+def set_links(cluster, gbps):
+    for link in small_fleet().links:
+        cluster.apply(SetLink(source=link.source, target=link.target, gbps=gbps))
+
+
+async def test_reads_cross_no_link_and_a_queue_of_many_seconds_ends_no_route(start_cluster):
+    cluster = start_cluster(small_fleet())
+    tables = [Table(each, CONTROL_TABLE) for each in connections(cluster, 3)]
+    async with AsyncExitStack() as stack:
+        for table in tables:
+            await stack.enter_async_context(table.connection.kept())
+        await until_answered(tables[0].put, "large", value := os.urandom(500_000))
+        for table in tables:
+            while not await until_answered(table.get_newer, "large", 0):
+                await asyncio.sleep(0.1)
+        before_bytes = sum(each.carried_bytes for each in cluster.links())
+        for table in 20 * tables:
+            assert (await until_answered(table.get_newer, "large", 0)).value == value
+        assert sum(each.carried_bytes for each in cluster.links()) - before_bytes < 10 * len(value)
+
+        closed = nats_logs(cluster).count("Router connection closed")
+        set_links(cluster, 0.002)
+        await asyncio.gather(
+            *(tables[n % 3].put(str(n), value[:50_000]) for n in range(50)), return_exceptions=True
+        )
+        await asyncio.wait_for(until_answered(tables[0].put, "last", b""), 120)
+    assert nats_logs(cluster).count("Router connection closed") == closed
+    assert "A round trip to store-" in nats_logs(cluster)
+
+
+async def test_clients_leave_a_node_whose_replica_lags(start_cluster, monkeypatch):
+    async def read(log, *query):
+        return ([], 0) if connection.client.server_name == first else await real_read(log, *query)
+
+    cluster, real_read = start_cluster(small_fleet(regions=1)), LiveLog.read
+    connection = StoreConnection(
+        read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes(), 3
+    )
+    monkeypatch.setattr(LiveLog, "read", read)
+    async with connection.kept():
+        await until_answered((log := StoreLog(connection)).append, Kind.FACTS, 400, b"\x90")
+        first = connection.client.server_name
+        history = await asyncio.wait_for(until_answered(log.read_page, Kind.FACTS, 400), 60)
+    assert history.entries[0].body == b"\x90"
+
+
+async def test_after_an_append_has_no_answer_only_one_empty_commit_is_sent_until_one_has():
+    async def ask(subject, *_):
+        sent["PURGE" in subject] += 1
+        await asyncio.sleep(0)
+        if is_jammed:
+            raise StoreAway
+        return {"seq": 1}
+
+    async def ship():
+        return await asyncio.gather(
+            *(log.append(Kind.FACTS, 0, b"") for _ in range(20)), return_exceptions=True
+        )
+
+    log, sent, is_jammed = StoreLog(connection := StoreConnection([], b"", 3)), Counter(), True
+    connection.ask = ask
+    for _ in range(4):
+        await ship()
+    assert sent == {False: 20, True: 3}
+    is_jammed = False
+    assert await ship() == [1] * 20
