@@ -1,5 +1,6 @@
 """Ours with one of its ideas for servers left out, to measure what each is worth, and some that lost."""
 
+from collections.abc import Mapping
 from functools import partial
 from math import inf
 from random import Random
@@ -42,12 +43,16 @@ _ROOMY_FILL, _NEARLY_FULL, _SMALL_POOL = 0.75, 0.9, 4
 
 
 class _AllDoBoth(Split):
-    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+    def roles(
+        self, loads: list[Load], servers: int, idle: float, now_s: float, speeds: Mapping[str, float] = {}
+    ) -> dict[str, CurrentRole]:
         return {load.pod: CurrentRole.BOTH for load in loads}
 
 
 class _FixedSplit(Split):
-    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+    def roles(
+        self, loads: list[Load], servers: int, idle: float, now_s: float, speeds: Mapping[str, float] = {}
+    ) -> dict[str, CurrentRole]:
         names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
         return {
             name: CurrentRole.DECODE if place < size else CurrentRole.PREFILL
@@ -58,9 +63,11 @@ class _FixedSplit(Split):
 class _QuickSplit(Split):
     _idle = 1.0
 
-    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+    def roles(
+        self, loads: list[Load], servers: int, idle: float, now_s: float, speeds: Mapping[str, float] = {}
+    ) -> dict[str, CurrentRole]:
         self._idle = idle
-        return super().roles(loads, servers, idle, now_s)
+        return super().roles(loads, servers, idle, now_s, speeds)
 
     def _follow_slowly(self, decoding: list[Load], servers: int, least: int) -> int:
         return self._follow_at_once(decoding, self._idle, least)

@@ -1,6 +1,6 @@
 """Does choosing among pools pay? One fleet with a reserved pool and two kinds of spot server, against its rivals.
 
-    python -m lanternfall_lab.studies.sizing.pools FOLDER --seed 7301 --seeds 3 [--fluid]
+    python -m lanternfall_lab.studies.sizing.pools FOLDER --seed 7311 --seeds 3 [--fluid]
 
 Three regions of `servers`, one in each cloud, serve `day` on the moving spot market. Each has four reserved
 servers, which are already paid for in every variant, so the dollars are the rent and the egress beyond them. The
@@ -20,6 +20,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import checked, load_fleet
 from lanternfall.config.pools import Pool
+from lanternfall.runtime.process import write_atomically
 from lanternfall_lab.options import Options
 from lanternfall_lab.studies.sizing.frontier import run_trials
 
@@ -72,7 +73,7 @@ def main(
     folder: Path,
     seed: int = 1,
     seeds: int = 3,
-    seconds: int = 1800,
+    seconds: int = 1200,
     fluid: bool = False,
     jobs: int = 4,
     run: Annotated[
@@ -84,7 +85,7 @@ def main(
         kinds, _, sizer = each.partition(":")
         (folder / kinds).mkdir(parents=True, exist_ok=True)
         path = folder / f"{kinds}.json"
-        path.write_bytes(msgspec.json.encode(fleet_with(VARIANTS[kinds])))
+        write_atomically(path, msgspec.json.encode(fleet_with(VARIANTS[kinds])))
         options = Options(fleet=str(path), workload="day", seconds=seconds, warmup_s=240, seed=seed)
         [point] = run_trials([sizer], options, seeds, folder / kinds, fluid, jobs)
         first = first or point

@@ -1,5 +1,6 @@
 """Decides which of a region's servers decode, from their load reports alone."""
 
+from collections.abc import Mapping
 from enum import IntEnum, auto
 from functools import partial
 from math import ceil, inf
@@ -84,11 +85,14 @@ class Split:
         self._prefilling = 0.0
         self._memory_excess = 0.0
 
-    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+    def roles(
+        self, loads: list[Load], servers: int, idle: float, now_s: float, speeds: Mapping[str, float] = {}
+    ) -> dict[str, CurrentRole]:
         """Gives the roles of the servers that can decode, in the order in which they take streams.
 
         `servers` also counts those that can only prefill. `idle` is the share of the servers with no stream that
-        have nothing to do.
+        have nothing to do. If they differ in their `speeds` of prefill, the slowest decode first, since only the
+        quickest can give a long prompt its first token in time.
         """
         decoding = [load for load in loads if load.decode_fill]
         least = max(round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
@@ -101,7 +105,7 @@ class Split:
         self._size = min(self._size, len(loads))
         steadiest_ms = sorted([load.jitter_ms for load in loads])[: self._size + standby + 1]
         most_ms = max(steadiest_ms, default=0) + _JITTER_MARGIN_MS
-        ranked = sorted(loads, key=partial(_place_in_line, most_ms))
+        ranked = sorted(loads, key=partial(_place_in_line, most_ms, speeds))
         return {
             load.pod: CurrentRole.DECODE
             if place < self._size
@@ -150,10 +154,10 @@ class Split:
         return min(ceil(self._size * _STANDBY_SHARE), spare)
 
 
-def _place_in_line(most_ms: int, load: Load) -> tuple[bool, float, bool, int, str]:
+def _place_in_line(most_ms: int, speeds: Mapping[str, float], load: Load) -> tuple[float | str, ...]:
     """A stall holds up every stream of a server, and only one batch of prefills. So steady hosts decode."""
-    is_queued = load.queued_s > _SHORT_QUEUE_S
-    return load.jitter_ms > most_ms, -load.decode_fill, is_queued, load.jitter_ms, load.pod
+    speed, is_queued = speeds[load.pod] if speeds else 0.0, load.queued_s > _SHORT_QUEUE_S
+    return load.jitter_ms > most_ms, -load.decode_fill, speed, is_queued, load.jitter_ms, load.pod
 
 
 def _servers_needed(decoding: list[Load]) -> float:

@@ -416,8 +416,10 @@ class ClusterState:
         heard_s = max([pod.heard_s for pod in able], default=0.0)
         prefill_only = [pod for pod in region.pods if pod.is_server and not pod.load.decodes]
         role_of: dict[str, CurrentRole] = {}
+        speeds = {pod.name: 1 / pod.profile.prefill_b_ms for pod in able} if region.spec.pools else {}
         for group, count in _by_kv_kind(region, able, prefill_only):
-            role_of |= region.split.roles([pod.load for pod in group], count, region.prefill_idle, heard_s)
+            loads = [pod.load for pod in group]
+            role_of |= region.split.roles(loads, count, region.prefill_idle, heard_s, speeds)
         if len(able) < len(servers):
             role_of |= {pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of}
         servers = [self.pods[name] for name in role_of]
