@@ -12,8 +12,10 @@ from lanternfall.api.observe.stats import _tenant
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.pools import Pool
 from lanternfall.config.tenants import Tenant
 from lanternfall.controller.policy import Decision, Snapshot
+from lanternfall.controller.provider import list_prices
 from lanternfall.dashboard.rates import ModelFigures
 from lanternfall.dashboard.snapshot import SnapshotBuilder
 from lanternfall.dashboard.view import ClusterView
@@ -158,6 +160,19 @@ def test_a_tenants_limits_on_tokens_are_shown(cluster, page, show):
     show(SnapshotBuilder(load_fleet("laptop")).build(answers))
     page.goto(link_to(cluster))
     expect(page.locator("#tenants .limits")).to_have_text(["900 tokens/min, 50 tokens/min of coder", "none"])
+
+
+def test_each_pool_is_shown_with_its_pods_and_price(cluster, page, show):
+    fleet = load_fleet("laptop")
+    pools = Pool(name="owned", market="reserved", pods=1, usd_per_hour=100), Pool(name="b200", market="spot")
+    fleet = replace(fleet, regions=(replace(fleet.regions[0], pools=pools), *fleet.regions[1:]))
+    answers = answers_of(fleet)
+    answers.listing = replace(answers.listing, quotes=list_prices(fleet))
+    show(SnapshotBuilder(fleet).build(answers))
+    page.goto(link_to(cluster))
+    expect(page.locator("#pools tbody tr").first).to_contain_text(
+        re.compile(r"owned:\s+1 reserved at \$100.*b200:\s+2 spot at \$360", re.DOTALL)
+    )
 
 
 def test_nothing_is_said_of_replies_while_no_scheduler_answers(cluster, page, show):

@@ -210,6 +210,7 @@ def frontier(
     from rich.console import Console
     from rich.table import Table
 
+    from lanternfall.config.loader import load_fleet
     from lanternfall_lab.options import Options
     from lanternfall_lab.studies.sizing.chart import draw
     from lanternfall_lab.studies.sizing.frontier import mean_bounds, reversals, run_trials
@@ -224,6 +225,10 @@ def frontier(
         seed=seed,
         shed=0,  # A day is held, or not, without it.
     )
+    if load_fleet(fleet, scale).has_pools and (
+        hindsight or any("foresight" in each for each in sizers or ())
+    ):
+        raise InputError("a fleet with `pools` needs --no-hindsight, and sizers other than `foresight`")
     points = run_trials(sizers or _USUAL, options, seeds, out, fluid, jobs)
     table = Table(
         "sizer", "$ / M good", "days held", "good", "worst minute", "p99 TTFT", "hits", "reversals", box=None

@@ -17,7 +17,7 @@ from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS, Count, Positiv
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.reference import MASK, mix
-from lanternfall_lab.emulation.events import Event, OnNodes, Partition, SetBootFailures, SetLink
+from lanternfall_lab.emulation.events import Event, OnNodes, Partition, SetBootFailures, SetLink, SetPrice
 from lanternfall_lab.workloads.reading import FieldNames, csv_records, is_json, json_records, read_text
 from lanternfall_lab.workloads.scenario import (
     KEY_BITS,
@@ -135,6 +135,9 @@ def read_events(path: Path, fleet: Fleet) -> list[Event]:
 def _check_event(event: Event, fleet: Fleet) -> None:
     if isinstance(event, OnNodes) and event.count and event.fraction:
         raise ValueError("give `count` or `fraction`, not both")
+    if isinstance(event, SetPrice):
+        regions = [region for region in fleet.regions if event.region in (None, region.name)] or fleet.regions
+        _check_in_fleet("pool", event.pool, {name for region in regions for name in region.pool_named}, fleet)
     if isinstance(event, SetLink):
         if (event.source, event.target) not in fleet.link_between:
             raise ValueError(f"no link `from` {event.source} `to` {event.target}")

@@ -245,7 +245,7 @@ class SnapshotBuilder:
         names |= {pod.name for pod in heard.values() if pod.answering}
         unheard: PodState = "silent" if region_stats else "unknown"
         pods = [
-            _pod(name, rented.get(name), heard.get(name), unheard)
+            _pod(region, name, rented.get(name), heard.get(name), unheard)
             for name in sorted(names, key=_in_number_order)
         ]
         quote = listing.quotes.get(region.name) if listing else None
@@ -325,8 +325,10 @@ def _stats_by_region(answers: Answers) -> dict[str, RegionStats]:
     }
 
 
-def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: PodState) -> PodSnapshot:
-    on_demand = bool(rented and not rented.order.spot)
+def _pod(
+    region: Region, name: str, rented: Instance | None, heard: PodStats | None, unheard: PodState
+) -> PodSnapshot:
+    on_demand = bool(rented and region.pool_of(name, spot=rented.order.spot).market == "on-demand")
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     is_booting = rented is not None and rented.state == "booting"
     if not (heard and heard.answering):

@@ -43,6 +43,21 @@ def test_a_retired_reserved_pod_is_caught(monkeypatch):
     assert is_caught("retired")
 
 
+def test_the_slowest_servers_decode_first():
+    profiles = {"default": Profile(engine="server", lanes=1)}
+    profiles["slow"] = Profile(engine="server", lanes=1, prefill_b_ms=0.2)
+    pools = Pool(name="a", market="reserved", pods=4), Pool(name="b", market="spot", profile="slow")
+    region = Region(name="us", cloud="any", prefill_pods=0, decode_pods=8, pools=pools)
+    stage = Stage(Fleet(name="unlike", regions=(region,), profiles=profiles, stores=1), Cores())
+    stage.run_for(2)
+    for number in range(10):
+        stage.clients.send(Ask(0, "us", "default", words(Random(number), 2000), 40))
+        stage.run_for(0.2)
+    assert {host.me.name.split("-")[2] for host, pod in stage.world.pods() if pod.usage().decode_lane_s} == {
+        "b"
+    }
+
+
 @pytest.mark.parametrize("others", [1, 4])
 def test_servers_that_cannot_share_kv_cache_share_the_load(others):
     profiles = {
