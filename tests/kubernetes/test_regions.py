@@ -13,9 +13,11 @@ import openai
 import pytest
 
 from lanternfall.client.transports import AsyncPools, AsyncResumingTransport
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.deploy.manifests import DEPLOY
 from tests.kubernetes.rig import PROGRAMS, Site, client_of, new_site, until
 from tests.kubernetes.test_chart import VALUES
+from tests.kubernetes.test_pools import with_stand_ins
 
 pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:deprecated")]
 
@@ -116,3 +118,34 @@ async def test_two_releases_are_two_regions_and_a_stream_outlives_either(tmp_pat
         finally:
             for site in sites.values():
                 site.kubelet.freeze(False)
+
+
+async def test_a_fleet_of_one_region_gains_a_second(tmp_path_factory):
+    first, second = (tmp_path_factory.mktemp("k") for _ in range(2))
+    (second / "models").symlink_to(first / "models")
+    async with new_site(first, "east") as east, new_site(second, "west") as west:
+        sites = {"east": east, "west": west}
+        values = values_for(sites) | {"engine": with_stand_ins()["engine"], "region": "east"}
+        values["regions"][0]["stores"], values["regions"][1]["stores"] = ["store-0.store.east.svc"], []
+        assert not await east.helm(values | {"regions": values["regions"][:1]})
+        await until(lambda: east.ready("pod"), 180)
+        await east.learn_key()
+        assert "cannot gain or lose" in await east.helm(values | {"regions": []})
+
+        await join(sites)
+        assert not await east.helm(values)
+        assert not await west.helm(values | {"region": "west"})
+        await until(lambda: west.ready("pod"), 180)
+        await west.learn_key()
+        assert west.key == east.key
+        body = {"prompt": [5, 6, 7], "max_tokens": 12, "temperature": 0}
+        for site in sites.values():
+            async with client_of(f"{site.ready('scheduler')[0].address}:8000", east.key, east.tls) as client:
+                reply = await client.completions.create(
+                    model="tiny", extra_body={"return_token_ids": True}, **body
+                )
+                assert reply.choices[0].token_ids == reply_to(body)
+        east.completed = 2
+        await east.until_all_are_billed()
+        await until(lambda: east.ready("pod") and east.ready("pod")[0].name != "east-pod-0", 180)
+        await west.until_status(lambda status: not json.loads(status)["needs_restart"])

@@ -37,7 +37,7 @@
 
 {{/* It changes with all that restarts the store's nodes. */}}
 {{- define "storeDigest" -}}
-{{- list .Chart.Version (include "steady" .) (pick .Values "image" "imagePullSecrets" "existingSecret" "tls" "store") | toJson | sha256sum -}}
+{{- list .Chart.Version (include "steady" .) (include "hasPeers" .) (pick .Values "image" "imagePullSecrets" "existingSecret" "tls" "store") | toJson | sha256sum -}}
 {{- end }}
 
 {{/* A model's name may be any text, and an object's may not. */}}

@@ -43,6 +43,9 @@
 {{- toJson $links -}}
 {{- end }}
 
+{{/* A store node's permanent name. */}}
+{{- define "storeName" }}{{ if .Values.regions }}{{ .Values.region }}-{{ end }}$(POD_NAME){{ end }}
+
 {{/* Every store node's address, in JSON. This region's come first. */}}
 {{- define "storeNodes" -}}
 {{- $hosts := (include "here" . | fromJson).stores -}}

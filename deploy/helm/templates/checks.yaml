@@ -16,6 +16,9 @@
   {{- if ne $hasTls (eq (include "scheme" $) "HTTPS") }}
     {{- fail (printf "nodes with and without TLS cannot run together. Set `tls.enabled=%t`, or uninstall the release and install it again, which keeps its data" $hasTls) }}
   {{- end }}
+  {{- if not (has (print "--name=" (include "storeName" $)) (first .spec.template.spec.containers).args) }}
+    {{- fail "a store's nodes are named after their region, so a release cannot gain or lose `regions`, or change its `region` among them" }}
+  {{- end }}
   {{- range (first .spec.template.spec.containers).env }}
     {{- if and $.Values.regions (eq .name "LANTERNFALL_STORE") }}
       {{- if ne (toJson (sortAlpha (splitList "," .value))) (toJson (sortAlpha (include "storeNodes" $ | fromJsonArray))) }}

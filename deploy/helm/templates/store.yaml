@@ -1,5 +1,5 @@
 {{- $count := len (include "here" . | fromJson).stores }}
-{{- $name := printf "%s$(POD_NAME)" (.Values.regions | empty | ternary "" (print .Values.region "-")) }}
+{{- $name := include "storeName" . }}
 {{- if include "hasPeers" . }}
 # So that copying keeps within the links' shares before any fleet is published.
 apiVersion: v1
