@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.models import Model
+from lanternfall.controller.controller import Controller
 from lanternfall.controller.moves import share_out
 from lanternfall.controller.policy import Traffic
 from lanternfall.controller.popularity import Popularity
@@ -17,6 +18,7 @@ from lanternfall.controller.provider import EmulatedProvider
 from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.protocol.sizing import ListingPage, ModelDemand
 from lanternfall.runtime.cores import controller_for
+from lanternfall.scheduler import demand
 from lanternfall_lab.emulation.cloud import SetPrice
 from lanternfall_lab.studies.sizing.cost import PaperFleet
 from tests.controller.rig import Rig
@@ -265,6 +267,20 @@ def test_a_new_leader_finishes_the_changes_that_the_old_one_began(killed_after_s
     rig.run(400)
     assert serving(rig).total() == rig.total() == 108
     assert good_share(rig, "large", 200) > 0.99
+
+
+@pytest.mark.parametrize("killed_after_s", [0, 0.9, 1.8, 2.7])
+def test_schedulers_keep_waiting_for_a_models_pod_while_the_leader_changes(killed_after_s, monkeypatch):
+    rig, told_s, publish = dealt({"one": 0.5, "other": 0.5}, seconds=30), [], Controller._publish
+    monkeypatch.setattr(
+        Controller,
+        "_publish",
+        lambda self, leader: (told_s.append(rig.cluster.clock.now_s), publish(self, leader)),
+    )
+    rig.run(6 + killed_after_s)
+    rig.cluster.kill(rig.leaders()[0])
+    rig.run(40)
+    assert 6 < max(np.diff(told_s)) < demand._PROMISE_S - 1
 
 
 class StartsAndStops:

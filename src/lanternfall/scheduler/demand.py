@@ -18,7 +18,7 @@ from lanternfall.protocol.sizing import (
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.usage_digest import UsageDigest
 
-_PROMISE_S = 12.0  # Long enough for another controller to take over.
+_PROMISE_S = 18.0  # Long enough for another controller to take over, which leaves 13 s between two `Prices`.
 
 
 class DemandReporter:
@@ -41,7 +41,9 @@ class DemandReporter:
             for name in self._fleet_state.regions.keys() & prices.changing_in:
                 self._fleet_state.regions[name].expects_pod_until_s = self._io.now_s() + _PROMISE_S
             for model, pool in self._pools.items():
-                if prices.deals and model in self._node.config.fleet.model_named:
+                if model not in self._node.config.fleet.model_named:
+                    pool.unserved.promised_until_s = self._io.now_s()
+                elif prices.deals:
                     pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
 
     def on_usage(self, sender: str, usage: Usage) -> None:
