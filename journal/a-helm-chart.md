@@ -40,7 +40,7 @@ Job at an install, and a `pre-upgrade` hook afterwards. It carries the fleet in 
 
 ## Results
 
-[The docs](../docs/kubernetes.md#what-has-been-tested) have the counts. On two cores, the drain took 90 s until a new engine was ready, and the whole upgrade 271 s, nearly all of it
+In one run, all 339 replies were exact. On two cores, the drain took 90 s until a new engine was ready, and the whole upgrade 271 s, nearly all of it
 vLLM's starts. A second run took 89 and 242 s, with 204 exact replies and no error.
 
 The first test of scaling took three streams with no pause for a surge. The controller kept one engine for the two minutes or so that we watched, since that met the test's SLO. The test now sends long, new prompts.

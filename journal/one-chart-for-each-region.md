@@ -53,3 +53,29 @@ brings back the serial too, so the name is ordered again. And an order that was 
 
 ## Results
 
+All are from `make test-kubernetes` on four cores, mostly beside one or two other tests. Engines are vLLM on CPU, except where 18 pods run.
+
+| What | Result |
+|---|---|
+| A stream whose whole region freezes, with the shipped client | Exact, after a pause of 1.1 or 1.2 s, whichever region is lost |
+| New requests in the region without the store's majority | 18 of 18 exact, and billed once the other was back |
+| A tainted Node's 8 pods, with 10 and 16 streams (two runs) | Under notice in 0.5 and 0.4 s, successors made in 2.5 and 2.4 s, drained in 9.7 and 5.1 s. Every reply was exact |
+| A drain, upgrades, a lull and restarts under discovery (one run) | 398 of 398 replies exact |
+| `up` from a wheel on two loopback addresses, with one killed (one run) | The stream was resumed exactly at the other |
+
+**A quiet round over 1,440 pods** took 25.5 ms of CPU, where the aim is 20. I guessed that fetching the book was most of it, but that is 2.4 ms. The rest is several
+walks over every pod, which take 5 ms with warm caches. Now a round with no order and no news from a watch does nothing, and one in five seconds still reads the book and checks the timeouts.
+The mean is 5.7 and 7.8 ms in two runs. That fifth round still takes 12 to 41 ms, by the machine's load, and so does any round with news. Only a book that is updated pod by pod would end that.
+
+**Successors take 2.5 s** because a listing is given at the tick after its round, and an order is written at the tick after that. It is 1% of a boot, so it was left.
+
+The full run found one fault elsewhere. Schedulers waited 12 s for a word from a controller before refusing the requests for a model with no pod, and a change of leader takes up to 12.7 s.
+An upgrade that adds a model restarts the controllers, so that model's first request could get `503`. They now wait 18 s.
+
+I first had the provider refuse a pod beyond a reserved pool's size. The controller never orders one, so that was removed.
+
+## The audit, and the watch's campaign
+
+`python -m tools.audit.market` passed on seeds 1 and 2, each with all seven episodes, about 2,060 exact streams and no refusal. It failed, as it should, when absurd prices were believed,
+and when a notice's deadline was a minute late. The model of the API server found no fault in 150 seeds, and finds both of its planted bugs.
+Files saved in 46 other ways showed no misreading of a price command's output or of the book. A book that is damaged is refused, and `status` now says so.

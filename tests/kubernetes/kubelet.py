@@ -68,7 +68,8 @@ class Kubelet:
                 await asyncio.sleep(1)
 
     async def _follow_pods(self, group: asyncio.TaskGroup) -> None:
-        async for _, event in self.api.watch(Pod, namespace="*"):
+        """From any version: asked for the latest, the API server waits for a sign that this etcd never gives."""
+        async for _, event in self.api.watch(Pod, namespace="*", resource_version="0"):
             if event.spec.nodeName:
                 if not (pod := self.pods.get(event.metadata.uid)):
                     pod = self.pods[event.metadata.uid] = RunningPod(self, event.to_dict())
