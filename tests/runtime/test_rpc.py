@@ -8,6 +8,7 @@ from collections.abc import Callable
 from random import Random
 
 import msgspec
+import pytest
 import uvloop
 from msgspec.structs import replace
 
@@ -22,6 +23,7 @@ from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Keep, KvChunk, RemoteBlocks, Render
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
+from lanternfall.runtime import connection
 from lanternfall.runtime.connection import frame
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES
 from lanternfall.runtime.rpc import IdleLimits, SocketIO
@@ -359,6 +361,51 @@ async def test_an_idle_connection_closes_with_no_sign_of_a_death_and_opens_again
         await until(lambda count=count: len(bob.heard) == count)
         await until(lambda: ann.io.connections == bob.io.connections == 0)
     assert not ann.down and not bob.down and "bob" in ann.members
+
+
+async def converse(ann: Listener, bob: Listener) -> None:
+    for one, other in (ann, bob), (bob, ann):
+        count = len(other.heard)
+        one.io.send(other.io.me.name, Drain(1, 1))
+        await until(lambda other=other, count=count: len(other.heard) > count)
+
+
+@pytest.mark.parametrize(("region", "connections"), [("us-east", 1), ("eu-west", 2)])
+@on_uvloop
+async def test_an_answer_takes_its_callers_connection_only_within_a_region(region, connections):
+    bob = await start(member("bob", region))
+    await converse(ann := await start(member("ann"), bob.io.me), bob)
+    assert ann.io.connections == bob.io.connections == connections
+
+
+@on_uvloop
+async def test_a_caller_of_a_release_that_reads_no_answers_is_dialled(monkeypatch):
+    greeting = msgspec.defstruct("Hello", [], bases=(connection._Hello,), kw_only=True)
+    monkeypatch.setattr(greeting, "duplex", property(lambda _: False, lambda *_: None))
+    monkeypatch.setattr(connection, "_Hello", greeting)
+    bob = await start(member("bob"))
+    await converse(ann := await start(member("ann"), bob.io.me), bob)
+    assert ann.io.connections == bob.io.connections == 2
+
+
+@pytest.mark.parametrize("dead", [0, 1], ids=["caller", "listener"])
+@on_uvloop
+async def test_either_end_of_a_shared_connection_learns_of_the_others_death_once(dead):
+    bob = await start(member("bob"))
+    await converse(*(nodes := [await start(member("ann"), bob.io.me), bob]))
+    nodes[dead].io.close()
+    await until(lambda: nodes[1 - dead].down)
+    assert nodes[1 - dead].down == [nodes[dead].io.me.name] and not nodes[1 - dead].io.connections
+
+
+@on_uvloop
+async def test_a_shared_connection_closes_when_idle_with_no_sign_of_a_death():
+    bob = await start(member("bob"), idle_limits=BRIEF)
+    ann = await start(member("ann"), bob.io.me, idle_limits=BRIEF)
+    for pair in (ann, bob), (bob, ann):
+        await converse(*pair)
+        await until(lambda: ann.io.connections == bob.io.connections == 0)
+    assert not ann.down and not bob.down
 
 
 @on_uvloop

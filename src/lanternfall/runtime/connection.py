@@ -110,8 +110,9 @@ class _Hello(Struct):
     nonce: bytes
     oldest_version: int = 1
     your_successor: str = ""  # The address of a newer node with the caller's name, which the listener hears.
-    uptime_s: float | None = None  # Only a caller gives it.
+    uptime_s: float | None = None
     meanings: dict[int, int] = {}  # The first of its `meaning_marks`.
+    duplex: bool = False  # If both say so, the listener may send messages too.
 
 
 class Handshake:
@@ -134,6 +135,7 @@ class Handshake:
         started_at_s: float | None = None,
         meanings: Mapping[int, int] | None = None,
     ) -> None:
+        self.is_duplex = False
         self._meanings = meanings or {}
         self.peers_meanings: dict[int, int] = {}
         self._started_at_s = started_at_s
@@ -169,6 +171,7 @@ class Handshake:
             self.peers_successor = self._successor_of(Start(self._claimed, self.peer_started_at_s))
         uptime_s = None if self._started_at_s is None else monotonic() - self._started_at_s
         hello = _Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION, self.peers_successor, uptime_s)
+        hello.duplex = True
         hello.meanings = dict(islice(self._meanings.items(), MAX_MEANINGS))
         self._mine = msgspec.msgpack.encode(hello)
         return frame(self._mine)
@@ -186,6 +189,7 @@ class Handshake:
             raise ProtocolError("the peer has another model, tokenizer or chat template")
         self.my_successor, self.peers_meanings = hello.your_successor, hello.meanings
         self.peer_started_at_s = None if hello.uptime_s is None else monotonic() - hello.uptime_s
+        self.is_duplex = hello.duplex and hello.sender.region == self._me.region
         return hello.sender
 
     def _proof(self, *, of_caller: bool) -> bytes:
@@ -206,8 +210,8 @@ _TCP_THIN_LINEAR_TIMEOUTS = 16
 class Channel(asyncio.Protocol):
     """One end of a connection. After the handshake, each read goes to `on_frames`, which may raise `ProtocolError`.
 
-    Messages flow one way, from the caller to the listener. One way is simpler than two: nodes that dial each
-    other at once need not agree on which connection to keep.
+    Within a region a listener answers on its caller's connection, unless it has dialled one of its own. That halves
+    the dials, and an answer carries its question's TCP acknowledgement. Nodes that dial each other at once keep both.
     """
 
     def __init__(

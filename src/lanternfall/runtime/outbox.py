@@ -53,6 +53,9 @@ class Caller:
     on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
     on_down: Callable[[str], None]
     on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
+    on_frames: Callable[[str, Bodies], None]  # These two are for a connection on which the listener answers.
+    on_lost: Callable[[Channel, Exception | None], None]
+    borrow: Callable[[Member], Channel | None]  # Finds such a connection that the peer has dialled.
     started_at_s: float = field(default_factory=monotonic)
     meanings: Callable[[], dict[int, int]] = dict  # See `meaning_marks`.
     check: Callable[[Handshake], None] = lambda handshake: None  # Raises `ProtocolError` to refuse a peer.
@@ -66,7 +69,7 @@ def split_address(address: str) -> tuple[str, int]:
 class Outbox:
     """What is waiting to go to one peer, and the connection that it goes on.
 
-    The connection is made when there is something to send, and never otherwise. When it fails, what was waiting
+    The connection is borrowed from the peer or made when there is something to send. When it fails, what was waiting
     is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
     """
 
@@ -75,7 +78,7 @@ class Outbox:
         self.peer = peer
         self.frames: list[bytes] = []
         self.queued_bytes = 0  # Here, and in the transport when last looked at.
-        self._channel: Channel | None = None
+        self.channel: Channel | None = None
         self._transport: asyncio.Transport | None = None  # Set once the peer is proven.
         self._dialling: asyncio.Task[None] | None = None
         self._wait_s = 0.0
@@ -88,6 +91,9 @@ class Outbox:
     @property
     def is_open(self) -> bool:
         return self._transport is not None
+
+    def has_borrowed(self, channel: Channel) -> bool:
+        return channel is self.channel and not self._dialling
 
     def has_room(self, size_bytes: int) -> bool:
         if self._transport and not self.frames:
@@ -114,16 +120,21 @@ class Outbox:
     def dial(self) -> None:
         """Harmless if the connection is open, or on its way."""
         self.idle_s = 0.0
-        if self._dialling is None and not self._closed:
+        if self._dialling or self.channel or self._closed:
+            return
+        if channel := self._caller.borrow(self.peer):
+            self.channel, self._transport, self._wait_s = channel, channel.transport, 0.0
+            self.flush()
+        else:
             self.dialled_at_s = monotonic()
             self._dialling = asyncio.create_task(self._dial())
 
     def close(self) -> None:
-        channel, self._channel, self._closed = self._channel, None, True
+        channel, self.channel, self._closed = self.channel, None, True
         if self._dialling:
             self._dialling.cancel()
-        if channel:
-            channel.drop(ConnectionAbortedError())
+            if channel:  # One that is borrowed stays open.
+                channel.drop(ConnectionAbortedError())
         self.frames.clear()
 
     async def _dial(self) -> None:
@@ -137,7 +148,7 @@ class Outbox:
             started_at_s=caller.started_at_s,
             meanings=caller.meanings(),
         )
-        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frames, self._on_lost)
+        channel = self.channel = Channel(handshake, self._on_proven, caller.on_frames, self._on_own_lost)
         sock = None
         try:
             async with asyncio.timeout(HANDSHAKE_S):
@@ -149,7 +160,7 @@ class Outbox:
                 await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
                 sock = None
         except (OSError, ValueError) as error:
-            self._on_lost(channel, error)
+            self.on_lost(channel, error)
         finally:
             if sock:
                 sock.close()
@@ -162,8 +173,13 @@ class Outbox:
         held, self.frames, self.queued_bytes = self.frames, [], 0
         self._caller.on_open(self, held)
 
-    def _on_lost(self, channel: Channel, why: Exception | None) -> None:
-        if channel is not self._channel:
+    def _on_own_lost(self, channel: Channel, why: Exception | None) -> None:
+        if channel.peer and channel.handshake.is_duplex:
+            self._caller.on_lost(channel, why)
+        self.on_lost(channel, why)
+
+    def on_lost(self, channel: Channel, why: Exception | None) -> None:
+        if channel is not self.channel:
             return
         is_short = is_local_exhaustion(why)
         if self._transport or not self._wait_s:  # Once for each outage.
@@ -172,7 +188,7 @@ class Outbox:
                 log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
             else:
                 log.info("no connection to a peer", extra=facts)
-        self._channel = self._transport = self._dialling = None
+        self.channel = self._transport = self._dialling = None
         self.takes_pieces = False
         self.frames.clear()
         self.queued_bytes = 0
@@ -181,8 +197,3 @@ class Outbox:
         # Neither is evidence against the peer: after a silence, this node may be the one that froze.
         if not (is_short or isinstance(why, TimeoutError)):
             self._caller.on_down(self.peer.name)
-
-
-def _refuse_frames(sender: str, bodies: Bodies) -> None:
-    if list(bodies):
-        raise ProtocolError("a listener spoke after the handshake")

@@ -1,4 +1,4 @@
-"""A live node's I/O: one-way messages over TCP, and timers on the event loop.
+"""A live node's I/O: messages over TCP, and timers on the event loop.
 
 A core never waits for the network. Sending only queues a message, and if its connection fails the message is lost
 and the core hears that the peer is down. Nothing is retried here, because only the core knows what is still worth
@@ -109,6 +109,9 @@ class SocketIO:
             self._on_open,
             self._on_down,
             self._on_replaced,
+            self._on_frames,
+            self._on_caller_lost,
+            self._channel_to_borrow,
             meanings=self._meanings,
             check=self._require_same_meanings,
         )
@@ -131,7 +134,7 @@ class SocketIO:
         self._unflushed: list[Outbox] = []
         self._is_flush_due = False
         self._unauthenticated: dict[Channel, None] = {}
-        self._callers: dict[str, set[Channel]] = {}
+        self._callers: dict[str, set[Channel]] = {}  # Every connection on which a peer may speak.
         self._stated_counts: set[tuple[int, ...]] = set()
         self._divide_links()
         self._changes_told = 0
@@ -209,7 +212,9 @@ class SocketIO:
 
     @property
     def connections(self) -> int:
-        return sum(outbox.is_open for outbox in self._all_outboxes()) + sum(map(len, self._callers.values()))
+        return len(
+            {each.channel for each in self._all_outboxes() if each.is_open}.union(*self._callers.values())
+        )
 
     def _all_outboxes(self) -> list[Outbox]:
         return [outbox for outboxes in (self._outboxes, *self._bulk_outboxes) for outbox in outboxes.values()]
@@ -219,8 +224,11 @@ class SocketIO:
         return {name for name, outbox in self._outboxes.items() if not outbox.is_open}
 
     def caller_named(self, name: str) -> Member | None:
-        latest = max(self._callers.get(name, ()), key=lambda channel: channel.heard_at_s, default=None)
+        latest = self._latest_channel_of(name)
         return latest.peer if latest else None
+
+    def _latest_channel_of(self, name: str) -> Channel | None:
+        return max(self._callers.get(name, ()), key=lambda channel: channel.heard_at_s, default=None)
 
     def heard_lately(self) -> list[str]:
         members, now_s = self.member_list.members, monotonic()
@@ -368,7 +376,7 @@ class SocketIO:
             del self._unauthenticated[oldest]
             oldest.drop(TimeoutError())
         handshake = Handshake(
-            self._caller.key, self.me, successor_of=self._successor_of, meanings=self._meanings()
+            self._caller.key, self.me, None, self._successor_of, self._caller.started_at_s, self._meanings()
         )
         channel = Channel(handshake, self._on_caller_proven, self._on_frames, self._on_caller_lost)
         self._unauthenticated[channel] = None
@@ -429,9 +437,24 @@ class SocketIO:
             channels.discard(channel)
             if not channels:
                 del self._callers[channel.peer.name]
+        if (
+            channel.peer
+            and (outbox := self._outboxes.get(channel.peer.name))
+            and outbox.has_borrowed(channel)
+        ):
+            if min(outbox.idle_s, monotonic() - channel.heard_at_s) > self._idle_limits.unused_s / 2:
+                self._outboxes.pop(channel.peer.name).close()  # Its caller hangs up when it is unused.
+            else:
+                outbox.on_lost(channel, why)
         if isinstance(why, ProtocolError):
             self.troubles["protocol_error"] += 1
             log.warning("dropped a connection: %s", why, extra={"peer": channel.peer and channel.peer.name})
+
+    def _channel_to_borrow(self, peer: Member) -> Channel | None:
+        latest = self._latest_channel_of(peer.name)
+        if latest and latest.peer == peer and latest.handshake.is_duplex and latest.transport:
+            return None if latest.transport.is_closing() else latest
+        return None
 
     def _on_frames(self, sender: str, bodies: Bodies) -> None:
         self._begin_turn()
@@ -464,6 +487,8 @@ class SocketIO:
                 self._post(outbox, framed)
             else:
                 self._pass_on(outbox, framed)
+        if outbox.channel and outbox.channel.handshake.is_duplex:
+            self._on_caller_proven(outbox.channel, peer)
         self._on_met(peer)
 
     def _on_met(self, peer: Member) -> None:
