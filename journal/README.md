@@ -143,6 +143,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-leaner-reply-path](a-leaner-reply-path.md): gathering new requests, one column for all of a stream's timers, and what is left.
 - [cheap-steps-for-cpu](cheap-steps-for-cpu.md): resting pods, ticks and lasting connections, what each gains alone, and the rigs that count.
 - [what a wake-up costs](what-a-wake-up-costs.md): a chunk's layers in one message, pods that wake less often, and why timers in C gained nothing.
+- [what sleeping costs](what-sleeping-costs.md): timers with slack, one connection for both directions, and why compilers and huge pages gain little.
 - [watchers-and-tables-of-pods](watchers-and-tables-of-pods.md): one scheduler hears a cell's pods, digests carry only changes, and pods are ranked on demand.
 - [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.

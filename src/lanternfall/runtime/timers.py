@@ -18,7 +18,7 @@ class Timers:
     deadline has not come. These never do.
 
     A process that has slept pays more for waking than for most of what it then does, so a timer with slack runs
-    at the end of any turn that comes in time. See journal/what-a-wake-up-costs.md.
+    at the end of any turn that comes in time. See journal/what-sleeping-costs.md.
     """
 
     def __init__(
