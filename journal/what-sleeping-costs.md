@@ -76,6 +76,7 @@ Listeners now give their uptime too, so that either end can tell which of two na
 | The interpreter's code on huge pages too | 5.7 and 5.6 ms | No further gain |
 | A scheduler prefers the same decode pods, up to 15% dearer | Ten cells, simulated once: 5.7 regular frames a request for 6.1, and 1.04 declines for 0.94 | Decode pods are packed nearly full, so the preferred one often has no room |
 | A watcher holds statuses for 25 ms, not 40 | 76 internal packets for 71, with 54 servers and four schedulers, short of CPU | No gain |
+| A pod whose status was merely late reports directly for 1 s, not 5 | 72 internal packets for 70, with four schedulers | No gain |
 | A follower waits for its watcher's next batch before it asks a pod | A vanished pod's streams paused up to 0.92 s, for 0.39 | It failed the tests of failover |
 
 Three more were judged without being built.

@@ -211,7 +211,7 @@ class Channel(asyncio.Protocol):
     """One end of a connection. After the handshake, each read goes to `on_frames`, which may raise `ProtocolError`.
 
     Within a region a listener answers on its caller's connection, unless it has dialled one of its own. That halves
-    the dials, and an answer carries its question's TCP acknowledgement. Nodes that dial each other at once keep both.
+    the dials, and an answer carries its question's TCP acknowledgement. If both dial at once, both are kept.
     """
 
     def __init__(

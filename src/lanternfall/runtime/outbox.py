@@ -18,7 +18,6 @@ from lanternfall.runtime.connection import (
     Bodies,
     Channel,
     Handshake,
-    ProtocolError,
     is_local_exhaustion,
 )
 
@@ -69,7 +68,7 @@ def split_address(address: str) -> tuple[str, int]:
 class Outbox:
     """What is waiting to go to one peer, and the connection that it goes on.
 
-    The connection is borrowed from the peer or made when there is something to send. When it fails, what was waiting
+    The connection is borrowed, or else made, when there is something to send. When it fails, what was waiting
     is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
     """
 
