@@ -42,7 +42,7 @@ async def test_a_large_body_is_taken_once_a_model_has_the_window_for_it(site, st
 
 
 def test_the_client_refuses_only_what_no_fleet_takes():
-    assert sizes.max_body_bytes(MAX_CONTEXT_TOKENS) <= sizes.max_body_bytes(0, True) == MAX_BODY_BYTES
+    assert sizes.max_body_bytes(MAX_CONTEXT_TOKENS) <= sizes.IMAGES_BYTES == MAX_BODY_BYTES
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])

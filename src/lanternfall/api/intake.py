@@ -149,10 +149,11 @@ class Preprocessor:
         """
         options, model, _, habits = self._read(http, account, dialect, model)
         residency = self._residency_of(account, options, model)
+        is_chat, takes_images = bool(dialect and dialect.is_chat), "image" in model.spec.inputs
         if dialect:
-            refuse_other_routes_fields(options, dialect.is_chat)
-        check_images, takes_images = None, "image" in model.spec.inputs
-        if (dialect and dialect.is_chat) or options.messages is not None:
+            refuse_other_routes_fields(options, is_chat)
+        check_images = None
+        if is_chat or options.messages is not None:
             messages, _ = messages_of(options, takes_images=takes_images), template_inputs(options)
             if takes_images and images_in(messages):
                 domain = account.cache_domain if account else ""
@@ -173,12 +174,8 @@ class Preprocessor:
         most_tokens = self._most_to_tokenize(model)
         if len(body) > most_tokens and has_more_tokens(model.tokenizer.encoder, body.decode(), most_tokens):
             raise prompt_too_long(field, None, window_tokens)
-        is_chat = bool(dialect and dialect.is_chat)
-        return (
-            model,
-            Render(0, body, is_chat, model.spec.name, habits=habits, residency=residency),
-            check_images,
-        )
+        ask = Render(0, body, is_chat, model.spec.name, habits=habits, residency=residency)
+        return model, ask, check_images
 
     def _read(
         self,

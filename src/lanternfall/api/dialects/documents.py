@@ -1,10 +1,12 @@
-"""The blocks of a message that are only text. Documents and search results become a chat's text."""
+"""The blocks in which a user says something. Documents and search results become a chat's text."""
 
 from typing import Literal
 
 from msgspec import Struct
 
 from lanternfall.api.errors import invalid, unsupported
+from lanternfall.api.options.body import Fields
+from lanternfall.api.options.conversation import image_fields
 
 
 class TextBlock(Struct, tag="text"):
@@ -15,7 +17,7 @@ class _Citations(Struct):
     enabled: bool | None = None
 
 
-class _Source(Struct):
+class _Source(Struct, frozen=True):
     type: Literal["text", "content", "base64", "url", "file"]
     data: str | None = None
     content: str | list[TextBlock] | None = None
@@ -33,6 +35,14 @@ class SearchResultBlock(Struct, tag="search_result"):
     title: str
     content: list[TextBlock]
     citations: _Citations | None = None
+
+
+class ImageBlock(Struct, tag="image"):
+    source: _Source = _Source("file")
+
+    def as_part(self, place: str) -> Fields:
+        """A source with no data is refused as one that would have to be fetched."""
+        return image_fields(f"data:;base64,{self.source.data}" if self.source.data else "", place)
 
 
 TextualBlock = TextBlock | DocumentBlock | SearchResultBlock

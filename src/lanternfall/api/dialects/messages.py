@@ -10,6 +10,7 @@ from lanternfall.api.dialects.base import Dialect, Translation, to_json
 from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.dialects.documents import (
     DocumentBlock,
+    ImageBlock,
     SearchResultBlock,
     TextBlock,
     TextualBlock,
@@ -29,7 +30,6 @@ from lanternfall.api.options.conversation import (
     call_fields,
     check_callers,
     described,
-    image_fields,
     text_parts,
     tool_choice_of,
     tool_fields,
@@ -82,22 +82,9 @@ class _ToolReference(Struct, tag="tool_reference"):
     tool_name: str
 
 
-class _ImageSource(Struct, frozen=True):
-    type: str = ""
-    data: str = ""
-
-
-class _Image(Struct, tag="image"):
-    source: _ImageSource = _ImageSource()
-
-    def as_part(self, place: str) -> Fields:
-        """Any other source has no URL, and is refused as one that would have to be fetched."""
-        return image_fields(f"data:;base64,{self.source.data}" if self.source.type == "base64" else "", place)
-
-
 class _ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
-    content: str | list[TextualBlock | _Image | _ToolReference] | None = None
+    content: str | list[TextualBlock | ImageBlock | _ToolReference] | None = None
     is_error: bool | None = None
     status: Literal["completed", "failed"] | None = None
     toolset_name: None = None
@@ -105,7 +92,7 @@ class _ToolResult(Struct, tag="tool_result"):
 
 class _Message(Struct):
     role: Literal["user", "assistant", "system"]
-    content: str | list[TextualBlock | _Image | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
+    content: str | list[TextualBlock | ImageBlock | _Thinking | _RedactedThinking | _ToolUse | _ToolResult]
     clear_at: Literal["never"] | None = None
     output_config: None = None
 
@@ -220,7 +207,7 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
                 parts += text_parts([block.text]) * bool(block.text)
             case DocumentBlock() | SearchResultBlock() if role == "user":
                 parts += text_parts([text_of(block, field)])
-            case _Image() if role == "user":
+            case ImageBlock() if role == "user":
                 parts.append(block.as_part(field))
             case _Thinking() | _RedactedThinking() if role == "assistant":
                 thoughts += [block.thinking] if isinstance(block, _Thinking) else []
@@ -245,7 +232,7 @@ def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
     text = "\n".join(
         text_of(each, f"{field}.content[{place}]")
         for place, each in enumerate(blocks)
-        if not isinstance(each, _Image | _ToolReference)
+        if not isinstance(each, ImageBlock | _ToolReference)
     )
     if result.is_error or result.status == "failed":  # A chat has no field for it.
         text = f"Error: {text}"
@@ -255,7 +242,9 @@ def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
         {"role": "tool", "tool_call_id": result.tool_use_id, "content": each} for each in (text, *references)
     ]
     images = [
-        each.as_part(f"{field}.content[{at}]") for at, each in enumerate(blocks) if isinstance(each, _Image)
+        each.as_part(f"{field}.content[{at}]")
+        for at, each in enumerate(blocks)
+        if isinstance(each, ImageBlock)
     ]
     return [first, *[{"role": "user", "content": images}] * bool(images), *rest]
 

@@ -265,7 +265,9 @@ def _chat_messages(body: _Body) -> list[Fields]:
 
     for number, item in enumerate(body.input):
         match item:
-            case _Message(role="assistant") if not _has_images(item.content):
+            case _Message(role="assistant") if type(item.content) is str or _Image not in map(
+                type, item.content
+            ):
                 turn_without("content")["content"] = "".join(_texts(item.content))
             case _Message():
                 messages.append(
@@ -284,10 +286,6 @@ def _chat_messages(body: _Body) -> list[Fields]:
             case _ItemReference():
                 raise unsupported(f"input[{number}].id", _NOT_STORED)
     return messages
-
-
-def _has_images(content: str | list[_Part | _Image]) -> bool:
-    return isinstance(content, list) and _Image in map(type, content)
 
 
 def _texts(content: str | list[Any]) -> list[str]:

@@ -30,7 +30,7 @@ from lanternfall.api.http.sockets import (
     limit_buffers,
     unsent_bytes,
 )
-from lanternfall.api.options.sizes import MIN_BODY_LIMIT_BYTES, body_too_large
+from lanternfall.api.options.sizes import IMAGES_BYTES, MIN_BODY_LIMIT_BYTES, body_too_large, max_body_bytes
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -396,8 +396,10 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._unparsed_bytes = 0
         self._body_bytes += len(part)
         self._chunks += 1
-        if self._body_bytes > MIN_BODY_LIMIT_BYTES and self._body_bytes > request.max_body_bytes:
-            raise body_too_large(request.max_body_bytes)
+        if self._body_bytes > MIN_BODY_LIMIT_BYTES:
+            most = IMAGES_BYTES if request.takes_images else max_body_bytes(request.window_tokens)
+            if self._body_bytes > most:
+                raise body_too_large(most)
         if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
             raise replace(_CHUNKS_TOO_SMALL)
         self.queue.take_body(request, part, tiny_chunks)

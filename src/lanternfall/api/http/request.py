@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
 from lanternfall.api.errors import ApiError, ErrorFormat
-from lanternfall.api.options.sizes import max_body_bytes
 from lanternfall.api.tenants.quotas import Quota
 
 if TYPE_CHECKING:
@@ -43,10 +42,6 @@ class HttpRequest:
     takes_images: bool = False  # Whether any model that it could be for does. Likewise.
     style: ResponseStyle = PLAIN_STYLE  # Set when it is routed.
     keyring_changes: int = -1  # `Keyring.changes`, when its key was found.
-
-    @property
-    def max_body_bytes(self) -> int:
-        return max_body_bytes(self.window_tokens, self.takes_images)
 
     @property
     def head_held_bytes(self) -> int:

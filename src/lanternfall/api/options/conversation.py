@@ -111,11 +111,10 @@ def images_in(messages: list[ChatMessage]) -> list[ImagePart]:
     """Gives each its `place`."""
     images = []
     for number, message in enumerate(messages):
-        if type(message.content) is list:
-            for index, part in enumerate(message.content):
-                if type(part) is ImagePart:
-                    part.place = part.place or f"messages[{number}].content[{index}]"
-                    images.append(part)
+        for index, part in enumerate(message.content if type(message.content) is list else ()):
+            if type(part) is ImagePart:
+                part.place = part.place or f"messages[{number}].content[{index}]"
+                images.append(part)
     return images
 
 

@@ -63,9 +63,8 @@ def _checked_part(value: Any, checked: Any, write_image: Callable[[ImagePart], A
             for name in value
             if name in known or name == tag
         }
-    return (
-        list(map(_checked_part, value, checked, repeat(write_image))) if isinstance(checked, list) else value
-    )
+    is_list = isinstance(checked, list)
+    return list(map(_checked_part, value, checked, repeat(write_image))) if is_list else value
 
 
 def hides_reasoning(options: RequestOptions, *, parses_reasoning: bool) -> bool:

@@ -10,7 +10,8 @@ import numpy as np
 
 from lanternfall.api.errors import ApiError
 
-MIN_BODY_LIMIT_BYTES, IMAGES_BODY_LIMIT_BYTES = 4 * 2**20, 32 * 2**20
+MIN_BODY_LIMIT_BYTES = 4 * 2**20
+IMAGES_BYTES = 32 * 2**20  # The limit on a body where any model takes images.
 _BYTES_PER_TOKEN = 16  # Four times what prose has, for escapes and for the JSON around it.
 # An agent's history has a bracket or a colon for about every ten tokens.
 _MIN_BRACKETS, _TOKENS_PER_BRACKET = 150_000, 4
@@ -21,12 +22,8 @@ _ALL_DIGITS_ALIKE = bytes.maketrans(b"123456789", b"0" * 9)
 _SLICE_BYTES = 2**17
 
 
-def max_body_bytes(window_tokens: int, takes_images: bool = False) -> int:
-    return (
-        IMAGES_BODY_LIMIT_BYTES
-        if takes_images
-        else max(MIN_BODY_LIMIT_BYTES, _BYTES_PER_TOKEN * window_tokens)
-    )
+def max_body_bytes(window_tokens: int) -> int:
+    return max(MIN_BODY_LIMIT_BYTES, _BYTES_PER_TOKEN * window_tokens)
 
 
 def body_too_large(limit_bytes: int) -> ApiError:

@@ -6,7 +6,6 @@ file that is damaged. The media type that a client names is ignored, since it is
 
 import warnings
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from hashlib import sha256
 from io import BytesIO
 from itertools import count
@@ -33,34 +32,23 @@ warnings.filterwarnings("ignore", module="PIL")  # Or a client's odd files would
 
 def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
     """Returns the chat's `Request.image_chat`. Even a small file may be slow to open, so call this on a thread."""
-    if options.truncate_prompt_tokens is not None or options.add_special_tokens:
-        name = "add_special_tokens" if options.add_special_tokens else "truncate_prompt_tokens"
-        raise unsupported(name, "the chat has images")
-    return image_chat_of(options, _ImageChecker(root).engine_part)
+    sizes, reads = list[int](), count()
 
-
-@dataclass
-class _ImageChecker:
-    """Counts the images of one request against the limits."""
-
-    root: bytes
-    images: int = 0
-    pixels: int = 0
-    reads: Iterator[int] = field(default_factory=count)
-
-    def engine_part(self, part: ImagePart) -> Fields:
-        self.images += 1
-        if self.images > MAX_IMAGES:
+    def engine_part(part: ImagePart) -> Fields:
+        if len(sizes) == MAX_IMAGES:
             raise invalid(part.place, f"is one image too many: a request may have {MAX_IMAGES}")
         file = _file_in(part)
-        pixels = _pixels_in(_CountedFile(file, self.reads), part.place)
-        self.pixels += pixels
-        if pixels > MAX_PIXELS or self.pixels > MAX_TOTAL_PIXELS:
+        sizes.append(_pixels_in(_CountedFile(file, reads), part.place))
+        if sizes[-1] > MAX_PIXELS or sum(sizes) > MAX_TOTAL_PIXELS:
             rule = f"an image may have {MAX_PIXELS:,}, and a request {MAX_TOTAL_PIXELS:,}"
             raise invalid(part.place, f"has too many pixels: {rule}", "image_too_large")
         url = Raw(b'"data:image/*;base64,%b"' % pybase64.b64encode(file))
-        uuid = image_id(sha256(file).digest(), self.root)
-        return {"type": "image_url", "image_url": {"url": url}, "uuid": uuid}
+        return {"type": "image_url", "image_url": {"url": url}, "uuid": image_id(sha256(file).digest(), root)}
+
+    if options.truncate_prompt_tokens is not None or options.add_special_tokens:
+        name = "add_special_tokens" if options.add_special_tokens else "truncate_prompt_tokens"
+        raise unsupported(name, "the chat has images")
+    return image_chat_of(options, engine_part)
 
 
 def _file_in(part: ImagePart) -> bytes:

@@ -260,17 +260,15 @@ class EngineRendering:
         parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
         if ask is None:
             return await work(parsed)
+        time_left_s = partial(self._preprocessor.time_left_s, http, account)
         if not (resumed := self._preprocessor.resumed_id(http, account)):
-            await self._await_server(
-                connection, account.name, ask, self._preprocessor.time_left_s(http, account)
-            )
+            await self._await_server(connection, account.name, ask, time_left_s())
         elif not ask.image_chat:
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
             # to be alive, and keeps the date that a template printed before midnight.
             with suppress(ApiError):
                 return await work(parsed)
-        left_s = self._preprocessor.time_left_s(http, account)
-        wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
+        wait_s = max(time_left_s(), _MIN_RESUME_WAIT_S) if resumed else min(time_left_s(), _MAX_WAIT_S)
         answer = await self._render(connection, account.name, ask, wait_s, resumed.id if resumed else "")
         if answer.habits:
             model.template.habits = answer.habits

@@ -499,9 +499,8 @@ class VllmClient(EngineClient):
                 wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
-                warmed = await self._warm(
-                    generation._replace(handoff=None), context[: sent_tokens * TOKEN_BYTES], model
-                )
+                unfetched = generation._replace(handoff=None)
+                warmed = await self._warm(unfetched, context[: sent_tokens * TOKEN_BYTES], model)
             elif generation.wants_hit_first and not (generation.handoff or may_hit):
                 warmed = PrefillResult(None, 0)  # None of it can be cached.
             ending, last = None, Answer()

@@ -249,7 +249,10 @@ class BlockIndex:
             return
         has_images = _mark_images(event)
         tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
-        if not (at := self._start_of(event, tokens, has_images=has_images)):
+        at = self._start_of(event)
+        if not (
+            at := at or (None if has_images else self._find(tokens, event))
+        ):  # Placeholders are all alike.
             return
         all_hashes, all_tokens = [], at.tail + tokens
         for index, block_hash in enumerate(event.block_hashes):
@@ -265,16 +268,10 @@ class BlockIndex:
             all_hashes.append(hashes)
         self._cache_index.add(b"".join(all_hashes), all_tokens, self._subscribers, is_tracked=True)
 
-    def _start_of(self, event: BlockStored, tokens: bytes, *, has_images: bool) -> BlockPosition | None:
-        if event.parent_block_hash is None:
-            root = _root_in(event, self._era.hex())
-        elif parent := self._blocks.get(event.parent_block_hash):
-            return parent.end
-        else:
-            root = None
-        if root:
-            return BlockPosition(root, b"")
-        return None if has_images else self._find(tokens, event)  # Placeholders would match any image's.
+    def _start_of(self, event: BlockStored) -> BlockPosition | None:
+        if event.parent_block_hash is not None:
+            return parent.end if (parent := self._blocks.get(event.parent_block_hash)) else None
+        return BlockPosition(root, b"") if (root := _root_in(event, self._era.hex())) else None
 
     def _find(self, tokens: bytes, event: BlockStored) -> BlockPosition | None:
         for root, prompt in self._recent:
@@ -309,11 +306,7 @@ def _mark_images(event: BlockStored) -> bool:
 def _root_in(event: BlockStored, era: str) -> bytes | None:
     """`None` for another client's request, and for a version of vLLM that does not give the salt."""
     match event.extra_keys:
-        case [[*images, str(salt)], *_] if (
-            all(isinstance(each, list) for each in images)
-            and len(salt) == 2 * HASH_BYTES + len(era)
-            and salt.endswith(era)
-        ):
+        case [[*_, str(salt)], *_] if len(salt) == 2 * HASH_BYTES + len(era) and salt.endswith(era):
             try:
                 return bytes.fromhex(salt)[:HASH_BYTES]
             except ValueError:

@@ -44,27 +44,17 @@ _NONSENSE_TEXTS, _NONSENSE_WORDS, _NONSENSE_LETTERS = 24, 2000, 5
 _OVER_THE_WINDOW = "maximum context length"
 _TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
 _IGNORES_IMAGES = EngineFailure(400, "engine_rejected", "The engine left the images out of the prompt.")
-_NO_ROUTE = (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND)  # It is off, or the engine is too old.
 
 
 class _Limit(Struct):
     max_tokens: int | None = None
 
 
-class _Placeholders(Struct):
-    offset: int
-
-
-class _Features(Struct):
-    mm_hashes: dict[str, list[str]] = {}
-    mm_placeholders: dict[str, list[_Placeholders]] = {}
-
-
 class _RenderAnswer(Struct):
     token_ids: list[int]
     sampling_params: _Limit
     reasoning_parser_kwargs: Any = None
-    features: _Features | None = None
+    features: Body | None = None
 
 
 class _Count(Struct):
@@ -148,24 +138,25 @@ class Renderer:
         body.pop("model", None)  # Adapters share the base model's tokenizer and template.
         body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
         await self._fill_word_caches(known)
-        if ask.image_chat:
-            body["messages"] = Raw(ask.image_chat)
-            return await self._with_images(body, marks=not ask.only_counts)
-        if not ask.is_for_chat_route:
+        if ask.image_chat:  # Unless told, the render route returns the images' tensors too.
+            body |= {"messages": Raw(ask.image_chat), "return_mm_kwargs": False}
+        elif not ask.is_for_chat_route:
             return RenderedPrompt(_packed(await self._tokenize(body)))
         if known.has_render_route:
             try:
-                return await self._by_render_route(body)
+                return await self._by_render_route(body, marks=bool(ask.image_chat) and not ask.only_counts)
             except EngineError as error:
                 if ask.only_counts and _OVER_THE_WINDOW in error.failure.message:
                     with suppress(EngineError):  # Only this route checks the window.
                         return await self._by_tokenize_route(body, known)
-                if error.status not in _NO_ROUTE:
+                if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
                     raise
                 known.has_render_route = False
         return await self._by_tokenize_route(body, known)
 
     async def _by_tokenize_route(self, body: Body, known: _Known) -> RenderedPrompt:
+        if isinstance(body.get("messages"), Raw):
+            raise EngineError("only its render route says where a chat's images are", NEEDS_RENDER)
         await self._check_that_tokenize_agrees(body, known)
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
         max_tokens = None if has_limit else known.default_max_tokens
@@ -183,23 +174,14 @@ class Renderer:
                     log.warning("timing may show which words the engine has been sent: %s", error)
                     known.nonsense_texts = _NONSENSE_TEXTS
 
-    async def _with_images(self, body: Body, *, marks: bool) -> RenderedPrompt:
-        """Only the render route says where the images are. Unless told, it returns their tensors too."""
-        try:
-            return await self._by_render_route(body | {"return_mm_kwargs": False}, marks=marks)
-        except EngineError as error:
-            if error.status in _NO_ROUTE:
-                raise EngineError("a chat with images needs its render route", NEEDS_RENDER) from None
-            raise
-
-    async def _by_render_route(self, body: Body, *, marks: bool = False) -> RenderedPrompt:
+    async def _by_render_route(self, body: Body, *, marks: bool) -> RenderedPrompt:
         answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
         if marks:
-            shown, tokens = answer.features or _Features(), answer.token_ids
-            if not (images := shown.mm_hashes.get("image")):
+            shown, tokens = answer.features or {}, answer.token_ids
+            if not (images := shown.get("mm_hashes", {}).get("image")):
                 raise EngineError("it left a chat's images out of its prompt", _IGNORES_IMAGES)
-            for image, run in zip(images, shown.mm_placeholders["image"], strict=True):
-                mark(tokens, image, run.offset, range(len(tokens)))
+            for image, run in zip(images, shown["mm_placeholders"]["image"], strict=True):
+                mark(tokens, image, run["offset"], range(len(tokens)))
         max_tokens = self._unless_window(answer.sampling_params.max_tokens, len(answer.token_ids))
         return RenderedPrompt(
             _packed(answer.token_ids), max_tokens, answer.reasoning_parser_kwargs is not None
