@@ -184,7 +184,10 @@ class VirtualApiServer(ApiServerInterface):
                 self._counters.gone_hits += placement.cached_tokens < placement.expected_tokens
 
     def deliver(self, rows: Rows) -> None:
-        self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, self._clock.now_s)
+        self.deliver_at(rows, self._clock.now_s)
+
+    def deliver_at(self, rows: Rows, at_s: float) -> None:
+        self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, at_s)
 
     def ended(self, request: Request, ending: Ending) -> None:
         if ending not in (Ending.STOP, Ending.LENGTH):
