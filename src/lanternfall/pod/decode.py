@@ -204,8 +204,6 @@ class DecodeStreams:
         if self.by_attempt:
             self.early_frames.on_regular_frames(len(self.by_attempt))
             self._plan_early_frames()
-            if self.tick_s - self._io.now_s() > 2 * _QUIET_INTERVAL_S:
-                self._io.call_at((self._io.now_s() + self.tick_s) / 2, self._send_halfway_frames)
 
     def _plan_early_frames(self) -> None:
         at_s = max(self.early_frames.next_s(self.tick_s), self._io.now_s())
@@ -217,13 +215,7 @@ class DecodeStreams:
         if planned_s != self._early_s:
             return
         self._early_s = inf
-        self._send_early(self.early_frames.take(self.tick_s))
-
-    def _send_halfway_frames(self) -> None:
-        self._send_early(self.early_frames.take_halfway(self.tick_s))
-
-    def _send_early(self, streams: list[DecodeStream]) -> None:
-        if streams:
+        if streams := self.early_frames.take(self.tick_s):
             progress = self._engine.poll([stream.sequence for stream in streams])
             self._send_tokens(progress)
             if progress.ended:

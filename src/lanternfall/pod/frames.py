@@ -81,8 +81,9 @@ class OwningSchedulers:
         self._asked_s.pop(scheduler, None)
 
 
-_SEND_AHEAD_S = 0.04  # For the request's way here and a token's way back, when no host stalls.
-_JITTER_S = 0.1  # What busy machines and a real network now and then add to a token's way to its client.
+_SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
+_JITTER_S = 0.075  # What busy machines and a real network now and then add to a token's way to its client.
+_MIN_SPACING_S = 0.075  # Between frames that are sent for the sake of that margin.
 _MAX_EARLY_SHARE = 0.25  # Early deliveries are limited to this share of those in the last regular frames.
 _MIN_EARLY_DELIVERIES = 48  # A server that has just begun to decode has few streams, and all are new.
 _ROUNDING_S = 1e-6
@@ -97,8 +98,7 @@ class EarlyFrames:
     packet. Most streams are well ahead of their SLO and lose nothing by that. But one whose prefill ended at the
     last moment is ahead by just that interval, and a few slow steps would make a token late that the engine had
     made in good time. So such a stream, and no other, is also sent its tokens between frames, as late as still
-    keeps them on time through a usual stall of this pod and of its scheduler. Against longer delays, a stream that
-    the regular frames would keep only just on time is also sent its tokens halfway between them.
+    keeps them on time through the usual delays on the way, and a usual stall of this pod and of its scheduler.
 
     That is extra work when a pod is behind, so it is bounded. A stream that has missed its SLO gets no more early
     frames, and early deliveries are limited to a share of the regular ones.
@@ -110,12 +110,16 @@ class EarlyFrames:
         self._pod = pod
         self._streams: list[DecodeStream] = []  # Those that are still on time, with the least slack first.
         self._polled_steps = 0.0  # The engine's count at the last regular frames.
-        self._deliveries_left = 0.0
+        self._polled_s = -inf
+        self._deliveries_left = self._kept_deliveries = 0.0  # Those are for streams at their last moment.
 
     def add(self, stream: DecodeStream, stall_s: float) -> None:
         """Call once it has had its first token from this pod. `stall_s` is that of its scheduler."""
-        stream.ahead_s = _SEND_AHEAD_S + stall_s + self._pod.jitter.stall_s
-        stream.rank_s = self._send_by_s(stream) - self._pod.engine.steps() * self._pod.objectives.tpot_s
+        stream.polled_early_s = self._pod.io.now_s()
+        stream.ahead_s = _JITTER_S + stall_s + self._pod.jitter.stall_s
+        stream.rank_s = (
+            self._send_by_s(stream) - stream.ahead_s - self._pod.engine.steps() * self._pod.objectives.tpot_s
+        )
         if stream.rank_s < inf:
             insort(self._streams, stream, key=_rank)
 
@@ -127,8 +131,9 @@ class EarlyFrames:
             index += 1
 
     def on_regular_frames(self, streams: int) -> None:
-        self._polled_steps = self._pod.engine.steps()
+        self._polled_steps, self._polled_s = self._pod.engine.steps(), self._pod.io.now_s()
         self._deliveries_left = max(streams * _MAX_EARLY_SHARE, _MIN_EARLY_DELIVERIES)
+        self._kept_deliveries = self._deliveries_left / 2
 
     def next_s(self, regular_s: float) -> float:
         """When to send early frames, given the time of the next regular ones. Infinite if none are needed."""
@@ -136,16 +141,7 @@ class EarlyFrames:
 
     def take(self, regular_s: float) -> list[DecodeStream]:
         """The streams to send tokens to now. They all go together, so that they share frames."""
-        return self._spend(list(self._cannot_wait(regular_s)))
-
-    def take_halfway(self, regular_s: float) -> list[DecodeStream]:
-        """The streams that a little jitter would make late, if they waited for the regular frames."""
-        # Half of the deliveries are kept for the streams that cannot wait at all.
-        safe_s = regular_s + _JITTER_S + self._pod.prefills.stall_s
-        count = min(self._count_due_before(safe_s), int(self._deliveries_left / 2))
-        return self._spend(self._streams[:count])
-
-    def _spend(self, streams: list[DecodeStream]) -> list[DecodeStream]:
+        streams = list(self._cannot_wait(regular_s))
         self._deliveries_left -= len(streams)
         for stream in streams:
             stream.polled_early_s = self._pod.io.now_s() + _ROUNDING_S
@@ -154,35 +150,33 @@ class EarlyFrames:
     def slack_s(self) -> float:
         """How long decode could pause without making a token late for any stream that is now on time."""
         now_s = self._pod.io.now_s()
-        slacks = ((self._send_by_s(each) - now_s, each.ahead_s) for each in self._streams)
-        return next((max(slack_s, 0.0) for slack_s, ahead_s in slacks if slack_s >= -ahead_s), inf)
+        slacks_s = (self._send_by_s(each) - now_s for each in self._streams)
+        return next((slack_s for slack_s in slacks_s if slack_s >= 0), inf)
 
     def can_pause(self, stream: DecodeStream, for_s: float) -> bool:
         """Whether that would leave it on time, or it is late already."""
-        return not -stream.ahead_s <= self._send_by_s(stream) - self._pod.io.now_s() < for_s
+        return not 0 <= self._send_by_s(stream) - self._pod.io.now_s() < for_s
 
     def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
         now_s = self._pod.io.now_s()
         found: dict[DecodeStream, float] = {}
-        for stream in self._streams[: self._count_due_before(regular_s)]:
+        # A rank counts fractions of a step, so it can be one step out.
+        rank_s = regular_s - (self._polled_steps - 1) * self._pod.objectives.tpot_s
+        for stream in self._streams[: bisect_left(self._streams, rank_s, key=_rank)]:
             if len(found) + 1 > self._deliveries_left:
                 break
-            send_by_s = self._send_by_s(stream)
-            if send_by_s + stream.ahead_s < now_s:
+            if (send_by_s := self._send_by_s(stream)) + _SEND_AHEAD_S < now_s:
                 self.remove(stream)
                 continue
-            if send_by_s <= stream.polled_early_s:  # With no token to spare, it is sent each as it is made.
-                send_by_s = stream.polled_early_s + self._pod.prefills.step_target_s
-            if send_by_s < regular_s:
-                found[stream] = send_by_s
+            at_s = send_by_s
+            if len(found) + self._kept_deliveries < self._deliveries_left:
+                soonest_s = max(stream.polled_early_s, self._polled_s) + _MIN_SPACING_S
+                at_s = min(max(send_by_s - stream.ahead_s, soonest_s), send_by_s)
+            if stream.polled_early_s < at_s < regular_s:  # An empty poll is not repeated.
+                found[stream] = at_s
         return found
-
-    def _count_due_before(self, at_s: float) -> int:
-        """It may be a few too many: a rank counts fractions of a step, so it can be one step out."""
-        rank_s = at_s - (self._polled_steps - 1) * self._pod.objectives.tpot_s
-        return bisect_left(self._streams, rank_s, key=_rank)
 
     def _send_by_s(self, stream: DecodeStream) -> float:
         """When its next token must leave."""
         position = len(self._pod.engine.reply_of(stream.sequence)) // TOKEN_BYTES
-        return stream.slo_s + position * self._pod.objectives.tpot_s - stream.ahead_s
+        return stream.slo_s + position * self._pod.objectives.tpot_s - _SEND_AHEAD_S
