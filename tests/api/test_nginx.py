@@ -186,7 +186,7 @@ async def test_it_keeps_a_connection_that_was_to_be_closed_until_its_reply_has_b
 
 
 @pytest.mark.skipif(not NGINX, reason="nginx is not installed")
-@pytest.mark.parametrize(("version", "length", "refusal"), [(b"1.1", 17_000_000, 413), (b"1.0", 50, 426)])
+@pytest.mark.parametrize(("version", "length", "refusal"), [(b"1.1", 34_000_000, 413), (b"1.0", 50, 426)])
 async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused(
     rig, tmp_path, send, version, length, refusal
 ):
@@ -225,7 +225,7 @@ async def test_a_client_hears_of_too_large_a_body_over_http_2(rig, tmp_path, mon
     transport = AsyncResumingTransport([url], inner=stock) if is_ours else stock
     async with front(tmp_path, [site, site]), httpx2.AsyncClient(transport=transport) as http:
         (await http.get(f"{url}/live")).raise_for_status()
-        body, headers = {"prompt": "a" * 18_000_000}, {"X-Deadline-Ms": "2000"}
+        body, headers = {"prompt": "a" * 35_000_000}, {"X-Deadline-Ms": "2000"}
         assert (await http.post(f"{url}/v1/completions", json=body, headers=headers)).status_code == 413
 
 
