@@ -57,7 +57,7 @@ All are from `make test-kubernetes` on four cores, mostly beside one or two othe
 
 | What | Result |
 |---|---|
-| A stream whose whole region freezes, with the shipped client | Exact, after a pause of 1.1 or 1.2 s, whichever region is lost |
+| A stream whose whole region freezes, with the shipped client | Exact, after a pause of 1.1 to 1.8 s, whichever region is lost (two runs) |
 | New requests in the region without the store's majority | 18 of 18 exact, and billed once the other was back |
 | A tainted Node's 8 pods, with 10 and 16 streams (two runs) | Under notice in 0.5 and 0.4 s, successors made in 2.5 and 2.4 s, drained in 9.7 and 5.1 s. Every reply was exact |
 | A drain, upgrades, a lull and restarts under discovery (one run) | 398 of 398 replies exact |
