@@ -58,13 +58,6 @@ def price_feeds(places: dict[str, Place], directory: Path) -> dict[str, PriceFee
     }
 
 
-def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:
-    if missing := fleet.region_named.keys() - places.keys():
-        raise InputError(
-            f"--kubernetes needs a table for every region, and lacks {', '.join(sorted(missing))}"
-        )
-
-
 def _if_going(notice_taints: Collection[str], node: Object) -> Object | None:
     """Keeps a Node that is under notice, with the Unix time at which its taints were written, or is unreachable.
 
@@ -121,20 +114,15 @@ class DesiredPods(Struct):
             self.endings = dict(list(self.endings.items())[-_KEPT_ENDINGS:])
 
     def observe(
-        self,
-        pods: Mapping[str, Object],
-        made: Iterable[str],
-        boot_s: float,
-        waited_s: Mapping[str, float],
-        has_pools: bool,
+        self, pods: Mapping[str, Object], made: Iterable[str], waited: Mapping[str, float], has_pools: bool
     ) -> None:
-        """`made` names the pods known to have been made before `pods` was listed."""
+        """`made` names the pods known to have been made before `pods` was listed. `waited` is in boot times."""
         for name in set(made) - pods.keys():
             self.end(name, "preempted")
         for name in self.rentals.keys() & pods.keys():
             rental, status = self.rentals[name], pods[name].get("status", {})
             rental.made, rental.booted = True, rental.booted or is_ready(pods[name])
-            boots = 0.0 if rental.booted else waited_s.get(name, 0.0) / max(boot_s, _MIN_BOOT_S)
+            boots = 0.0 if rental.booted else waited.get(name, 0.0)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
             elif boots > _SCHEDULE_BOOTS and conditions_of(pods[name]).get("PodScheduled") == "False":
@@ -210,8 +198,8 @@ class RegionPool:
         self.term = 0  # These three are as of the last round that reached the desired state.
         self.instances: list[Instance] = []
         self.endings: dict[str, Ending] = {}
-        self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
-        self._now_s = now_s
+        self._api, self._place, self._region = api, place, region
+        self._now_s, self._boot_s = now_s, max(fleet.boot_s, _MIN_BOOT_S)
         self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_going, place.notice_taints))
         self.pods = Mirror(api, "pods", {RENTED_LABEL: exists()}, outline_of)
         self._watched: set[str] = set()  # The pods that the watch had shown by the last round.
@@ -258,8 +246,10 @@ class RegionPool:
         noticed, is_settled = reclaimed.keys() | self._gone_by_s.keys(), False
         if leading := term >= desired.term:
             desired.term = term
-            waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
-            desired.observe(pods, self._made, self._boot_s, waited_s, bool(self._region.pools))
+            waited = {
+                name: (self._now_s() - at_s) / self._boot_s for name, at_s in self._first_seen_s.items()
+            }
+            desired.observe(pods, self._made, waited, bool(self._region.pools))
             for (
                 name,
                 node,
@@ -465,7 +455,8 @@ class KubernetesProvider:
 
     def __init__(self, places: dict[str, Place], node: Node) -> None:
         fleet = node.config.fleet
-        require_every_region(places, fleet)
+        if missing := ", ".join(sorted(fleet.region_named.keys() - places.keys())):
+            raise InputError(f"--kubernetes needs a table for every region, and lacks {missing}")
         self._now_s = node.io.now_s
         self._apis = {name: Api(places[name]) for name in fleet.region_named}
         self._pools = {
