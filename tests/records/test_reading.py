@@ -43,12 +43,12 @@ async def test_resumes_of_one_page_fetch_each_entry_once_even_if_they_give_up():
 
 
 async def test_a_reader_of_marks_fetches_the_checkpoint_once_while_the_log_is_slow():
-    table = AsyncMock(**{"get.return_value.revision": 0})
+    table = AsyncMock(**{"get_from_nearest.return_value.revision": 0})
     marks = MarkReader(AsyncMock(**{"read_page.side_effect": StoreAway}), table)
     for _ in range(5):
         with pytest.raises(StoreAway):
             await marks.coverage(0)
-    assert table.get.await_count == 1
+    assert table.get_from_nearest.await_count == 1
 
 
 async def test_a_gap_in_what_was_peeked_at_never_reaches_a_read():

@@ -47,6 +47,9 @@ class MemoryTable:
         await self._trip()
         return entry
 
+    async def get_from_nearest(self, key: str) -> StoreEntry:
+        return await self.get(key)
+
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
         await self._trip()
         current = self._entries[key].revision if key in self._entries else 0

@@ -77,6 +77,9 @@ class Table(Protocol):
 
     async def get(self, key: str) -> StoreEntry: ...
 
+    async def get_from_nearest(self, key: str) -> StoreEntry:
+        """Seldom takes the value across a link, and may give an earlier one."""
+
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
         """Returns the new revision, or 0 if the key was not at `revision`."""
 

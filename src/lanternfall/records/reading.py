@@ -12,7 +12,7 @@ from lanternfall.records.facts import Fact, body_of, pack
 from lanternfall.records.horizons import Horizon, whole_since_ms
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table, partition_of
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
-from lanternfall.records.settling import read_checkpoint
+from lanternfall.records.settling import checkpoint_in, checkpoint_key, read_checkpoint
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.usage import read_settled
 from lanternfall.runtime.store import StoreAway
@@ -216,15 +216,12 @@ class MarkReader:
 
         async def read_on() -> None:
             now_s = asyncio.get_running_loop().time()
-            if (
-                now_s > marks.read_s + _KEEP_S
-            ):  # A checkpoint is large, so it is kept even if the next read fails.
-                checkpoint, _ = await read_checkpoint(self._table, partition)
-                if checkpoint.through > marks.through:
-                    marks.coverage, marks.through = (
-                        Coverage.from_state(checkpoint.coverage),
-                        checkpoint.through,
-                    )
+            # A checkpoint is large, and every node wants one after an outage. It is kept if the next read fails.
+            if now_s > marks.read_s + _KEEP_S:
+                stored = await self._table.get_from_nearest(checkpoint_key(partition))
+                if stored.revision and (checkpoint := checkpoint_in(stored.value)).through > marks.through:
+                    marks.coverage = Coverage.from_state(checkpoint.coverage)
+                    marks.through = checkpoint.through
                 marks.read_s = now_s
             coverage, through = Coverage.from_state(marks.coverage.state()), marks.through
             for entry in (await self._log.read_page(Kind.MARKS, partition, through)).entries:

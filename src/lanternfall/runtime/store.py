@@ -9,6 +9,7 @@ import re
 import secrets
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -163,7 +164,9 @@ class Table:
 
     async def get_from_nearest(self, key: str) -> StoreEntry:
         """Is as fresh as `get_from_leader`, but the leader sends the value only if the nearest replica lags."""
-        nearest = await self.get_newer(key, 0) or StoreEntry(b"", 0)
+        nearest = StoreEntry(b"", 0)
+        with suppress(StoreAway):  # No replica answers for a table that has yet to be made.
+            nearest = await self.get_newer(key, 0) or nearest
         query = msgspec.json.encode({"seq": nearest.revision + 1, "next_by_subj": self._subject(key)})
         newer = self._entry_in(await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query))
         return newer if newer.revision else nearest

@@ -49,6 +49,8 @@ class _ScratchTable:
     async def get(self, key: str) -> StoreEntry:
         return self.entries.get(key, StoreEntry(b"", 0))
 
+    get_from_nearest = get
+
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
         self.entries[key] = StoreEntry(value, 1)
         return 1
