@@ -37,7 +37,7 @@ from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.records.usage import missing_days
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
-from lanternfall.runtime.store import table_config
+from lanternfall.runtime.store import UNOPENED, table_config
 
 _EXPECTED_REVISION = re.compile(rb"\r\nNats-Expected-Last-Subject-Sequence: (\d+)\r")
 _COPIES_OF_A_KEY = 3  # In the seed, in its table, and in the archive.
@@ -156,6 +156,8 @@ class Merge:
                 Shelf(self._folder / result.stream).add(Span(last + 1, first_seq - 1, Kind.LOST))
                 metadata[ORIGIN] = str(origin_of(config))
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
+            if config.get("subjects") == [f"{UNOPENED}.{result.stream}"]:  # A half-made copy may have that.
+                configs[result.stream]["subjects"] = [f"{result.stream}.>"]
         if USAGE_TABLE in self._torn_tables:
             self._mend_usage({each.stream: origin_of(logs[each.stream]) for each in results if each.left})
         prefix = f"{USAGE_TABLE}."

@@ -109,6 +109,15 @@ async def test_a_half_made_copy_restores_whichever_streams_it_had_reached(rig, s
     assert await Table(new.connection, "control").put("settings", b"new")
 
 
+async def test_a_stream_that_a_half_made_copy_had_yet_to_open_takes_writes(rig, start_rig):
+    await rig.create(table_config("members") | {"subjects": ["unopened.members"]})
+    await rig.append(1)
+    rig.server.kill()
+    rig.server.wait()
+    new = await restored(start_rig, rig.disk)
+    assert await Table(new.connection, "members").put("someone", b"joined")
+
+
 async def test_data_that_was_set_aside_is_read_only_if_it_is_named(rig, tmp_path):
     await rig.append(5)
     await Table(rig.connection, "control").put("settings", b"value")
