@@ -54,6 +54,30 @@ Against that count the ratio was 1.07 to 1.08 in six runs. In another process, a
 
 The first study reported 1.21 on a slow link. Its own long prefill had made the pod examine its engine again, which took 2 s.
 
+### A trace of the short prefill
+
+A later trace timed each step of the case that misses, with the door. These are milliseconds, in typical requests of three runs of the study:
+
+| Step | At first | Now |
+|---|--:|--:|
+| The offer reaches the sender, and the last bytes the receiver: one round trip | 68 | 70 |
+| The sender checksums and writes, on its only core | 130 | 130 to 170 |
+| The sender computes the last, partly filled block, which is never sent | About 70, by its share of the work | 0 |
+| The receiver parses its request, and copies 145 MB | 55 to 65 | 70 to 95 |
+| The receiver computes the last 112 tokens | 95 | 100 to 120 |
+
+The third row was waste, and is gone. The machine was busier for the second column. Medians of the first token over the prefill with no pod were 2.31 over 1.88 s before (four requests), 2.61 over 2.17 s after (six), and 2.32 over 2.02 s
+when the saving thread had a spare core (six). That is 23%, 20% and 15%. Single prefills vary by 10%, so the gain of that one change is within the noise, and **the aim is still missed on one core.**
+
+What did not help:
+
+- I expected the checksum to be most of the saving. It takes 38 ms, and writing to shared memory 70 to 110. `writev` was no quicker.
+- The load is bound by memory. Mapping the file ahead, wider elements and a copy for each block all took 52 to 66 ms, against 71 to 80, so at most 1% of the first token.
+- To send the partly filled block would move its work back to the sender, and still leave the receiver a step of 28 ms. That is reasoned, and was not built.
+
+The round trip and the receiver's two steps are 12% by themselves. Two designs could hide them, and neither is built. The receiver could load each chunk as it arrives, which needs a proof of the sender's identity after every chunk.
+Or the sender could choose the first token, which makes every such reply a continued one, and moves the wait to the second token.
+
 ## What a second model tried
 
 All of it was on real vLLM, once, and gave no wrong token and no second over a link's share.
