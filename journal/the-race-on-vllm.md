@@ -141,7 +141,17 @@ Live, seed 1, 84 requests a run, on a busy machine:
 
 The load is near saturation, so single runs differ widely, and the longer slices and the veto were not measured apart. The idea that won is to wait for slack
 and not to shrink the slice: a stream that decodes at 12 ms a token gains 0.3 s on its SLO in 0.1 s. vLLM cuts a long slice into steps itself, so gaps hardly grow.
-Whole prompts made short ones late and streams fall behind. [docs/peers.md](../docs/peers.md#when-contexts-overflow-a-cache) has three new seeds.
+Whole prompts made short ones late and streams fall behind. Three new seeds (2 / 3 / 4) at `059aaad0`, with about 160 requests each and a load average of 37 to 62, gave:
+
+| | | Good, % | TTFT p99 in the worst 16 s, s | Gap p99 in the worst 16 s, ms |
+|---|---|---|---|---|
+| `agents`, 2.9 to 3.9 requests/s | **lanternfall** | **96 / 63 / 99** | 3.3 / 10.6 / 2.4 | 245 / 251 / 201 |
+| | vllm-router, `consistent_hash` | 51 / 47 / 59 | 6.0 / 19.7 / 6.4 | 201 / 234 / 227 |
+| | smg, threshold 4 | 64 / 11 / 21 | 15.6 / 29.5 / 14.3 | 227 / 269 / 245 |
+| `peak`, 3.3 to 3.4 requests/s | **lanternfall** | **97 / 99 / 96** | 4.2 / 2.2 / 2.5 | 200 / 156 / 151 |
+| | smg, threshold 4 | 74 / 68 / 66 | 14.6 / 18.2 / 13.7 | 131 / 150 / 139 |
+
+That was one load, so it gave no ratio. [docs/peers.md](../docs/peers.md#when-contexts-overflow-a-cache) has a later race up a staircase of loads, with [the door](the-door.md).
 
 In the simulator, well past the limit (five seeds, agents / `peak`, 58 / 45% good before), these were tried one at a time: slices of 0.3 s, 65 / 52%; lending 80%, 58 / 53%; copies ten times as dear,
 63 / 54%; no transfers, 62 / 47%; looking at every pod, 61 / 50%; letting late requests into pods' queues, 39 / 38%. The price of copies was left as it is.
