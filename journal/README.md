@@ -107,6 +107,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-helm-chart](a-helm-chart.md): who owns a rented pod, discovery by label, and when to publish.
 - [one-chart-for-each-region](one-chart-for-each-region.md): what a release is told of its peers, and when a taint was written.
 - [two-agents-on-one-engine](two-agents-on-one-engine.md): how a discovered engine changes hands without being overbooked.
+- [pools](pools.md): several kinds of capacity in a region, and what choosing among them saves.
 - [real-notices-and-prices](real-notices-and-prices.md): how a real cloud's notices and prices reach pods and the controller.
 - [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.
 

@@ -71,6 +71,14 @@ def test_a_pool_at_its_quota_or_sold_out_gives_way_to_the_next():
     assert pods(rig).keys() == {"owned", "dear"} and rig.worst_good_share(20) > 0.99
 
 
+def test_slow_growth_is_not_bought_in_small_pods_whose_work_is_dearer():
+    rig = rig_of(OWNED, LARGE, SMALL)
+    for _ in range(40):
+        rig.demand_pods["us"] += 0.1
+        rig.run(15)
+    assert pods(rig)["large"] > 9 and not pods(rig)["small"]
+
+
 def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
     rig = rig_of(OWNED, LARGE, SMALL)
     region = replace(rig.fleet.regions[0], pools=(OWNED, replace(LARGE, max_pods=0), SMALL))

@@ -51,6 +51,13 @@ class PoolTable:
         self.speeds = self.sizes @ speeds  # In standard pods.
         self.is_spot = self.of(lambda each: each.market == "spot")
         self.is_reserved = self.of(lambda each: each.market == "reserved")
+        # True where the column's pool does the same work for less than the row's, in one region and market.
+        markets, prices = (
+            np.array([each.market for each in self._supplies]),
+            self.of(lambda s: s.usd_for_work),
+        )
+        is_rival = (self.members @ self.members.T > 0) & (markets[:, None] == markets)
+        self.is_cheaper = is_rival & (prices < prices[:, None])
 
     def of(self, figure: Callable[[Supply], float]) -> Vector:
         return np.array([figure(each) for each in self._supplies], float)
@@ -283,6 +290,11 @@ class DriftPlusPenalty:
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += observation.elapsed_s
+        # The cheapest work is bought first and given up last. Demand moves by less than a pod in most slots, so
+        # otherwise the smallest pod would win every order, and the largest every retirement.
+        is_outbid = (pools.is_cheaper @ (own_room > 0)) & (pools.is_reserved == 0)
+        high = np.where(is_outbid, high.clip(max=rented), high)
+        low = np.maximum(low, rented * ((rented > 0) @ pools.is_cheaper))
         low = np.where(pools.is_reserved, high, low.clip(max=high))
         wanted = minimise(later, Limits(low, high, fewest, most, floor))
         if (wanted < serving).any():

@@ -1,0 +1,54 @@
+# Pools of capacity
+
+A region had one kind of pod, on spot or on demand. People own some GPUs, reserve others and rent several kinds, and
+`engines` could not be used with `rents_engines`.
+
+## Where a pod's pool is written
+
+| Option | What it would change | Chosen |
+|---|---|---|
+| A field in `LaunchOrder`, `Load`, `Usage` and `Member` | Both providers' stored books, the pods' rows, and every start script, which would have to pass it on | No |
+| The pod's name, as in `us-pod-l40s-7` | Nothing stored or sent. A pod knows a neighbour's kind before it has heard of it | Yes |
+
+The price is that a pool's name cannot have the word `pod`, and that a pod from before the pools has none. Such a pod keeps the region's profile, and counts in the first rented pool.
+
+## The sizer
+
+A region that lists no pools has two, `spot` and `on-demand`, so there is one path. The vector of `dpp` went from two entries for each region to one for each pool, in the old order.
+A simulated day on `servers` printed the same figures before and after, as did 11 fluid days under three sizers. The controller of 8,640 servers took 25 ms of CPU a second, against 26 before (single runs).
+
+- **Load has to be weighted where it is summed.** A busy slow pod is less work than a busy fast one, so each scheduler sums its pods in the region's own profile. The observer then divides by the mean pod, and all that counts pods stays right.
+- **Moves of one pod for one pod cannot change kinds,** since one small pod in place of a large one leaves the fleet short. So the search also exchanges equal capacities.
+- **A reclaim is taken to strike all of a region's spot pools alike,** in the sizer and in the emulated market. Nothing is gained here from spreading that risk.
+
+## Engines that cannot share KV cache
+
+The planner pairs only pods of one kind, and each pod checks the same for itself. One decode pool for the region would leave a kind with no decoder, so each kind has its own. In
+`test_pools_campaign.py` even one odd server among four takes its share of both jobs.
+
+## What it saves
+
+`python -m lanternfall_lab.studies.sizing.pools` has three regions, each with four reserved servers, and a large and a small spot server at the same list price for their work. Figures are dollars for a million
+good requests, without the reserved servers, which every variant has. All are *simulated*, one run for each seed.
+
+| Seeds, and a day's length | Both kinds | Only large | Only small | Threshold on both |
+|---|---|---|---|---|
+| 7301 to 7303, 1,800 s, first code | 1,968, 1,759, 1,733 | 2,018, 1,793, 1,906 | not run | at `target=0.76`: 1,923, 1,761, 1,655 |
+| 7311 to 7313, 1,200 s, with the first repair | 1,450, 2,041, 1,526 | 1,312, 1,927, 1,477 | 1,672, 2,202, 1,688 | 1,507, 2,115, 1,748 |
+| The same, with both repairs | 1,343, 2,037, 1,489 | the same | the same | the same |
+
+**The first repair: the slowest servers decode first.** Idle servers joined the decode pool in the order of their names, so the large ones decoded, and long prompts were late on the small ones.
+On seed 7301 this alone took misses from 0.28% to 0.08%, and the cost from 1,968 to 1,852.
+
+**The second: buy the cheapest work first, and give it up last.** Demand moves by less than a pod in most slots. So the small server won order after order even where its work was dearer, and the large one was retired
+first. This alone saved 7%, 0% and 2% on the seeds on which it was found. In the fluid model it saved nothing (1,648 against 1,640, on 36 seeds).
+
+**The aim of beating the best single kind was missed on those three days, by 3%.** On seed 7311 the large server was cheaper in every region on average, and on 7312 in two of three, so there was little to choose. The mixed fleet also starts
+half on the wrong kind, and replaces a pod only for a saving of about 40%. Three short days mostly measure the draw of prices: on 36 fluid days (seeds 101 to 136) the ratio of one day to the large kind's ran from 0.55 to 1.23. The means there were 1,648 for both
+kinds, 1,840 for large, 1,808 for small and 1,829 for the threshold. Many more simulated days, at four minutes of a core each, would settle it.
+
+## Wrong guesses
+
+- **A threshold that always moves to the cheapest kind is a straw man.** In the fluid model it cost 2,058, against 1,801 if it moves only to save half (12 seeds, `target=0.72`). The baseline now does the latter.
+- **A longer `tenure` should make `dpp` switch more readily, and so save.** At 6 in place of 3 it cost 1,720 against 1,710 (fluid, 12 seeds).
+- **`dpp` at its defaults does not beat a tuned threshold,** since it keeps 45% for a surge that `day` never brings. On seeds 7301 to 7303 it cost 1.02 times `target=0.76`. With `surge_share=0.2` it cost 0.83 times, but held only two days of the three (first code).
