@@ -1,12 +1,14 @@
 """Planned stops, and changes of trios, leave no gap in the marks. A gap that waits for a node is shown."""
 
 from itertools import permutations
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.records.log import Kind
+from lanternfall.records.marking import Marker
 from lanternfall.records.marks import Coverage, Mark, encode_mark, removal_mark
 from lanternfall.records.roster import give_notice, listed_trios, retire, retirement
 from lanternfall.records.shipping import Shipper
@@ -174,3 +176,18 @@ def test_retiring_a_trio_that_had_no_notice_leaves_a_gap_if_it_had_run_again_whi
         rig.wait(70.0)
         retire_gate(rig)
         assert not is_covered_since(rig, resume.request.arrived_ms)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their closing marks vouch for nothing.")
+def test_a_retired_trio_that_comes_back_and_is_regrouped_at_once_is_not_waited_for():
+    """The campaign has no excuse for this, and failed on it with seed 300001044."""
+    with running(one_region(3, 0)) as rig:
+        records = rig.records[FIRST]
+        with patch.object(Marker, "_vouch_once_known"):  # They stop before they have heard of each other's runs.
+            rig.finish(FIRST, Shipper(records.log).mark(retirement(records.recorder.trio, rig.now_ms())))
+            rig.wait(3.0)
+            stop(rig, *rig.nodes)
+        rig.fleet = one_region(3, 2)
+        rig.start_all()
+        rig.wait(20.0)
+        assert is_covered_since(rig, rig.now_ms() - 6000)
