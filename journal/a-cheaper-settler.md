@@ -1,0 +1,51 @@
+# A cheaper settler
+
+**The problem.** A settler is one thread, and [four of them carried about 35,000 requests/s](records-under-overload.md#what-stands-in-the-way). The aim was half the time for each request, with no change of stored format.
+
+**The aim is missed.** A settler now takes about two thirds of the time.
+
+## Where the time goes
+
+One settler read 240,000 played requests, 6,000 a second from 240 schedulers, out of a compressed log in memory. A quarter of its time went in filing facts, a tenth in decoding them, and no other step took over 6%.
+
+**Wrong guess:** that decoding was the cost, so that a scanner in C would halve it. In a warm loop, a fact takes 0.83 µs to inflate and 0.66 to decode, which is 6 of a request's 78.
+The settler waits for memory instead. It touches each request about ten times, seconds apart, and by then the request has left the caches. The hottest native functions were the allocator and the look-up of a string in a dictionary.
+
+## What helped
+
+CPU µs for each request, on Python 3.11. The rows of a column ran side by side, three times, on a machine that was fully busy. Totals were the same in all.
+
+| | Engines that repeat themselves | Those that do not | Shipments of 10 s, as after an outage |
+|---|--:|--:|--:|
+| Before | 89, 77, 79 | 70, 91, 83 | 64, 63, 80 |
+| Fewer objects, and fewer looks at each | 67, 67, 56 | | |
+| And huge pages | 52, 52, 54 | 70, 67, 58 | |
+| And no superseded facts | 55, 51, 46 | | 42, 49, 41 |
+
+- **Fewer objects.** A request's facts are one string of bytes. A plain request's verdict is made while its receipt is at hand. An open request is on no agenda, and a contest is one entry in one table. These were not timed apart.
+- **Huge pages.** Python's arenas are half a huge page, so they never got one. `native/arenas.c` cuts them from larger mappings. It is used only in the settlers' own process, and needs the kernel's setting `madvise` or `always`.
+- **No superseded facts.** A recorder leaves out a first leg's open fact if the same shipment has a later one. That is an eighth of the facts in steady load, within the noise above. A backlog's compressed facts shrink by 23%.
+
+## What did not
+
+Each ran three times beside the code above, and was within its noise of about 5%: inflating each entry just before it is decoded, encoding into one buffer, and huge pages for glibc's own heap.
+
+We did not build these:
+
+| Design | Why not |
+|---|---|
+| Workers that inflate and decode | That is a sixth of the time, and their results must be decoded again |
+| Workers that hold the open requests | Over half of the time is spent after a request has ended |
+| Threads that inflate | Each of some hundred entries a second would wait 5 ms for the interpreter's lock |
+| Workers that each have some pages | Calls and credits span pages and follow the log's order, so each decision would need another process's state |
+
+## What stands in the way
+
+The profile is flat, and each step waits for memory. Twice the speed needs either the whole path of a plain request in C, with its own tables, or more partitions. More partitions are the simpler, but ids name their partitions, so they need an explicit step.
+
+## Five minutes without the store
+
+One run of `settling_afar` on four cores, at 3,000 requests/s with one trio in each region, which gives the busiest recorder about three quarters of its load at 25,000.
+That recorder reached 1.3 GB on disk and 350 MB of memory. By arithmetic it needs 1.8 GB at 25,000, so the manifests' 5 GiB last for about 14 minutes.
+
+After the thaw the cores were full, partly with other work, and nothing drained for 90 s. Usage was 41 s behind after 240 s, when the run reached its own limit, so it did not show exact totals.
