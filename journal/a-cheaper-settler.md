@@ -26,6 +26,8 @@ CPU µs for each request, on Python 3.11. The rows of a column ran side by side,
 - **Huge pages.** Python's arenas are half a huge page, so they never got one. `native/arenas.c` cuts them from larger mappings. It is used only in the settlers' own process, and needs the kernel's setting `madvise` or `always`.
 - **No superseded facts.** A recorder leaves out a first leg's open fact if the same shipment has a later one. That is an eighth of the facts in steady load, within the noise above. A backlog's compressed facts shrink by 23%.
 
+Those runs made claims as structs. They are named tuples again, so that the stored schema is unchanged, which the profile puts at 1%.
+
 ## What did not
 
 Each ran three times beside the code above, and was within its noise of about 5%: inflating each entry just before it is decoded, encoding into one buffer, and huge pages for glibc's own heap.

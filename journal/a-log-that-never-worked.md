@@ -20,9 +20,10 @@ Two things then made the traffic. Every refused resume was sent again twice a se
 | Have settlers wait for every trio of the fleet file | A trio that is never started would hold up every verdict |
 | Name the unlisted trio in the request's event ids and facts, and have its settler wait for that trio | It would serve everyone. But an older settler ignores the name, and a recorder's first mark could no longer say that no earlier run took a resume. Not built |
 | Have an unlisted recorder refuse all facts | Endings that were already accepted would hang instead |
-| **Accept nothing until a resume can be saved** | Chosen. It concerns only a fleet whose log has never worked, and it shows at `/health` |
+| Accept nothing until a resume can be saved | Built first. It stopped plain calls that a new fleet used to serve without its store, and a live test caught that |
+| **Accept no resumable request until then** | Chosen. It concerns only a fleet whose log has never worked, and only an option that it cannot honour |
 
-A scheduler that has not written to the log 5 s after its start sends a stamp on an empty batch. If no trio takes it and a new recorder refuses it, the scheduler answers `503` until one does. A stream that was accepted in those 5 s can still wait, if it must be resumed.
+A scheduler that has not written to the log 5 s after its start sends a stamp on an empty batch. If no trio takes it and a new recorder refuses it, the scheduler gives resumable requests `503` until one does. A stream that was accepted in those 5 s can still wait, if it must be resumed.
 
 Recorders that refuse stamps are now avoided only by stamped batches. While no trio takes any, one resume at a time looks for a taker, and the rest follow its success at once.
 

@@ -183,7 +183,9 @@ def test_a_retired_trio_that_comes_back_and_is_regrouped_at_once_is_not_waited_f
     """The campaign has no excuse for this, and failed on it with seed 300001044."""
     with running(one_region(3, 0)) as rig:
         records = rig.records[FIRST]
-        with patch.object(Marker, "_vouch_once_known"):  # They stop before they have heard of each other's runs.
+        with patch.object(
+            Marker, "_vouch_once_known"
+        ):  # They stop before they have heard of each other's runs.
             rig.finish(FIRST, Shipper(records.log).mark(retirement(records.recorder.trio, rig.now_ms())))
             rig.wait(3.0)
             stop(rig, *rig.nodes)

@@ -23,7 +23,7 @@ _LONGEST_STEP_MS = SILENT_AFTER_MS // 3
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
 
 
-class CallClaim(Struct, frozen=True, array_like=True, gc=False):
+class CallClaim(NamedTuple):
     """A try of a call, whose whole reply was written."""
 
     request_id: str

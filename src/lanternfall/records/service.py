@@ -92,14 +92,13 @@ class Records:
 
     @property
     def takes_requests(self) -> bool:
-        """Whether a new request's open stands a chance of being saved, and its resumes too.
+        """Whether a new request's open stands a chance of being saved."""
+        return not self.writer.is_full and (self.is_store_writable or not self.writer.is_stuck)
 
-        Until the log has listed a trio, only the log can save a resume. If a new fleet's store never worked, every
-        stream that lost its connection would wait for its deadline.
-        """
-        writer = self.writer
-        can_resume = self._has_marked_start or not writer.awaits_listing
-        return can_resume and not writer.is_full and (self.is_store_writable or not writer.is_stuck)
+    @property
+    def takes_resumable_requests(self) -> bool:
+        """In a new fleet whose log has never worked, every resume would wait in vain for its deadline."""
+        return self._has_marked_start or not self.writer.awaits_listing
 
     def leave_things_to(self, open_disk: Callable[[str], Disk]) -> None:
         """Has the scheduler with that disk do what this one's next run would, since an interim has none."""
