@@ -22,3 +22,6 @@ and the load's bursts were steeper than in ten minutes. No slow machine was repl
 | Withheld by the hosts: the mean, and the worst | 7.3%, 45% | 4.3%, 21% |
 
 **A region by itself is far better than the 53% of the full size, and still not held.** The second run's hosts withheld less, so it does not show how much of its gain is from the schedulers.
+
+**The third question, written before the machines were started.** Most streams that fell behind were only about 20 ms late, so urgent tokens now leave sooner, and decoding prefers steady hosts.
+Does that mend the 3.2%? We repeat the second run. If the machines are sound, we then score ten minutes on them, and go through every phase, which no run of one region has done since the drill was repaired.
