@@ -398,6 +398,31 @@ async def test_either_end_of_a_shared_connection_learns_of_the_others_death_once
     assert nodes[1 - dead].down == [nodes[dead].io.me.name] and not nodes[1 - dead].io.connections
 
 
+async def test_a_dial_that_times_out_just_after_its_handshake_leaves_no_connection_to_borrow(monkeypatch):
+    loop, timed_out = asyncio.get_running_loop(), asyncio.Event()
+    connect = loop.create_connection
+
+    async def connect_too_late(*args, **options):
+        transport, channel = await connect(*args, **options)
+        await until(lambda: channel.peer)
+        transport.set_protocol(
+            asyncio.Protocol()
+        )  # uvloop closes a cancelled one without telling its protocol.
+        transport.abort()
+        timed_out.set()
+        raise TimeoutError
+
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.io.me)
+    with monkeypatch.context() as patch:
+        patch.setattr(loop, "create_connection", connect_too_late)
+        ann.io.send("bob", Drain(1, 1))
+        await timed_out.wait()
+    assert ann.io.connections == 0
+    await until(lambda: not bob.io.connections)
+    await converse(ann, bob)
+
+
 @on_uvloop
 async def test_a_shared_connection_closes_when_idle_with_no_sign_of_a_death():
     bob = await start(member("bob"), idle_limits=BRIEF)

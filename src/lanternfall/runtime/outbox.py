@@ -159,7 +159,7 @@ class Outbox:
                 await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
                 sock = None
         except (OSError, ValueError) as error:
-            self.on_lost(channel, error)
+            self._on_own_lost(channel, error)  # A starved node may time out just after the handshake.
         finally:
             if sock:
                 sock.close()
