@@ -3,7 +3,7 @@
 **Problem.** One cell took 0.85 to 0.95 of release 0.3.1's CPU a request, and the aim was 0.55. The median first token had also become 24 ms later.
 The ideas that were left were compilers, native loops, fewer acknowledgements and fewer frames.
 
-**Result.** **The aim is missed.** The first token's delay is gone, pods wake 13% less, and a cell sends 15% fewer internal packets. Compilers and huge pages gain almost nothing,
+**Result.** **The aim is missed:** one cell takes [0.74](../docs/benchmarks.md#cpu-a-request). Gathering no longer delays first tokens, pods wake 13% less, and a cell sends 15% fewer internal packets. Compilers and huge pages gain almost nothing,
 because a node's Python is seven times slower after a sleep than in a loop, whatever form the code has.
 
 Unless a figure says otherwise, it is from one pair of live runs on a crowded AMD virtual machine with Python 3.11. Both clusters ran at once on the same four cores, as
@@ -65,6 +65,22 @@ since a follower doubts a pod that sends two statuses with no tokens between.
 **One connection for both directions.** An answer now carries its question's acknowledgement, and a pair of pods dials once. Both greetings must say `duplex`, so release 0.3.1 is dialled as before.
 We had rejected this because a closed connection means a dead peer. But a caller hangs up only after a minute of silence both ways, so the listener takes any closing within half of that for a death, and never hangs up itself.
 Listeners now give their uptime too, so that either end can tell which of two namesakes is the later. Links between regions keep two connections, since each direction has its own emulator and quota.
+
+This change had one bug that its tests missed. On a starved node a dial could time out just after its handshake, and uvloop then closes the transport without telling its protocol.
+The dead connection stayed on offer to borrow. A run of 468 starved nodes found it.
+
+A cluster of 31 nodes rolled from 0.3.1 and back under load, and all 1,017 replies were exact and on time.
+
+## On a quiet machine
+
+These are the medians of the benchmarks' three alternating runs of one cell. They include every other change since 0.3.1.
+
+| | Schedulers | Pods | The store | Controllers |
+|---|---|---|---|---|
+| CPU ms a request, 0.3.1 and now | 6.97, 5.79 | 6.47, 4.65 | 2.04, 1.05 | 0.57, 0.38 |
+| Idle, ms a second | 385, 154 | 565, 116 | 276, 148 | 30, 29 |
+
+The p99 first token was 6.1 s for 5.6, while refusals fell from 233 to 128. [An earlier pair](what-a-wake-up-costs.md#against-031) showed the same before these changes. We have still not found out whether the one explains the other.
 
 ## What was dropped
 

@@ -160,6 +160,9 @@ class Outbox:
                 sock = None
         except (OSError, ValueError) as error:
             self._on_own_lost(channel, error)  # A starved node may time out just after the handshake.
+        except asyncio.CancelledError:  # The loop may then close the connection without telling it.
+            caller.on_lost(channel, None)
+            raise
         finally:
             if sock:
                 sock.close()
