@@ -50,11 +50,8 @@ class Timers:
 
     def run_the_near(self) -> None:
         """Call at the end of a turn. It runs the timers with slack that may run now."""
-        now_s, alarm_at_s, due = monotonic(), self._alarm_at_s, []
-        for timer in self._slack:
-            if timer[0] <= now_s:
-                due.append(timer)
-        if due:
+        now_s, alarm_at_s = monotonic(), self._alarm_at_s
+        if due := self._slack and [timer for timer in self._slack if timer[0] <= now_s]:
             self._slack = [timer for timer in self._slack if timer[0] > now_s]
             self._alarm_at_s = -math.inf
             for _, _, callback, args in due:
