@@ -51,3 +51,7 @@ One run of `settling_afar` on four cores, at 3,000 requests/s with one trio in e
 That recorder reached 1.3 GB on disk and 350 MB of memory. By arithmetic it needs 1.8 GB at 25,000, so the manifests' 5 GiB last for about 14 minutes.
 
 After the thaw the cores were full, partly with other work, and nothing drained for 90 s. Usage was 41 s behind after 240 s, when the run reached its own limit, so it did not show exact totals.
+That run came before [an unanswered append held back the next](the-stores-majority.md).
+
+Two more runs had 2,000 requests/s on the same cores, and both ended with exact totals. After 120 s without the store, with that change, usage was 6 s behind 45 s after the thaw, and a recorder took 450 MB at most.
+After a kill of every settler, usage was at most 17 s behind. Neither shows what happens at 25,000.
