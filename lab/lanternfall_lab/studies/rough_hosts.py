@@ -75,6 +75,8 @@ def _hold_up(simulation: Simulation, host: Host, *causes: Iterator[Span]) -> Non
         active.discard(cause)
         if not active:
             host.wake()
+            if isinstance(server := getattr(host.node, "api_server", None), VirtualApiServer):
+                server.heard_s = clock.now_s  # Its keep-alives leave between two spells.
         from_s, until_s = next(cause)
         clock.call_at(from_s, begin, cause, until_s)
 
