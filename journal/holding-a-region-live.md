@@ -1,0 +1,70 @@
+# Holding a region live
+
+**The problem.** The simulator holds the target on 1,440 servers. Live, [8,640 servers were 53% good](where-the-time-goes.md), with one failover for eight requests, and one region by itself was 90 to 94% good.
+**It is still not held.** This entry says what each kind of miss was, what we changed, and what is left.
+
+## What the misses were
+
+| Miss | Cause | Evidence |
+|---|---|---|
+| One failover for eight requests, at 8,640 servers | A loop, in which no pod was suspected. No scheduler could save a resume, so each told its client to move after 1.5 s. Each move ejected a scheduler, and late ones found no attempt to claim | Request lines show legs of 1.65 s, to the 18th and beyond. 60 schedulers had 96,804 resumes and 54,344 failovers, of which 4,001 were false alarms |
+| Refusals beside idle lanes, there | 57% were for want of the scheduler's own CPU | Refusals that no admission rule counted. Schedulers slept for 4% of their samples |
+| Refusals in one region, about 2% | A model that doubles in 20 s, while a change of model takes 13 s; and pools that are full | In the third run, the two rising models refused up to 22% for 15 to 25 s |
+| Streams that fell behind, 3 to 6% | Small delays, and no margin for them | On one machine, they were late by 20 ms at the median and 70 ms at p90, with a first token 160 ms early |
+| Failovers in one region, 0.4% of requests | Two thirds are hedges on a pod that stalled, which then keeps its streams | The schedulers' counters |
+| 1,056 restarts in 280 s | Changes of model, which [follow the workload](moving-fewer-pods.md) | The controller's log |
+
+**Early frames were sent 15 ms ahead,** which is enough only in the simulator. A live scheduler does not know how long a request waited to be read, and its own loop holds a frame for up to tens of milliseconds.
+A server that had just begun to decode was worse off: all of its streams are new, and it could spend only a quarter of their number on early frames. That may be why rising models fell behind most, at 8 to 13%.
+
+**Hosts differ, and stay different for minutes.** Of 193 machines, a quarter withheld under 3% of the time, half under 5.4%, and a tenth over 21%. The two halves of a run correlate by 0.66.
+
+`python -m lanternfall_lab.studies.rough_hosts` adds those things to the simulator. It has the live p99 gap, of about 260 ms, but **only about a third as many streams fall behind in it.** We did not find the rest.
+
+## What we changed
+
+Simulated figures are means of four seeds, on 144 servers with one model at load 1.05, for 30 s, with a first form of that study. Runs differ by about 0.3 points. Each row adds to the one above.
+
+| | Good | Fell behind | p99 gap | Decode's share of lanes |
+|---|--:|--:|--:|--:|
+| As it was | 97.56% | 1.14% | 260 ms | 28.3% |
+| Early frames allow for 30 ms, and for the stalls of the pod and of the stream's own scheduler | 97.81% | 0.84% | 259 ms | 28.3% |
+| 50 ms, and more early frames | 97.93% | 0.83% | 259 ms | 28.3% |
+| The decode pool prefers steady hosts, and prefill pods keep their own margin | 97.92% | 0.71% | 254 ms | 27.0% |
+
+**Wrong guess:** that a wider margin could only help. That first form polled a stream again right after its regular frame, which spent the budget on nothing. Without stalls, 0.57 and 0.45% then fell behind, where 0.25 and 0.18% had.
+Now frames for the margin are 75 ms apart, and may use only half of the budget. That gives 0.03 and 0.15%, and replaces the frames that went halfway between the regular ones.
+
+Live, on 1,440 servers with 90 schedulers, this is the share that fell behind, by how much the host of the client and its scheduler withheld. Each column is one run, and the second had the flawed first form.
+
+| Withheld | Before | After |
+|---|--:|--:|
+| 3 to 8% | 2.7% (13 machines) | 1.5% (6) |
+| 8 to 15% | 5.6% (3) | 3.1% (8) |
+| 15 to 25% | 11.7% (1) | 3.5% (13) |
+| All: withheld, and good | 4.7%, 94.0% | 15.7%, 90.4% |
+
+Three changes have tests, but no figure of their own:
+
+- **The hint to move** waits twice as long with each resume, and is not given for an ending that is saved. A client that nobody can save for now moves at most five times in its first minute, and not about 36.
+- **A scheduler with moderate stalls** sends new requests away, and moves its streams only if that lasts. With equal hosts, two such verdicts had caused 935 of 1,038 simulated resumes, and gained nothing.
+- **A pod that rests** forgets its stalls. One that stalls for half of the time is still not ejected, but leaves the decode pool.
+
+## What lost
+
+| Tried | Result |
+|---|---|
+| A request with time to spare waits for the next reports, where it was refused after 350 ms | 1.45% refused, against 0.80%, on two seeds. The pools are short of prefill, so waiting only changes who is refused |
+| That, and a busy scheduler keeps all of its retries | 96.9% good, against 97.7% |
+@@LOST@@
+
+## What stands in the way
+
+1. **Hosts.** A drill's clients share their scheduler's machine. Where that withholds over a quarter of the time, 14% of streams fall behind, and no margin of 200 ms can hide it. On the steadiest machines, 4 to 5% still miss.
+2. **Capacity.** Live prefix hits are 62.6%, of an ideal 70%, and the difference is about a tenth of the fleet. Slack for stalls is paid for from the same lanes.
+3. **A change of model takes 13 s,** and 24 to 35 s if its server must first drain a small pool.
+
+## Forty models
+
+At load 0.6 on 216 simulated servers, seed 9402 was **held for all over ten minutes:** 99.43% good, and 97.4% for the worst model. So the dealer's last change did not break it.
+Over three minutes, seed 9401 was 99.43% good too, but its surging model only 88.3%. That model had two servers, and was given a third 24 s after the dealer saw the rise, so a short window is mostly that wait.
