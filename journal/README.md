@@ -73,7 +73,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [never-amplifying-trouble](never-amplifying-trouble.md): what collapsed the full-size runs, and a budget for every reaction.
 - [a-scheduler-out-of-cpu](a-scheduler-out-of-cpu.md): why a starved scheduler kept newcomers waiting for a minute, and when it now refuses them.
 - [holding-load-on-stalling-hosts](holding-load-on-stalling-hosts.md): how short stalls on every node made streams late, and slack that follows them.
-- [holding-a-region-live](holding-a-region-live.md): what the live misses were, a margin on early frames, decoding on steady hosts, and what is left.
+- [holding-a-region-live](holding-a-region-live.md): what the live misses were, a margin on early frames, why decoding on steady hosts lost, and what is left.
 - [trouble-at-peak](trouble-at-peak.md): a new pod without the store's majority, the SDKs' retries, letting go after a surge, cold starts, nodes that stutter, and cheap scrapes.
 - [evacuating-a-region](evacuating-a-region.md): moving conversations and their KV cache out within a notice.
 - [refusing-at-the-headers](refusing-at-the-headers.md): why overload fed itself, the queue that replaced that rule, and pods that are short of CPU.

@@ -23,19 +23,20 @@ A server that had just begun to decode was worse off: all of its streams are new
 
 ## What we changed
 
-Simulated figures are means of four seeds, on 144 servers with one model at load 1.05, for 30 s, with a first form of that study. Runs differ by about 0.3 points. Each row adds to the one above.
+**Early frames now allow for 90 ms, and for the stalls of the pod and of the stream's own scheduler.** A pod may send at least 48 in each interval. They replace the frames that went halfway between the regular ones.
+These are means of four seeds of that study, on 144 servers with one model at load 1.08, for 36 s. Runs differ by about 0.3 points. Both rows still had the preference for steady hosts, which lost.
 
-| | Good | Fell behind | p99 gap | Decode's share of lanes |
-|---|--:|--:|--:|--:|
-| As it was | 97.56% | 1.14% | 260 ms | 28.3% |
-| Early frames allow for 30 ms, and for the stalls of the pod and of the stream's own scheduler | 97.81% | 0.84% | 259 ms | 28.3% |
-| 50 ms, and more early frames | 97.93% | 0.83% | 259 ms | 28.3% |
-| The decode pool prefers steady hosts, and prefill pods keep their own margin | 97.92% | 0.71% | 254 ms | 27.0% |
+| | Good | Fell behind | Deliveries for each request |
+|---|--:|--:|--:|
+| Early frames only at the last moment, and none halfway | 95.02% | 2.77% | 85.8 |
+| **With the margin** | 96.02% | 1.58% | 86.0 |
 
-**Wrong guess:** that a wider margin could only help. That first form polled a stream again right after its regular frame, which spent the budget on nothing. Without stalls, 0.57 and 0.45% then fell behind, where 0.25 and 0.18% had.
-Now frames for the margin are 75 ms apart, and may use only half of the budget. That gives 0.03 and 0.15%, and replaces the frames that went halfway between the regular ones.
+Against the old code, with its halfway frames, a first form of the margin took 1.14% to 0.84% in a first form of the study.
 
-Live, on 1,440 servers with 90 schedulers, this is the share that fell behind, by how much the host of the client and its scheduler withheld. Each column is one run, and the second had the flawed first form.
+**Wrong guess:** that a wider margin could only help. That first form polled a stream again right after its regular frame, which spent the budget on nothing. On two seeds without stalls, 0.57 and 0.45% then fell behind, where 0.25 and 0.18% had.
+Now frames for the margin are 75 ms apart, and may use only half of the budget. That gives 0.03 and 0.15%.
+
+Live, on 1,440 servers with 90 schedulers, this is the share that fell behind, by how much the host of the client and its scheduler withheld. Each column is one run, and the second had the flawed first form and all the other changes.
 
 | Withheld | Before | After |
 |---|--:|--:|
@@ -44,11 +45,12 @@ Live, on 1,440 servers with 90 schedulers, this is the share that fell behind, b
 | 15 to 25% | 11.7% (1) | 3.5% (13) |
 | All: withheld, and good | 4.7%, 94.0% | 15.7%, 90.4% |
 
-Three changes have tests, but no figure of their own:
+These changes have no figure of their own:
 
 - **The hint to move** waits twice as long with each resume, and is not given for an ending that is saved. A client that nobody can save for now moves at most five times in its first minute, and not about 36.
 - **A scheduler with moderate stalls** sends new requests away, and moves its streams only if that lasts. With equal hosts, two such verdicts had caused 935 of 1,038 simulated resumes, and gained nothing.
-- **A pod that rests** forgets its stalls. One that stalls for half of the time is still not ejected, but leaves the decode pool.
+- **A pod that rests** forgets its stalls.
+- **A prefill pod keeps a margin for its own stalls,** where only the decode pod did. Each now allows for two. On five seeds that was worth between -0.5 and +0.9 points, so no gain is shown.
 
 ## What lost
 
@@ -56,7 +58,9 @@ Three changes have tests, but no figure of their own:
 |---|---|
 | A request with time to spare waits for the next reports, where it was refused after 350 ms | 1.45% refused, against 0.80%, on two seeds. The pools are short of prefill, so waiting only changes who is refused |
 | That, and a busy scheduler keeps all of its retries | 96.9% good, against 97.7% |
-@@LOST@@
+| **The decode pool prefers steady hosts,** and drops a server that stalls much more than others (`005c6c41`) | 96.02% good, against 96.54% without it, and 2 points more of the lanes idle. An earlier four seeds showed no gain either. It did free a decode server that stalled for half of the time, which is now a known issue |
+| Steps quicken half as much for stalls | 95.81%, against 96.02% |
+| Steps quicken after a pod has lagged, and a full decode server declines small prefills | 95.88%, against 96.02%. Fewer fell behind, and more were refused |
 
 ## What stands in the way
 

@@ -219,7 +219,6 @@ class StatusReporter:
             is_hurried=prefills.is_hurried,
             is_starved=pod.is_starved,
             gone_in_s=0 if pod.gone_s == inf else max(round(pod.gone_s - now_s), 1),
-            jitter_ms=pod.jitter.level_ms,
             is_recovering=prefills.is_recovering,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,

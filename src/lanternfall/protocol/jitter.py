@@ -33,10 +33,5 @@ class Jitter:
         self.late_share = self.stall_s = self._rare_late_s = 0.0
 
     @property
-    def level_ms(self) -> int:
-        """`stall_s` in whole steps, so that it seldom changes."""
-        return round(self.stall_s / _STEP_S) * round(1000 * _STEP_S)
-
-    @property
     def is_high(self) -> bool:
         return self.late_share > _JITTERY_SHARE

@@ -23,7 +23,6 @@ _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once
 _STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
 _NEARLY_FULL = 0.85
 _SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
-_JITTER_MARGIN_MS = 25  # So that noise in their estimates does not make servers trade places.
 
 # The rest are for a pool that is bound by memory.
 _MIN_SERVERS = 8  # A smaller region cannot afford to keep whole servers from decoding.
@@ -103,9 +102,7 @@ class Split:
         else:
             standby = self._follow_at_once(decoding, idle, least)
         self._size = min(self._size, len(loads))
-        steadiest_ms = sorted([load.jitter_ms for load in loads])[: self._size + standby + 1]
-        most_ms = max(steadiest_ms, default=0) + _JITTER_MARGIN_MS
-        ranked = sorted(loads, key=partial(_place_in_line, most_ms, speeds))
+        ranked = sorted(loads, key=partial(_place_in_line, speeds))
         return {
             load.pod: CurrentRole.DECODE
             if place < self._size
@@ -154,10 +151,8 @@ class Split:
         return min(ceil(self._size * _STANDBY_SHARE), spare)
 
 
-def _place_in_line(most_ms: int, speeds: Mapping[str, float], load: Load) -> tuple[float | str, ...]:
-    """A stall holds up every stream of a server, and only one batch of prefills. So steady hosts decode."""
-    speed, is_queued = speeds[load.pod] if speeds else 0.0, load.queued_s > _SHORT_QUEUE_S
-    return load.jitter_ms > most_ms, -load.decode_fill, speed, is_queued, load.jitter_ms, load.pod
+def _place_in_line(speeds: Mapping[str, float], load: Load) -> tuple[float | str, ...]:
+    return -load.decode_fill, speeds[load.pod] if speeds else 0.0, load.queued_s > _SHORT_QUEUE_S, load.pod
 
 
 def _servers_needed(decoding: list[Load]) -> float:
