@@ -24,6 +24,7 @@ Every client begins with partition 0. We inferred this from those signs, since n
 | A direct read never leaves the reader's store node | NATS gave four reads in five to a replica across a link, and reads were over ten times the appended bytes |
 | A client whose replica is still behind 2 s after the leader has answered moves to another node for 30 s | Readers had relied on meeting another replica. The leader's answer shares the route with its entries, so a slow link does not set this off |
 | After an append gets no answer, only one empty commit goes to that partition until one is confirmed | Appends that timed out were still in the queue, and their copies joined it |
+| Checkpoints are read from the nearest replica | After a minute without the store, every node asked the leader for them |
 | A route has every other turn of its pace | It had one turn among all far clients |
 | A client joins in opening a stream only if no replica lags | Then the commits stop, and somebody sees the replicas level |
 
@@ -40,6 +41,31 @@ Five clients meanwhile keep making small writes, as leases do. These are single 
 | Appends and questions a second at the end, where a calm store gets 290 and 350 | 917; 1,714 | 154; 290 |
 
 200 clients that ask three nodes for a new stream, with one node 250 ms away, had not opened it after 40 s and 141,800 calls. It now takes 550 calls. With links of 60 to 140 ms the old rule worked, which is why no test had met it.
+
+## What a client costs
+
+By the code, a scheduler makes about 3.3 direct reads a second (members, tenants and settings), half a heartbeat and half a probe. Every 3 s it also reads the new marks, with an empty commit and two questions to a leader.
+A recorder does that every 2 s, and appends a mark to each partition. With 78 played nodes and no fault we counted 290 appends, 120 empty commits, 350 questions and 250 reads a second, and 5.3 MB read for 0.4 MB appended, with a tenth of the requests resumed.
+
+**The target's number of calls is no trouble by itself.** A throwaway client sent five nodes, in their six regions, 1,600 tiny appends and 150 empty commits a second, and read the marks on 468 connections. These are runs of 8 s, on four shared cores.
+
+| | Reads from any replica | From the nearest |
+|---|--:|--:|
+| NATS's cores, in two runs | 1.24, 1.29 | 1.17, 1.22 |
+| A read of the marks: median, and slowest 1% | 0.12 s, 0.35 s | 0.01 s, 0.06 s |
+| An append at 2,400 a second: the same | 0.52 s, 1.22 s | 0.26 s, 0.51 s |
+
+`store_overload --schedulers 60` has all 468 real clients. In four runs their 144 processes starved on 16 shared cores, and recorders fell behind. The store was slow in those, and lost no route and no leader after the first 20 s, when the study begins to count them.
+
+On `make bench`'s fleet, `studies.store_cost` now gives 0.86 and 0.94 ms a request, in two runs of 40 s on 16 shared cores that were 86 and 97% good. We made no run of the earlier code beside them.
+
+## What stands in the way
+
+- **Every scheduler and recorder still reads every mark,** so that cost grows with the square of the fleet. One read of 150 marks takes NATS 2.5 ms, which makes 0.4 core at the target, and by arithmetic 6 at four times its size.
+  It no longer crosses a link. Schedulers need only the newest time and the retired trios, which their recorders could tell them.
+- **A resume reads its whole page of facts,** which is up to 700 KB for one request.
+- **A partition nears its limit at 1,000 appends a second here,** presumably since each is synced apart. At 4,000 in all, the median took 0.72 s. The target makes about 1,600.
+- **The rules were shown together,** and not one by one, but for the opening of streams and the nearest replica.
 
 ## Pods that start before their schedulers
 

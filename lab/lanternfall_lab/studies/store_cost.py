@@ -72,7 +72,7 @@ async def _watch(cluster: Cluster, seconds: float, title: str) -> float:
 
 
 async def _print_calls(cluster: Cluster) -> None:
-    """Listening draws every call to one node, so no CPU is measured meanwhile."""
+    """Listening draws all calls but other nodes' direct reads to one node, so no CPU is measured meanwhile."""
     calls, addresses = Counter[str](), read_manifest(cluster.path).stores
     connection = StoreConnection(addresses, (cluster.state / "secret").read_bytes(), len(addresses))
 

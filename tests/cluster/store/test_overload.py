@@ -71,10 +71,11 @@ async def test_reads_cross_no_link_and_a_queue_of_many_seconds_ends_no_route(sta
         for table in tables:
             while not await until_answered(table.get_newer, "large", 0):
                 await asyncio.sleep(0.1)
-        before_bytes = sum(each.carried_bytes for each in cluster.links())
+        heard = await tables[0].connection.client.subscribe("$JS.API.DIRECT.GET.control")
         for table in 20 * tables:
             assert (await until_answered(table.get_newer, "large", 0)).value == value
-        assert sum(each.carried_bytes for each in cluster.links()) - before_bytes < 10 * len(value)
+        reads = [await heard.next_msg() for _ in range(heard.pending_msgs)]
+        assert len({each.reply.split(".")[1] for each in reads if b"large" in each.data}) == 1  # Its own.
 
         closed = nats_logs(cluster).count("Router connection closed")
         set_links(cluster, 0.002)

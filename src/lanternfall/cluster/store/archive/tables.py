@@ -6,7 +6,7 @@ from lanternfall.runtime.archive import LiveLog, LiveState, Message
 async def read_keys(live: LiveLog, after: int, state: LiveState) -> tuple[list[Message], int]:
     """Returns every key that was past that revision at one moment, in order, and the table's last revision then.
 
-    A key that is written meanwhile moves to the end, and each read may go to another replica. So only the leader
+    A key that is written meanwhile moves to the end, and the nearest replica may be behind. So only the leader
     can say that nothing is left.
     """
     latest: dict[str, Message] = {}
