@@ -21,9 +21,8 @@ Two things then made the traffic. Every refused resume was sent again twice a se
 | Name the unlisted trio in the request's event ids and facts, and have its settler wait for that trio | It would serve everyone. But an older settler ignores the name, and a recorder's first mark could no longer say that no earlier run took a resume. Not built |
 | Have an unlisted recorder refuse all facts | Endings that were already accepted would hang instead |
 | Accept nothing until a resume can be saved | Built first. It stopped plain calls that a new fleet used to serve without its store, and a live test caught that |
-| **Accept no resumable request until then** | Chosen. It concerns only a fleet whose log has never worked, and only an option that it cannot honour |
-
-A scheduler that has not written to the log 5 s after its start sends a stamp on an empty batch. If no trio takes it and a new recorder refuses it, the scheduler gives resumable requests `503` until one does. A stream that was accepted in those 5 s can still wait, if it must be resumed.
+| Accept no resumable request until then | Built next, with a stamp on an empty batch as its probe, and removed. Our client always asks to be resumable, so a store that took over 5 s to start made a fleet refuse all of its work, to spare the few streams that would break |
+| **Serve, and let a resume wait** | Chosen, as in earlier releases. It is served as soon as the log works, or else ends with `resume_timed_out`. To fail it sooner would lose a reply that a slow store only delays |
 
 Recorders that refuse stamps are now avoided only by stamped batches. While no trio takes any, one resume at a time looks for a taker, and the rest follow its success at once.
 

@@ -228,7 +228,7 @@ def test_an_end_is_held_and_sent_again_until_it_is_saved(rig):
     assert rig.records["guest"].writer.unsaved_facts == 0
 
 
-def test_resumes_that_no_trio_takes_cause_no_storm_and_no_resumable_request_is_then_taken():
+def test_resumes_that_no_trio_takes_cause_no_storm_and_are_saved_once_the_log_works():
     with closing(Fleet()) as rig:
         rig.cut_off, abroad, carry = {STORE}, [], rig._carry
 
@@ -248,10 +248,10 @@ def test_resumes_that_no_trio_takes_cause_no_storm_and_no_resumable_request_is_t
         for _ in range(100):
             assert rig.end(FIRST, an_end(rig)) < 0.1 + NEAREST_RTT_S
             rig.wait(0.5)
-        assert len(abroad) < 100 + 60 * 10 and not records.takes_resumable_requests
+        assert len(abroad) < 100 + 60 * 10 and records.takes_requests
         rig.cut_off = set()
         rig.wait(5.0)
-        assert all(each.result() for each in saves) and records.takes_resumable_requests
+        assert all(each.result() for each in saves)
 
 
 def test_a_region_with_only_two_lasting_nodes_saves_while_it_is_cut_off():

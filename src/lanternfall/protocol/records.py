@@ -33,9 +33,6 @@ class FactsSaved(Message, tag="FactsSaved"):
 
 class FactsRefused(Message, tag="FactsRefused"):
     batch: Id
-    is_unlisted: bool = (
-        False  # The log has never listed the sender, so it takes no stamp until the store works.
-    )
 
 
 class FactsShipped(Message, tag="FactsShipped"):

@@ -124,10 +124,6 @@ class Marker:
         return self._refuses_through_ms < FOREVER_MS
 
     @property
-    def is_unlisted(self) -> bool:
-        return not (self.is_caught_up or (self._inherited and self._inherited.confirmed != _NONE))
-
-    @property
     def has_stopped(self) -> bool:
         return self._has_stopped
 

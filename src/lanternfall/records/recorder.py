@@ -187,7 +187,7 @@ class Recorder:
         batch = Batch(save.batch, sender, save.holders, save.facts, self._io.now_s(), holds_marks_at_ms)
         is_timely = self._marker.takes(save.stamp_ms) if save.stamp_ms else not self._marker.has_stopped
         if not (spool and is_timely and spool.add(batch, is_urgent=bool(save.stamp_ms))):
-            self._io.send(sender, FactsRefused(save.batch, self._marker.is_unlisted))
+            self._io.send(sender, FactsRefused(save.batch))
 
     def _acknowledge(self, batches: list[Batch]) -> None:
         by_writer: defaultdict[str, list[int]] = defaultdict(list)

@@ -35,7 +35,6 @@ _UNSAVED, _OF_INTERIM = "unsaved-", "left-by-"
 _HAS_RUN = "has-run"
 _STORE_STOPS_S = 1.0
 _MARKS_STALLED_MS = 10_000
-_LISTED_WITHIN_S = 5.0  # Of a new fleet's start, if its store works.
 _RETRY_S = 0.25
 _RETRYING_AT_ONCE = 24
 
@@ -62,7 +61,6 @@ class Records:
         self._shipper = Shipper(log, entry_bytes)
         self.is_store_writable = False  # Only a scheduler keeps this up to date, and the next.
         self.retired: tuple[int, ...] = ()  # As in `Fact`.
-        self._has_marked_start = False
         self._store_answered_s = 0.0
         self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
         self._relieved_disk: Disk | None = None
@@ -95,11 +93,6 @@ class Records:
         """Whether a new request's open stands a chance of being saved."""
         return not self.writer.is_full and (self.is_store_writable or not self.writer.is_stuck)
 
-    @property
-    def takes_resumable_requests(self) -> bool:
-        """In a new fleet whose log has never worked, every resume would wait in vain for its deadline."""
-        return self._has_marked_start or not self.writer.awaits_listing
-
     def leave_things_to(self, open_disk: Callable[[str], Disk]) -> None:
         """Has the scheduler with that disk do what this one's next run would, since an interim has none."""
         self._open_for_next_run = partial(open_disk, _OF_INTERIM + self._node.io.me.name)
@@ -116,7 +109,7 @@ class Records:
         if self.has_recorder:
             jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._mark_start(me.name, me.incarnation), self._probe_trios()
+            jobs += self._watch_marks(), self._mark_start(me.name, me.incarnation)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -213,14 +206,7 @@ class Records:
                 age_ms = round(1000 * (self._node.io.now_s() - started_s))
                 with suppress(StoreAway):
                     await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation))
-                    self._has_marked_start = True
                     return
-
-    async def _probe_trios(self) -> None:
-        await asyncio.sleep(_LISTED_WITHIN_S)
-        while not self._has_marked_start:
-            self.writer.probe()
-            await asyncio.sleep(MARK_EVERY_S)
 
     async def _watch_marks(self) -> None:
         # A store that is only slow must not get more calls for it, so a large fleet's schedulers retry seldom.

@@ -99,7 +99,7 @@ class _Sent:
     waits: list[Wait] = field(default_factory=list)
     saves: list[_Save] = field(default_factory=list)
     takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
-    refusals: dict[str, FactsRefused] = field(default_factory=dict)  # Of its stamp.
+    refusers: set[str] = field(default_factory=set)  # Of its stamp.
     is_saved: bool = False
     went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
@@ -133,7 +133,6 @@ class Writer:
         self._source = source
         self.unsaved_facts = 0
         self.is_stuck = False  # A batch was given up, and none has been saved since it was sent.
-        self.awaits_listing = False  # The last probe found no trio that takes stamps, and a new recorder.
         self._facts: list[PackedFact] = []
         self._facts_bytes = 0
         self._waits: list[Wait] = []
@@ -205,11 +204,6 @@ class Writer:
             [_Save(packed_fact(fact), fact.request.arrived_ms, not_after_ms, is_saved, fact.retired or ())]
         )
         return await is_saved
-
-    def probe(self) -> None:
-        """Tries a stamp on an empty batch, unless one has ever been saved. That sets `awaits_listing`."""
-        if self._stamp_saved_at_s == -inf:
-            self._send_saves([], self._clock.now_ms())
 
     async def flush(self, within_s: float) -> None:
         """Waits until all facts are saved, or that long."""
@@ -361,7 +355,7 @@ class Writer:
             self._forget(sent)
 
     def _note_silent(self, sent: _Sent) -> None:
-        self._reach.note_silent({*sent.message.holders} - sent.takers.keys() - sent.refusals.keys())
+        self._reach.note_silent({*sent.message.holders} - sent.takers.keys() - sent.refusers)
 
     def _forget(self, sent: _Sent) -> None:
         self._sent.pop(sent.message.batch, None)
@@ -402,12 +396,11 @@ class Writer:
             del timely[tries:]
         for _, alike in groupby(sorted(timely, key=_retired_of), _retired_of):
             for some in in_batches(alike, lambda save: len(save.fact.packed), _BATCH_BYTES):
-                self._send_saves(some, stamp_ms)
-
-    def _send_saves(self, saves: list[_Save], stamp_ms: int) -> None:
-        sent = self._send([save.fact for save in saves], stamp_ms, self._reach.holders(is_stamped=True))
-        sent.saves, self._next_try_s = saves, sent.sent_s + _RESTAMP_AFTER_S
-        self._io.call_at(sent.sent_s + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
+                sent = self._send(
+                    [save.fact for save in some], stamp_ms, self._reach.holders(is_stamped=True)
+                )
+                sent.saves, self._next_try_s = some, sent.sent_s + _RESTAMP_AFTER_S
+                self._io.call_at(sent.sent_s + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
 
     def _try_elsewhere(self, sent: _Sent) -> None:
         if sent.is_saved:
@@ -422,12 +415,10 @@ class Writer:
         is_shut_out = self._stamp_saved_at_s < sent.sent_s and not self._reach.has_trio_for_stamps
         self._queue([save for save in (*(self._parked or ()), *sent.saves) if not save.is_saved.done()])
         self._parked = [] if is_shut_out else None
-        if not sent.saves and self._stamp_saved_at_s == -inf:
-            self.awaits_listing = any(each.is_unlisted for each in sent.refusals.values())
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 
     def _append_to_log(self, sent: _Sent) -> None:
-        if sent.went_to_log or not sent.message.facts:
+        if sent.went_to_log:
             return
         sent.went_to_log = True
         task = asyncio.ensure_future(self._save_in_log(sent))
@@ -469,7 +460,7 @@ class Writer:
             return
         self._reach.note_stamp(sender, is_taken=False)  # A batch is forgotten soon after it is saved.
         if sent:
-            sent.refusals[sender] = refused
+            sent.refusers.add(sender)
 
     def _note_saved(self, sent: _Sent) -> None:
         if not sent.is_saved:
@@ -484,7 +475,7 @@ class Writer:
                 self._send_overdue()
         if sent.message.stamp_ms:
             self._queue(self._parked or [])
-            self._parked, self._stamp_saved_at_s, self.awaits_listing = None, self._io.now_s(), False
+            self._parked, self._stamp_saved_at_s = None, self._io.now_s()
             self._finish(sent)
         else:
             self._release(sent)

@@ -13,6 +13,7 @@ from lanternfall.protocol.reply import Usage
 from lanternfall.records import lookups, settler, settling
 from lanternfall.records.answers import answer_of
 from lanternfall.records.courier import Courier
+from lanternfall.records.service import Records
 from lanternfall.records.settler import Settler
 from lanternfall.records.spool import Contents
 from lanternfall.records.verdicts import Due
@@ -71,7 +72,7 @@ def test_a_hit_that_a_client_is_told_is_the_one_billed(monkeypatch):
 
 def test_no_resume_hangs_in_a_fleet_whose_log_has_never_worked(monkeypatch):
     assert [breach for seed in SEEDS_OF_OUTAGES[:4] for breach in run_api_seed(seed).breaches] == []
-    monkeypatch.setattr(Writer, "probe", lambda _: None)
+    monkeypatch.setattr(Records, "takes_requests", property(lambda records: records.is_store_writable))
     breaches = (breach for seed in SEEDS_OF_OUTAGES[:8:2] for breach in run_api_seed(seed).breaches)
     assert any("before the log worked" in breach for breach in breaches)
 

@@ -418,15 +418,16 @@ async def _check_service(world: World, rng: Random, number: int = _CLIENTS) -> l
 
 
 async def _check_no_resume_hangs(world: World, rng: Random) -> list[str]:
-    """A fleet whose log has never worked may refuse a stream, but must be able to resume one that it accepts."""
+    """A fleet whose log has never worked must accept a stream, and end its resume explicitly by the deadline."""
     await asyncio.sleep(_UNBORN_S / 2)
     client = draw_client(world, rng, _CLIENTS + 2, _BRISK, is_calm=False)
     client.habit, client.gives_up, client.body["stream"] = Habit.OURS, 0, True
     while not client.ending:
         await client.try_once(may_break=not client.id)
     await asyncio.sleep(_UNBORN_S / 2)
-    is_served = client.ending in ("completed", "refused")
-    return [] if is_served else [f"stuck: before the log worked, a resumed stream ended with {client.ending}"]
+    if client.ending in ("completed", "resume_timed_out") and client.ended_s < client.deadline_s + 1:
+        return []
+    return [f"stuck: before the log worked, a resumable stream ended with {client.ending}"]
 
 
 async def read_all_finals(world: World, rng: Random) -> list[bills.Answer]:

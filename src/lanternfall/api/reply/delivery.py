@@ -91,8 +91,6 @@ class OutputProcessor(SweptStreams):
             raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.
         if parsed.resume_token and self._records.writer.is_full:
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
-        if parsed.is_resumable and not (parsed.resume_token or self._records.takes_resumable_requests):
-            raise replace(errors.UNRECORDED)
         if request.id in self._streams_by_request and (others := self._open_streams_of(request.id)):
             self._make_way(connection, parsed, others)
         self.limits.open(connection, parsed)
