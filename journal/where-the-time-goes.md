@@ -142,3 +142,9 @@ The last tenth are by good share here, and were again those whose hosts withheld
    Their deadlines had not been seen to pass. We suspect that they waited for the records, but did not trace it. A drill should also stop waiting, and count them.
 3. **Packets.** A packet costs these machines 0.06 ms, half of them are bare acknowledgements, and a quarter are events for clients that left their own machine. [Waking less often](what-a-wake-up-costs.md) is all that has cut a pod's CPU.
 4. **Failovers.** The sampled schedulers counted one for every eight requests, although no pod was lost.
+
+## The third table
+
+**The question, written before the machines were started.** The logs showed [why the store lost its majority](the-stores-majority.md), and that the streams which never ended were resumes that no recorder would save.
+Those causes are mended on one machine, where the played clients starve before they reach the target's number. [One region](one-region-and-the-racks.md) is now close to held. Only the full size has 500 real clients of the store,
+real links between its nodes, and 22,000 requests/s of facts. Does the store keep its majority there, does usage keep up, and how far is the rest from one region? We score two minutes, with the machines and schedulers of six such regions.
