@@ -89,9 +89,8 @@ async def test_two_releases_are_two_regions_and_a_stream_outlives_either(tmp_pat
             found = json.loads(status)
             abilities = [pod["abilities"] for region in found["regions"] for pod in region["pods"]]
             troubles = found["down"] + found["provider_troubles"] + found["needs_restart"]
-            return [{"continues", "shelf"} <= set(each or ()) for each in abilities] == [
-                True
-            ] * 2 and not troubles
+            able = [{"continues", "shelf"} <= set(each or ()) for each in abilities]
+            return able == [True, True] and not troubles
 
         await west.until_status(is_whole)
         moved = deepcopy(values) | {"region": "west"}

@@ -331,3 +331,12 @@ async def test_a_new_controller_does_not_start_a_pod_that_a_restored_store_has_a
 def test_a_fleet_that_rents_engines_needs_a_controller_and_no_prefill_pod_that_could_not_hand_off():
     said = list(problems(replace(load_fleet("laptop"), rents_engines=True, controllers=0)))
     assert "no prefill pods without" in said[0] and "`controllers` must be 1" in said[-1]
+
+
+async def test_machines_that_all_boot_slowly_get_no_chain_of_stand_ins(world):
+    leader, wait_s = world.controller(), 2 * FLEET.boot_s + 1
+    await world.rounds(leader, launch=[POD])
+    assert states(await world.rounds(leader, launch=[OTHER], after_s=wait_s)) == ["noticed", "booting"]
+    assert states(await world.rounds(leader, after_s=wait_s)) == ["noticed", "booting"]
+    world.boot(POD)
+    assert states(await world.rounds(leader)) == ["running", "noticed"]

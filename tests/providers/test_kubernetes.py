@@ -360,15 +360,20 @@ async def test_a_model_with_no_template_fails_only_its_own_pods(rig):
     assert list(rig.east.pods()) == ["us-east-pod-1"]
 
 
-async def test_each_pool_has_its_own_template_and_its_markets_nodes(rig):
-    pools = Pool(name="own", market="reserved", pods=1), Pool(name="l4", market="spot")
-    region = replace(FLEET.region_named["us-east"], pools=pools, max_pods=4)
+async def leader_of_pools(rig, reserved: int) -> Leader:
+    pools = Pool(name="own", market="reserved", pods=reserved), Pool(name="l4", market="spot")
+    region = replace(FLEET.region_named["us-east"], pools=pools, max_pods=6)
     for pool in pools:
         template = deepcopy(rig.east.objects[TEMPLATES, NAMESPACE, "pod"].raw)
         template["template"]["spec"]["nodeSelector"] = {"gpu": pool.name}
         rig.east.objects[TEMPLATES, NAMESPACE, f"pod.{pool.name}"] = template
     leader = Leader(rig.places, 1, replace(FLEET, regions=(region,)))
     await leader.settle()
+    return leader
+
+
+async def test_each_pool_has_its_own_template_and_its_markets_nodes(rig):
+    leader = await leader_of_pools(rig, reserved=1)
     await leader.settle(own := order("own-0", spot=False), rented := order("l4-1"))
     assert {name: pod["spec"]["nodeSelector"] for name, pod in rig.east.pods().items()} == {
         own.name: {"gpu": "own"},
@@ -379,6 +384,49 @@ async def test_each_pool_has_its_own_template_and_its_markets_nodes(rig):
     rig.east.objects[TEMPLATES, NAMESPACE, "pod.l4"].patch(template={"metadata": {"labels": {"v": "2"}}})
     await leader.wait_a_while()
     assert leader.states == {own.name: "running", rented.name: "noticed"}
+
+
+async def start(rig, leader: Leader, *names: str, fails: bool = False) -> None:
+    for each in map(order, names):
+        await leader.settle(each)
+        rig.east.set_status(each.name, phase="Failed") if fails else rig.east.set_ready(each.name)
+        await leader.settle()
+        if fails:
+            rig.east.remove(each.name)
+    await leader.wait_a_while()
+
+
+async def change_pool(rig, leader: Leader, pool: str) -> None:
+    rig.east.objects[TEMPLATES, NAMESPACE, f"pod.{pool}"].patch(template={"metadata": {"labels": {"v": "2"}}})
+    await leader.wait_a_while()
+
+
+async def test_one_pools_broken_template_ends_no_pod_because_another_pool_serves(rig):
+    leader = await leader_of_pools(rig, reserved=1)
+    await start(rig, leader, "own-0", "l4-1")
+    await change_pool(rig, leader, "l4")
+    await start(rig, leader, "l4-2", fails=True)
+    assert leader.states == {"us-east-pod-own-0": "running", "us-east-pod-l4-1": "noticed"}
+
+
+async def test_a_reserved_pools_broken_template_costs_one_pod_though_rented_pods_stand_in(rig):
+    leader = await leader_of_pools(rig, reserved=2)
+    await start(rig, leader, "own-0", "own-1")
+    await change_pool(rig, leader, "own")
+    await start(rig, leader, "l4-2")
+    rig.east.remove("us-east-pod-own-0")
+    await start(rig, leader, "own-3", fails=True)
+    await start(rig, leader, "l4-4")
+    assert leader.listing.endings == {"us-east-pod-own-0": "ended", "us-east-pod-own-3": "boot-failure"}
+
+
+async def test_a_failure_that_was_made_good_long_ago_does_not_stop_a_full_pools_upgrade(rig):
+    leader = await leader_of_pools(rig, reserved=1)
+    await start(rig, leader, "own-0", fails=True)
+    await start(rig, leader, "own-1")
+    await change_pool(rig, leader, "own")
+    await leader.wait_a_while()
+    assert leader.listing.endings.get("us-east-pod-own-1") == "ended"
 
 
 async def test_a_deposed_leaders_orders_have_no_effect_and_it_learns_why(rig):

@@ -70,7 +70,7 @@ def test_requests_stop_waiting_for_a_model_that_is_removed_before_it_has_a_serve
     rig.run_for(20)
     assert not client.outcome
     scheduler.reconfigure(replace(scheduler.config.fleet, models=MODELS[:2]))
-    rig.run_for(15)
+    rig.run_for(3)
     assert client.outcome == "no_pods"
 
 

@@ -27,7 +27,7 @@ tool-strict-level use-fp64-gumbel watermark watermark-config
 {{- define "checkFlags" }}
 {{- range (lookup "v1" "Pod" .namespace "").items }}
   {{- $own := .metadata.annotations | default dict }}
-  {{- if and (eq (get $own "lanternfall/model") $.model) (eq (dig "labels" "lanternfall/pool" "" .metadata) $.pool) }}
+  {{- if eq (get $own "lanternfall/model") $.model }}
     {{- $change := "" }}
     {{- range .spec.initContainers }}
       {{- if and (eq .name "engine") (not (has (printf "--model=/models/%s" $.folder) .args)) }}

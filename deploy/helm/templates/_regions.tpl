@@ -1,20 +1,25 @@
 {{/* Every region, with its defaults, in JSON. A release with no `regions` is a fleet of one. */}}
 {{- define "regions" -}}
-{{- $pods := .Values.pods }}{{ $regions := list }}{{ $stores := list -}}
+{{- $pods := .Values.pods }}{{ $regions := list }}{{ $stores := list }}{{ $names := list -}}
 {{- range until (int .Values.store.replicas) }}{{ $stores = append $stores (printf "store-%d.store.%s.svc" . $.Release.Namespace) }}{{ end -}}
 {{- range $given := .Values.regions | default (list (dict "name" .Values.region "stores" $stores)) -}}
-  {{- $_ := required "each of `regions` needs a `name`" .name -}}
+  {{- if has .name $names }}{{ fail (printf "`regions` lists %s twice" .name) }}{{ end }}{{ $names = append $names .name -}}
   {{- $least := dig "min_decode_pods" $pods.min $given }}{{ $pools := dig "pools" $pods.pools $given }}{{ $pooled := 0 -}}
   {{- range $pools -}}
     {{- if .engines }}{{ fail "a pool of the chart cannot list `engines`: give it `pods`, and the controller makes them" }}{{ end -}}
+    {{- if ne (include "flagsDigest" ((.engine).args | default list)) (include "flagsDigest" list) -}}
+      {{- fail (printf "the pool %s has a flag that can change replies, such as --dtype. A model's engines must agree on those, so move it to `engine.args`" .name) -}}
+    {{- end -}}
     {{- $pooled = add $pooled (.pods | default 0) -}}
   {{- end -}}
   {{- $region := dict "cloud" "kubernetes" "schedulers" $.Values.scheduler.replicas "stores" list
     "prefill_pods" 0 "decode_pods" (max $least $pooled) "min_decode_pods" $least "max_pods" $pods.max "engines_hand_off" $pods.handOff -}}
-  {{- with $pools }}{{ $_ = set $region "pools" . }}{{ end -}}
-  {{- with $pods.noticeSeconds }}{{ $_ = set $region "preemption_notice_s" . }}{{ end -}}
-  {{- range $key, $value := $given }}{{ $_ = set $region $key $value }}{{ end -}}
-  {{- if not (kindIs "slice" $region.stores) }}{{ fail (printf "the `stores` of %s must list a host for each of its store nodes" .name) }}{{ end -}}
+  {{- with $pools }}{{ $_ := set $region "pools" . }}{{ end -}}
+  {{- with $pods.noticeSeconds }}{{ $_ := set $region "preemption_notice_s" . }}{{ end -}}
+  {{- range $key, $value := $given }}{{ $_ := set $region $key $value }}{{ end -}}
+  {{- if and $region.max_pods (gt (int $region.decode_pods) (int $region.max_pods)) -}}
+    {{- fail (printf "%s starts with %v pods, so raise `pods.max`, or its own `max_pods`" .name $region.decode_pods) -}}
+  {{- end -}}
   {{- $regions = append $regions $region -}}
 {{- end -}}
 {{- toJson $regions -}}
@@ -29,6 +34,9 @@
 
 {{/* Empty in a fleet of one region. */}}
 {{- define "hasPeers" }}{{ if gt (len (.Values.regions | default list)) 1 }}true{{ end }}{{ end }}
+
+{{/* Empty unless join-regions.sh has made this release's Secrets, which Helm could not take over. */}}
+{{- define "isJoined" }}{{ if or (include "hasPeers" .) (lookup "v1" "Secret" .Release.Namespace "access") }}true{{ end }}{{ end }}
 
 {{/* A link for each ordered pair of regions, in JSON. */}}
 {{- define "links" -}}

@@ -4,8 +4,9 @@
 {{- range $pool := concat (list dict) ((include "here" . | fromJson).pools | default list) }}
 {{- range $.Values.models }}
 {{- $engine := mergeOverwrite (deepCopy $.Values.engine) (deepCopy (.engine | default dict)) }}
-{{- with $pool.engine }}
-{{- $engine = mergeOverwrite $engine (omit . "args") (dict "args" (concat $engine.args (.args | default list))) }}
+{{- range $key, $value := $pool.engine }}
+{{- if eq $key "args" }}{{ $value = concat $engine.args $value }}{{ end }}
+{{- $_ := set $engine $key $value }}
 {{- end }}
 {{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
@@ -20,7 +21,7 @@
 {{- $_ := set $env "LANTERNFALL_SHELF_GB" (toString .) }}
 {{- end }}
 {{- $flagsDigest := include "flagsDigest" $engine.args }}
-{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "pool" ($pool.name | default "") "folder" .folder "digest" $flagsDigest) }}
+{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1

@@ -29,6 +29,7 @@ spec:
         lanternfall/fleet: {{ include "fleet" . | quote }}
     spec:
       {{- include "pod" . | nindent 6 }}
+      {{- include "steady" . | nindent 6 }}
       automountServiceAccountToken: false
       restartPolicy: Never
       containers:

@@ -32,6 +32,7 @@ spec:
       labels: { app: lanternfall, role: publish }
     spec:
       {{- include "pod" . | nindent 6 }}
+      {{- include "steady" . | nindent 6 }}
       automountServiceAccountToken: false
       restartPolicy: Never
       containers:

@@ -1,4 +1,4 @@
-{{- if not (or .Values.existingSecret (include "hasPeers" .)) }}
+{{- if not (or .Values.existingSecret (include "isJoined" .)) }}
 # The store's disks, the keys and every request id depend on this, so upgrades keep it, and so does an uninstall.
 apiVersion: v1
 kind: Secret

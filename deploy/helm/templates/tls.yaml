@@ -1,4 +1,4 @@
-{{- if and (.Values.tls).enabled (not .Values.tls.existingSecret) (not (include "hasPeers" .)) }}
+{{- if and (.Values.tls).enabled (not .Values.tls.existingSecret) (not (include "isJoined" .)) }}
 {{- $api := printf "api.%s" .Release.Namespace }}
 {{- $made := genSelfSignedCert "lanternfall" (list "127.0.0.1") (list "api" $api (print $api ".svc") (print $api ".svc.cluster.local") "localhost") 3650 }}
 # Clients trust this certificate, so upgrades keep it, and so does an uninstall.

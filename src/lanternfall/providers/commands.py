@@ -225,9 +225,12 @@ class DesiredEngines(Struct):
 
     def instances(self, is_absent: Callable[[str], bool], boot_s: float, now: float) -> list[Instance]:
         """An overdue pod is listed as under notice, to get a stand-in. It may yet come, so it is not ended."""
-        due_at = now - max(_JOIN_BOOTS * boot_s, _MIN_JOIN_S)
+        wait_s, due_by, overdue = max(_JOIN_BOOTS * boot_s, _MIN_JOIN_S), dict[str, float](), set()
         absent = [self.rentals[name] for name in self.booting() if is_absent(name)]
-        overdue = {r.order.name for r in absent if max(r.staged_at, r.start_ends_by) < due_at}
+        for at, name in sorted((max(r.staged_at, r.start_ends_by), r.order.name) for r in absent):
+            # The stand-ins of a region's first such pod get none, since all of its boots may be that slow.
+            if at < min(now - wait_s, due_by.setdefault(self.rentals[name].order.region, at + wait_s)):
+                overdue.add(name)
         return [
             Instance(r.order, "noticed")
             if name in overdue

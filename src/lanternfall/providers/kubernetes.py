@@ -130,20 +130,29 @@ class DesiredPods(Struct):
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
 
-    def roll(self, outdated: list[str]) -> None:
+    def roll(self, outdated: list[str], region: Region) -> None:
         """Takes one step in replacing those pods. Call it only once every pod has been ready for a while.
 
         The pod whose turn has come is listed as under notice, so the controller orders its successor, and it
-        serves until the next step. If pods fail to start, it stays until a new pod of its model has started.
+        serves until the next step. It stays longer if its going could leave a gap that no new pod fills.
         """
-        proven = {rental.order.model for name, rental in self.rentals.items() if name not in outdated}
-        is_failing = next(reversed(self.endings.values()), None) in ("boot-failure", "stock-out")
         for name in outdated:
-            rental = self.rentals[name]
-            if rental.is_outdated and (rental.order.model in proven or not is_failing):
+            if self.rentals[name].is_outdated and self._is_replaceable(name, outdated, region):
                 self.end(name, "ended")
         for name, rental in self.rentals.items():
             rental.is_outdated = name in outdated[:1]
+
+    def _is_replaceable(self, name: str, outdated: list[str], region: Region) -> bool:
+        """After a failed start, a pod of its model must have started since, or from its pool's new template."""
+        pool, model = region.pool_named_in(name), self.rentals[name].order.model
+        in_pool = {each for each in self.rentals if region.pool_named_in(each) is pool}
+        if pool and pool.is_reserved and len(in_pool) < pool.pods:
+            return False  # Rented stand-ins would hide the failures of its own pods.
+        last, ending = next(reversed(self.endings.items()), (name, None))
+        serial = {each: int(each.rpartition("-")[2]) for each in (last, *self.rentals)}
+        proofs = in_pool.difference(outdated) | {each for each in self.rentals if serial[each] > serial[last]}
+        is_failing = ending in ("boot-failure", "stock-out")
+        return not is_failing or any(self.rentals[each].order.model == model for each in proofs)
 
     def instances(self, noticed: Collection[str]) -> list[Instance]:
         return [
@@ -171,7 +180,8 @@ async def _call_each(call: Callable[[T], Awaitable[None]], arguments: list[T]) -
     for first in range(0, min(len(arguments), _MAX_CALLS), _CALLS_AT_ONCE):
         calls = map(call, arguments[first : first + _CALLS_AT_ONCE])
         for error in filter(None, await asyncio.gather(*calls, return_exceptions=True)):
-            raise error
+            if not (isinstance(error, ApiFailure) and error.status in (404, 409)):  # Already gone, or made.
+                raise error
 
 
 class RegionPool:
@@ -250,10 +260,7 @@ class RegionPool:
                 name: (self._now_s() - at_s) / self._boot_s for name, at_s in self._first_seen_s.items()
             }
             desired.observe(pods, self._made, waited, bool(self._region.pools))
-            for (
-                name,
-                node,
-            ) in going_nodes.items():  # One that has booted may still serve, and is evicted later.
+            for name, node in going_nodes.items():  # One that has booted may still serve until it is evicted.
                 if "is_unreachable" in node and name in desired.rentals and not desired.rentals[name].booted:
                     desired.end(name, "preempted")
             for name, ending in self._refused.items():
@@ -280,8 +287,8 @@ class RegionPool:
         self.term, self.endings = desired.term, desired.endings
         self.instances = desired.instances(noticed)
         if leading:
-            going = [name for name in pods if name in reclaimed or name not in desired.rentals]
-            await _call_each(self._delete, [name for name in going if not is_terminating(pods[name])])
+            going = (pods.keys() - desired.rentals.keys() | reclaimed.keys()) - self._gone_by_s.keys()
+            await _call_each(partial(self._api.delete, "pods"), sorted(going))
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
             await self._update_budget(is_settled)
 
@@ -329,7 +336,7 @@ class RegionPool:
         outdated = [o.name for o in orders if digests[o.name] not in (None, made_from[o.name])]
         serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
         if serving == pods.keys() == desired.rentals.keys():
-            desired.roll(outdated)
+            desired.roll(outdated, self._region)
             return
         for order in orders:  # A template's fault may be why, and that has been mended or removed.
             if not desired.rentals[order.name].booted and digests[order.name] != made_from[order.name]:
@@ -392,13 +399,6 @@ class RegionPool:
             content["metadata"] = {"resourceVersion": version}
             await self._api.patch("configmaps", CONFIG_MAP, content)
 
-    async def _delete(self, name: str) -> None:
-        try:
-            await self._api.delete("pods", name)
-        except ApiFailure as failure:
-            if failure.status != 404:
-                raise
-
     async def _make(self, orders: list[LaunchOrder]) -> None:
         templates = await self._templates(orders[:_MAX_CALLS])
         has_budget = templates and self._place.max_unavailable is not None
@@ -416,11 +416,10 @@ class RegionPool:
         try:
             await self._api.create("pods", self._pod_for(order, template, budget or template))
         except ApiFailure as failure:
-            if failure.status in (400, 403, 422):
-                log.warning("Kubernetes refused a pod: %s", failure, extra={"pod": order.name})
-                self._refused[order.name] = "quota" if "quota" in failure.message else "boot-failure"
-            elif failure.status != 409:  # An earlier round made it.
+            if failure.status not in (400, 403, 422):
                 raise
+            log.warning("Kubernetes refused a pod: %s", failure, extra={"pod": order.name})
+            self._refused[order.name] = "quota" if "quota" in failure.message else "boot-failure"
 
     def _pod_for(self, order: LaunchOrder, template: Object, parent: Object) -> Object:
         metadata, spec = template["template"].get("metadata", {}), template["template"]["spec"]
@@ -514,11 +513,7 @@ class KubernetesProvider:
             if term == self._term:
                 self._fenced.add(region)
         except (ApiFailure, KeyError, ValueError, zlib.error) as error:
-            why = (
-                str(error)
-                if isinstance(error, ApiFailure)
-                else f"{CONFIG_MAP} may have been edited: {error!r}"
-            )
+            why = str(error) if type(error) is ApiFailure else f"{CONFIG_MAP} may have been edited: {error!r}"
             if region not in self._failing:
                 log.warning("cannot manage pods: %s", why, extra={"region": region})
             self._failing[region] = why
