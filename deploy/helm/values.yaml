@@ -115,7 +115,7 @@ gate: # Only a fleet of several regions has gates.
     limits: { memory: 1280Mi }
 
 controller:
-  replicas: 2 # In the whole fleet. The first regions have them.
+  replicas: 2 # In the whole fleet. Of several regions, the first ones have one each.
   sizer: dpp
   storage: 5Gi
   resources:

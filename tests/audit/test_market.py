@@ -1,7 +1,21 @@
+import os
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
+
+from tools.audit.market.site import Site
+
+
+@pytest.mark.parametrize(("command", "still_runs"), [("exec sleep 60", True), ("true", False)])
+def test_a_machine_that_is_taken_back_counts_a_live_process_and_no_zombie(tmp_path, command, still_runs):
+    (home := tmp_path / "engines/pod").mkdir(parents=True)
+    with subprocess.Popen(["sh", "-c", command], process_group=0) as process:
+        (home / "group.pid").write_text(str(process.pid))
+        if not still_runs:
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        assert Site(tmp_path, Mock(), 1).take_back("pod") == still_runs
 
 
 @pytest.mark.live

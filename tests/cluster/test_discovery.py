@@ -1,6 +1,7 @@
 """Which replica runs an agent for which engine. `tests/kubernetes` runs the agents themselves."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,9 +9,11 @@ from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
 from lanternfall.cluster.discovery import HAND_OVER_S, Agents, Engine, Launcher
+from lanternfall.cluster.manifest import Discovery
 from lanternfall.config.engines import shared_name_in
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet, problems
+from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from tests.api.rig import eventually
 
@@ -78,6 +81,12 @@ def test_a_fleet_that_discovers_its_engines_has_no_controller():
     fleet = replace(load_fleet("laptop"), discovers_engines=True)
     assert "`discovers_engines` needs `controllers = 0`" in next(problems(fleet))
     assert fleet.has_real_engines and not list(problems(replace(fleet, controllers=0)))
+
+
+def test_status_awaits_no_pod_by_name_where_engines_are_discovered():
+    fleet = replace(load_fleet("laptop"), discovers_engines=True, controllers=0)
+    nodes = Discovery(Mock(stores=[], secret=b"s"), Mock())._manifest(fleet).nodes
+    assert nodes and not {node.role for node in nodes} & set(POD_ROLES)
 
 
 @pytest.mark.parametrize(

@@ -106,5 +106,6 @@ def control_plane(programs: Path, folder: Path, namespace: str) -> Iterator[Cont
         common = {"kubeconfig": folder / "kubeconfig", "secure_port": 0, "leader_elect": "false"}
         keys = {"root_ca_file": ca, "service_account_private_key_file": key}
         start("kube-controller-manager", **common, **keys, controllers="*,-nodelifecycle")
-        start("kube-scheduler", **common)
+        # It can miss the binding of a pod's claim, and by default looks again only as Helm gives up.
+        start("kube-scheduler", **common, pod_max_in_unschedulable_pods_duration="10s")
         yield plane

@@ -18,7 +18,7 @@ VALUES = {"image": "lanternfall:1", "models": [{"name": "chat", "folder": "chat"
 def regions(**abroad) -> dict:
     home = {"name": "us", "stores": ["store-0.us"], "networks": ["10.1.0.0/16"], "guests": 4}
     other = home | {"name": "eu", "stores": [], "networks": ["10.2.0.0/16"]}
-    other["kubernetes"] = {"server": "https://eu.example"}
+    home["kubernetes"], other["kubernetes"] = ({"server": f"https://{name}.example"} for name in ("us", "eu"))
     return {"region": "us", "links": {"rtt_ms": 80, "reserved_gbps": 5}, "regions": [home, other | abroad]}
 
 
@@ -51,6 +51,8 @@ def objects(values: dict, kind: str) -> dict[str, dict]:
         ({"discovery": {"selector": {"app": "vllm"}, "keySecret": {"name": "key"}}}, "keySecret"),
         (regions(name=False), "regions/1/name"),  # As YAML reads `no`.
         (regions(name="us"), "us twice"),
+        (regions() | {"controller": {"replicas": 3}}, "one controller at most"),
+        (regions(schedulers=1, gates=1) | {"region": "eu", "discovery": {"selector": {"a": "b"}}}, "three"),
         (regions(stores=["a:4222", "b:4222"]), "stores/0"),
         (regions(networks=["10.2.0.0"]), "networks/0"),
         (regions(kubernetes={"server": "http://eu.example"}), "kubernetes/server"),

@@ -68,12 +68,14 @@
 {{- concat (slice $nodes $first) (slice $nodes 0 $first) | join "," -}}
 {{- end }}
 
-{{/* The `first` number and the `count` of this region's controllers, in JSON. The regions take them in turn. */}}
+{{/* The `first` number and the `count` of this region's controllers, in JSON. The fleet plans recorders on those. */}}
 {{- define "controllers" -}}
-{{- $regions := include "regions" . | fromJsonArray }}{{ $all := int .Values.controller.replicas }}{{ $first := 0 -}}
-{{- range $index, $region := $regions -}}
-  {{- $count := div (sub (add $all (len $regions) -1) $index) (len $regions) -}}
-  {{- if eq $region.name $.Values.region }}{{ dict "first" $first "count" $count | toJson }}{{ end -}}
-  {{- $first = add $first $count -}}
+{{- $all := int .Values.controller.replicas }}{{ $own := dict "first" 0 "count" $all -}}
+{{- if include "hasPeers" . -}}
+  {{- if gt $all (len .Values.regions) }}{{ fail "each of several `regions` has one controller at most, so lower `controller.replicas`" }}{{ end -}}
+  {{- range $index, $region := .Values.regions -}}
+    {{- if eq .name $.Values.region }}{{ $own = dict "first" $index "count" (ternary 1 0 (lt $index $all)) }}{{ end -}}
+  {{- end -}}
 {{- end -}}
+{{- toJson $own -}}
 {{- end }}

@@ -2,6 +2,7 @@
 {{- $here := include "here" . | fromJson }}
 {{- if include "hasPeers" . }}
   {{- if not $here.guests }}{{ fail "with `discovery`, give each of `regions` some `guests`: every agent needs a lease on the links" }}{{ end }}
+  {{- if lt (add $here.schedulers ($here.gates | default 2)) 3 }}{{ fail "`discovery` needs three schedulers and gates together in each region, which host the recorders" }}{{ end }}
 {{- else if lt (int $here.schedulers) 3 }}{{ fail "`discovery` needs three schedulers, which host the recorders" }}
 {{- end }}
 {{- $namespace := .Values.discovery.namespace | default .Release.Namespace }}

@@ -338,7 +338,7 @@ class Discovery:
         nodes = {
             name: NodeEntry(name, role, region, 0, "", running=False)
             for name, role, region in starting_nodes(fleet)
-            if role not in POD_ROLES or not fleet.controllers  # A controller names its own pods.
+            if role not in POD_ROLES or not (fleet.controllers or fleet.discovers_engines)  # They name pods.
         }
         for record in self.records:
             member, is_running = record.member, record.state == "joined"

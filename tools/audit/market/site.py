@@ -14,6 +14,8 @@ from itertools import permutations
 from pathlib import Path
 from random import Random
 
+import psutil
+
 from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.emulation.fake_metadata import MetadataService, metadata_service
 from tools.audit.record import Json
@@ -124,10 +126,12 @@ class Site:
         return Counter(name.partition("-")[0] for name in self.rented())
 
     def take_back(self, pod: str) -> bool:
-        """Kills all that runs on its machine. Returns whether anything did."""
+        """Kills all that runs on its machine. Returns whether anything did, which a zombie does not."""
         with suppress(FileNotFoundError, ProcessLookupError):
-            os.killpg(int((self.folder / "engines" / pod / "group.pid").read_text()), signal.SIGKILL)
-            return True
+            group = int((self.folder / "engines" / pod / "group.pid").read_text())
+            has_run = any(_runs_in(group, each) for each in psutil.pids())
+            os.killpg(group, signal.SIGKILL)
+            return has_run
         return False
 
     def close(self) -> None:
@@ -154,6 +158,12 @@ class Site:
         if process := self._processes.pop(name, None):
             process.send_signal(number)
             process.wait()
+
+
+def _runs_in(group: int, pid: int) -> bool:
+    with suppress(ProcessLookupError, psutil.NoSuchProcess):
+        return os.getpgid(pid) == group and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 def _hold_ports(held: ExitStack) -> int:
