@@ -615,3 +615,16 @@ A model that had written none of them read the changed tests of `b40fb2c8`, `76a
 | `test_cache_hits.py` expects `null` after a kill before the first token | **Looser about what the client is told,** as the first reader found. It still demands exact values, of the bill too | |
 | The ledger allows any hit for a call with an unanswered try | **Looser than it has to be.** A try whose connection was refused cannot be billed, but the history does not tell it from one that was sent. Requests and tokens are as strict | |
 | The client's tests use `SdkCall` for `Journey`, and one helper sets their clock | As strict. Only names changed in their assertions, and no test or case went. The front's `relay_to` now takes its limit on silence from the product | |
+
+## The chart's regions, and stand-ins for lost boots
+
+A model that had written none of them read the changed tests of `f5909584`, `0a935138`, `aae18fc2` and `5214a5a2`. It made the changes in the last column, and nobody else has read those.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The test of a start that its leader did not see end expects `noticed`, for `booting` | As strict: one `start`, no `stop` before 1,200 s, and then a failed boot. The new state orders a stand-in, and nothing bounded how many | A new test allows a slow boot one stand-in |
+| The two-region test accepts more abilities than `continues` and `shelf` | Looser, and harmless. It still demands both, of exactly two pods | |
+| `_PROMISE_S` went from 12 s to 18 s | Justified: with 12, three of the new test's four cases fail, on gaps of up to 12.7 s. That test bounds the gap, and sends no request. With no controller, waiting requests now get their `503` 6 s later | |
+| The test of a removed model still allowed 15 s | It was not changed, and the product was. But the manual now promises about 3 s | It allows 3 s, and fails without the product's change |
+| The large region's test prints the mean of 20 quiet rounds, for the median of 7 | As strict, since it asserts no time. The mean counts skipped rounds, and the full ones are printed too | |
+| The market audit counted a zombie as a pod that outlived its notice | **Wrong,** where orphans are reaped only every 2 s | It counts every process that is no zombie, at the same deadline. A test checks both kinds |

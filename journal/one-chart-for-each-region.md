@@ -79,3 +79,26 @@ I first had the provider refuse a pod beyond a reserved pool's size. The control
 `python -m tools.audit.market` passed on seeds 1 and 2, each with all seven episodes, about 2,060 exact streams and no refusal. It failed, as it should, when absurd prices were believed,
 and when a notice's deadline was a minute late. The model of the API server found no fault in 150 seeds, and finds both of its planted bugs.
 Files saved in 46 other ways showed no misreading of a price command's output or of the book. A book that is damaged is refused, and `status` now says so.
+
+## What a second reader found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| One pool's broken template ended all of its serving pods | Another pool's pods, whose template had not changed, counted as proof that new pods start | Proof is a pod that started after the failure, or from the same pool's new template |
+| So did a reserved pool's | Rented stand-ins started, and hid the failures | A reserved pool that is short loses no pod. On real processes, a wrong selector cost one pod of three |
+| One failed boot, long made good, stopped a full pool's upgrade for ever | It was still the last ending | The first fix covers it |
+| Boots slower than twice `boot_s` got a chain of stand-ins | By the defaults, a boot of 14 minutes would order four machines | The stand-ins of a region's first overdue pod get none. If one is lost too, it waits until that pod has been given up |
+| A pool's `engine` was merged with the model's | A pool of AMD GPUs also asked for an NVIDIA one | It replaces, as the values said |
+| A pool could have its own `--dtype` | Its engines would be rented, and refused for their identity | The chart refuses it |
+| The Jobs ignored `steady` | Where every Node is tainted, `publish` could never run | They run where the store does |
+| Other regions were not admitted to discovered agents | Those take any free port, and the policy had four | They have a policy of their own |
+| With more controllers than regions, the chart and the fleet disagreed on their regions | The plan could put a region's recorder on a controller abroad | One controller for each region at most |
+| `join-regions.sh` dropped a region that a second run did not name | It rewrote `access` | It refuses, as it does a repeated name |
+| Helm could not take over the script's Secrets when one region was left | They lack its labels | The chart leaves them alone |
+| Under `discover`, `status` listed `REGION-pod-N` as not answering | It awaited the fleet file's pods wherever there was no controller | It awaits none |
+| A pool named `4090` or `g5.xlarge`, a host with a port, or `notices: AWS` failed only after the install | Helm checked no value | `values.schema.json`. It also refuses to send a region's token over plain HTTP |
+
+No secret, key or token was in any argument, ConfigMap, manifest or log of two regions under discovery. Skipped rounds delay only timeouts, by up to 5 s.
+
+The audit failed on seed 90417 by its own fault: the pod had stopped in time, and [was still a zombie](changed-tests-checked.md). One install timed out since kube-scheduler missed the binding
+of a claim, and looks again only after five minutes, which is Helm's timeout too.
