@@ -628,3 +628,14 @@ A model that had written none of them read the changed tests of `f5909584`, `0a9
 | The test of a removed model still allowed 15 s | It was not changed, and the product was. But the manual now promises about 3 s | It allows 3 s, and fails without the product's change |
 | The large region's test prints the mean of 20 quiet rounds, for the median of 7 | As strict, since it asserts no time. The mean counts skipped rounds, and the full ones are printed too | |
 | The market audit counted a zombie as a pod that outlived its notice | **Wrong,** where orphans are reaped only every 2 s | It counts every process that is no zombie, at the same deadline. A test checks both kinds |
+
+## Images in chat
+
+A model that had written neither read the changed tests of `6b686d65` and `dbd91f08`.
+
+| Change | Verdict |
+|---|---|
+| `test_long_contexts.py` equates the client's limit with the limit for images, and only bounds the one for text | As strict about the client, which still refuses only what no fleet takes. It **covered less,** since it no longer pinned the 16 MiB for text. `test_images.py` now sends a fleet of text more than that |
+| `test_nginx.py` sends 34 and 35 MB, where it sent 17 and 18 | As strict. Both are just over the new limit, and the assertions and times are the same |
+
+That reader then changed three tests of images, which nobody else has read. They cut short a JPEG in place of a PNG, so that the engine is still the one to refuse it.

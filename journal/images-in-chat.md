@@ -59,9 +59,22 @@ The stand-in spends about 330 ms on each of its three calls with 31 MB, most of 
 
 On real SmolVLM-256M in float32 on one core, a 12-megapixel JPEG of 4.8 MB took 33.5 s through us and 33.8 s directly. Repeated with a seed, it took 1.2 s against 0.7 (one run each).
 
+## What a second tester found
+
+Each figure is from one run on a busy machine. The first three rows are from SmolVLM-256M, and the rest from the stand-in.
+
+| Fault | Now |
+|---|---|
+| One `/tokenize` of 41 KB, with five blank PNGs of 67 megapixels and no key, took an engine's API server from 1.1 to 7.4 GB. The scheduler asked again every few seconds, and the engine decoded every copy. After five more from a tenant, the engine failed a pod's examination for minutes | Images need a key. A pod renders one chat with images at a time, and ignores a repeat. Five at once added 2.6 GB |
+| A PNG whose second chunk of pixels was broken got `502` after four tries, which counted as the engine's failures. Pillow raises `SyntaxError`, which vLLM answers with `500` | The scheduler checks a PNG's checksums. Of 135,000 mutated files, none that passed made Pillow raise what vLLM does not catch |
+| A GIF of 37 bytes made Pillow fill 169 MB as it opened it | Pillow's own limit is set to ours, so it fills 67 MB at most |
+| A pod counted only tokens. Each stream with 31 MB of images took its agent about 68 MB, so 30 would pass the chart's 2 GiB | It holds 512 MiB, and half of that for one tenant. Of 28 such streams two pods took 16 |
+| A request that no pod had room for was offered again every 30 ms, images and all | It stops waiting once 256 MiB have been offered |
+
 ## What stands in the way
 
 - The waits that are left are single calls that hold the GIL over 31 MB: decoding the body's JSON takes 31 ms, and is done twice, and a call's key takes 60 ms.
 - A chat's images go to a pod twice, and to an engine two or three times. The pod that rendered them could keep them for the offer, if plans preferred that pod.
 - The cost model has no term for the encoder, so plans and SLOs take an image for as many tokens of text.
-- Only a header is checked. A file that is slow to decode costs the engine that time, within the limit on pixels.
+- No pixels are decoded. A file that is slow to decode costs the engine that time, within the limit on pixels. Other images wait behind it, and once in two runs its pod took no new work for a while, since a health check was slow.
+- With six clients sending 31 MB at once, the scheduler's longest wait was 103-168 ms and a pod's 134-356 (two runs, on shared cores). A pod copies such a chat at least three times without yielding.

@@ -145,7 +145,7 @@ def test_each_sdk_gets_the_engines_own_reply_and_only_the_same_image_is_a_hit(st
         )
         assert said.output_text == texts[0]
         with pytest.raises(openai.BadRequestError, match="truncated"):
-            ours.chat.completions.create(**GREEDY, messages=chat_about(files[0][:-500]))
+            ours.chat.completions.create(**GREEDY, messages=chat_about(files[1][:-500]))
 
 
 @pytest.mark.parametrize("has_plugin", [False, True])

@@ -156,7 +156,9 @@ class Preprocessor:
         if is_chat or options.messages is not None:
             messages, _ = messages_of(options, takes_images=takes_images), template_inputs(options)
             if takes_images and images_in(messages):
-                domain = account.cache_domain if account else ""
+                if account is None:  # Even a tiny file may take an engine seconds and gigabytes.
+                    raise unsupported("messages", "images need a key")
+                domain = account.cache_domain
                 root = self._root_of(domain, options.cache_salt, model.adapter, model.spec.salt, residency)
                 check_images = partial(checked_image_chat, options, root)
         elif not isinstance(one_prompt(options.prompt), str):

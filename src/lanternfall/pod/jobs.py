@@ -44,6 +44,7 @@ _SOURCE_BIT = 1 << 31
 # On stalling hosts a first token is planned sooner, since the offer and the token each wait for pods' agents.
 _STALLS_AT_A_POD, _MAX_STALLS_SHARE = 2, 0.25  # The share is of the time that it has.
 _MAX_COUNTED_S = 0.5  # The cap keeps one huge declined prompt from making the pod look overloaded.
+_MAX_IMAGE_BYTES = 512 * 2**20  # They take twice that, since each call to the engine has a copy.
 _LONG_JOB_S = 5.0  # Nearly all are over by then, and so need no questions.
 _MAX_UNANSWERED = 30  # One a second. That is far longer than any stall which a scheduler waits out.
 
@@ -140,12 +141,21 @@ class Jobs:
         cached_blocks = onward[0].expected_blocks if onward else self._in_flight.follow(job)
         if not onward and cached_blocks < offer.first_block:
             self._fail(job, DeclineReason.STALE)
+        elif offer.reply and offer.reply.image_chat and not self._has_room_for_images(job):
+            self._fail(job, DeclineReason.MEMORY)
         elif (decline_reason := self._admit(job, cached_blocks, onward)) is not None:
             self._fail(job, decline_reason)
         elif onward:
             self._pass_on(job, onward)
         elif self._grant(job) and not job.leader:
             self._proceed(job)
+
+    def _has_room_for_images(self, job: Job) -> bool:
+        """New work must leave as much free as its tenant holds, for recoveries and for other tenants."""
+        held = [each.offer.reply for each in self.by_attempt.values() if each.offer.reply]
+        held += [stream.reply for stream in self._streams.by_attempt.values()]
+        held += [each for each in held if each.tenant == job.tenant and job.offer.urgency >= Urgency.NEW]
+        return sum([len(each.image_chat) for each in held]) <= _MAX_IMAGE_BYTES
 
     def _is_open_to(self, downstream: str, offer: Offer) -> bool:
         pod, capabilities = self._pod, self._engine.capabilities

@@ -1,5 +1,6 @@
 """Chats with images, on stand-ins for vLLM. `tests/real/test_images.py` compares replies with a real model's."""
 
+import asyncio
 import json
 import re
 import struct
@@ -12,10 +13,12 @@ import pytest
 from msgspec.structs import replace
 from PIL import Image
 
-from lanternfall.api.prompt import images
+from lanternfall.api.prompt import images, workers
 from lanternfall.engine.remote import health
+from lanternfall.pod import jobs
 from lanternfall.protocol.pieces import OfferPiece
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
+from lanternfall.scheduler.admission import waiting
 from lanternfall_lab.emulation.fake_images import PLACEHOLDERS, data_url, picture
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, body_for
@@ -29,6 +32,7 @@ from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 SEES = {"inputs": ("text", "image")}
 CAT, DOG = picture("cat"), picture("dog")
+PHOTO = picture("photo", side=200)  # It has two chunks of pixels.
 OPTIONS = {"temperature": 0, "max_tokens": 5, "stream": True, "return_token_ids": True}
 URL = "http://127.0.0.1:9/cat.png"
 
@@ -203,6 +207,8 @@ async def test_files_are_read_as_people_save_and_send_them(rig):
         picture(1, kind="JPEG", exif=turned, progressive=True),
         picture(2, kind="WEBP"),
         picture(3, kind="GIF"),
+        picture(4, save_all=True, append_images=[Image.new("RGB", (8, 8))]),
+        picture(5, save_all=True, append_images=[Image.new("RGB", (8, 8))], default_image=True),
     ]
     for file in [CAT, CAT + b"a trailer", *files]:
         lines = encodebytes(file).decode()
@@ -225,6 +231,7 @@ REFUSED = {
         "",
     ],
     "not valid base64": [data_url(CAT) + "é", "data:image/png;base64,abcde", data_url(CAT).replace("/", "_")],
+    "damaged": [data_url(PHOTO[:-900]), data_url(PHOTO[:60_000].ljust(len(PHOTO), b"\0"))],
     "too many parts": [data_url(b"\xff\xd8\xff\xfe\0\2" + bytes(2**22))],
     "PNG, JPEG, WebP or GIF": [data_url(each) for each in (b"", b"<svg/>", picture(1, kind="BMP"), CAT[:9])],
     "too many pixels": [data_url(png_of_size(side, side)) for side in (8193, 11_000, 2**31 - 1)],
@@ -251,20 +258,68 @@ async def test_a_bad_image_is_refused_with_its_cause_and_reaches_no_engine(rig):
     assert not any(engine.renders for engine in rig.engines)
 
 
+async def test_a_gif_with_too_many_pixels_is_refused_before_its_canvas_is_filled(rig, monkeypatch):
+    size = struct.pack("<HH", 13_000, 13_000)
+    file = b"GIF89a%b\0\0\0!\xf9\4\x08\0\0\0\0,\0\0\0\0%b\0\2\2D\1\0;" % (size, size)
+    Image.init()
+    monkeypatch.setattr(Image.core, "fill", None)
+    assert (await error_for(await rig.start(**SEES), chat(data_url(file))))["code"] == "image_too_large"
+
+
+async def test_a_caller_with_no_key_cannot_have_an_engine_decode_an_image(rig):
+    site, body = await rig.start(**SEES), {"messages": chat(data_url(CAT))["messages"]}
+    refusal = await site.http.post(f"{site.url}/tokenize", json=body)
+    assert "need a key" in refusal.text and not any(engine.renders for engine in rig.engines)
+    assert (await site.open(body, path="/tokenize")).response.json()["count"] > PLACEHOLDERS
+
+
+async def test_a_slow_engine_renders_one_chat_with_images_at_a_time_and_each_once(rig, monkeypatch):
+    del rig.engines[1]
+    site, (engine,) = await rig.start(**SEES), rig.engines
+    await site.run(chat())
+    monkeypatch.setattr(workers, "_IMAGES_S", 0.0)
+    before = engine.renders
+    async with engine.renderer:
+        replies = asyncio.gather(*[site.run(chat(data_url(file))) for file in (CAT, DOG)])
+        await eventually(lambda: engine.renders > before)
+        await asyncio.sleep(1.0)  # The scheduler asks again meanwhile.
+        assert engine.renders == before + 1
+    await replies
+    assert engine.renders == before + 2
+
+
+async def test_a_pod_holds_only_so_many_bytes_of_images_and_keeps_room_for_other_tenants(rig, monkeypatch):
+    monkeypatch.setattr(jobs, "_MAX_IMAGE_BYTES", 4.5 * len(data_url(PHOTO)))
+    monkeypatch.setattr(waiting, "_MAX_OFFERED_IMAGE_BYTES", 10 * len(data_url(PHOTO)))
+    del rig.engines[1]
+    rig.set_all(token_s=0.05)
+    site = await rig.start(**SEES, tenants=TENANTS)
+    body, kept = chat(data_url(PHOTO), max_tokens=2000), []
+    for name in ("ada", "ada", "ada", "bob"):
+        kept.append(await site.open(body, name))
+    assert [each.response.status_code for each in kept] == [200, 200, 429, 200]
+    for each in kept:
+        await each.response.aclose()
+
+
+async def test_a_fleet_of_text_keeps_its_limit_on_a_body(rig):
+    assert (await (await rig.start()).open(chat(before="x" * 2**24))).response.status_code == 413
+
+
 async def test_no_image_reaches_a_record_or_a_log(rig, caplog):
     caplog.set_level("DEBUG", "lanternfall")
-    site, file = await rig.start(**SEES), picture("secret", side=50)
+    site, file = await rig.start(**SEES), picture("secret", side=50, kind="JPEG")
     heard = await site.run(chat(data_url(file)))
     await error_for(site, chat(data_url(file[:-900])))
     rig.set_all(fails_with=500)
     await site.open(chat(data_url(file)))
     kept = caplog.text + (await site.look_up(heard.events[0]["id"])).text + repr(vars(rig.log))
     assert heard.events[0]["id"] in kept
-    assert not any(each in kept for each in (b64encode(file).decode()[90:110], sha256(file).hexdigest()))
+    assert not any(each in kept for each in (b64encode(file).decode()[1000:1020], sha256(file).hexdigest()))
 
 
 async def test_a_file_that_was_cut_short_is_refused_in_the_engines_words(rig):
-    error = await error_for(await rig.start(**SEES), chat(data_url(picture(1, side=50)[:-900])))
+    error = await error_for(await rig.start(**SEES), chat(data_url(picture(1, side=50, kind="JPEG")[:-900])))
     assert "truncated" in error["message"]
 
 

@@ -229,11 +229,8 @@ def _chat_messages(message: _Message, number: int) -> list[Fields]:
 
 def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
     blocks = [TextBlock(result.content)] if isinstance(result.content, str) else result.content or []
-    text = "\n".join(
-        text_of(each, f"{field}.content[{place}]")
-        for place, each in enumerate(blocks)
-        if not isinstance(each, ImageBlock | _ToolReference)
-    )
+    placed = [(each, f"{field}.content[{at}]") for at, each in enumerate(blocks)]
+    text = "\n".join(text_of(each, at) for each, at in placed if isinstance(each, TextualBlock))
     if result.is_error or result.status == "failed":  # A chat has no field for it.
         text = f"Error: {text}"
     names = [each.tool_name for each in blocks if isinstance(each, _ToolReference)]
@@ -241,11 +238,7 @@ def _tool_messages(result: _ToolResult, field: str) -> list[Fields]:
     first, *rest = [
         {"role": "tool", "tool_call_id": result.tool_use_id, "content": each} for each in (text, *references)
     ]
-    images = [
-        each.as_part(f"{field}.content[{at}]")
-        for at, each in enumerate(blocks)
-        if isinstance(each, ImageBlock)
-    ]
+    images = [each.as_part(at) for each, at in placed if isinstance(each, ImageBlock)]
     return [first, *[{"role": "user", "content": images}] * bool(images), *rest]
 
 

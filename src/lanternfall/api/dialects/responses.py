@@ -265,14 +265,10 @@ def _chat_messages(body: _Body) -> list[Fields]:
 
     for number, item in enumerate(body.input):
         match item:
-            case _Message(role="assistant") if type(item.content) is str or _Image not in map(
-                type, item.content
-            ):
-                turn_without("content")["content"] = "".join(_texts(item.content))
-            case _Message():
-                messages.append(
-                    {"role": item.role, "content": _chat_content(item.content, f"input[{number}].content")}
-                )
+            case _Message("assistant", said) if type(said) is str or _Image not in map(type, said):
+                turn_without("content")["content"] = "".join(_texts(said))
+            case _Message(role, said):
+                messages.append({"role": role, "content": _chat_content(said, f"input[{number}].content")})
             case _Reasoning() if item.encrypted_content and not item.content:
                 raise unsupported(f"input[{number}].encrypted_content", "only its maker can read it")
             case _Reasoning():

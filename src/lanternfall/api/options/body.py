@@ -93,9 +93,7 @@ def convert(value: Any, kind: type[T], field: str = "") -> T:
         problem, _, path = str(error).rpartition(" - at `$")
         param = (field + path.rstrip("`")).lstrip(".") if problem else field
         if param.endswith("].type") and re.search("image|audio|video|file|document", problem):
-            raise unsupported(
-                param, "no audio, video or files are served, and no image in this place"
-            ) from None
+            raise unsupported(param, "no audio, video or files are served, and no image here") from None
         if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem or path):
             raise invalid(f"{param}.{missing[1]}".lstrip("."), "is required", "missing_parameter") from None
         raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None

@@ -43,15 +43,11 @@ def body_to_render(options: RequestOptions) -> bytes:
     } - options.passed_on.keys()
     fields = {name: value for name, value in options.given.items() if name not in unread}
     if options.messages is not None:
-        fields["messages"] = _checked_part(fields["messages"], options.messages, lambda _: _NO_IMAGE)
+        fields["messages"] = checked_part(fields["messages"], options.messages, lambda _: _NO_IMAGE)
     return msgspec.json.encode(fields)
 
 
-def image_chat_of(options: RequestOptions, write_image: Callable[[ImagePart], Any]) -> bytes:
-    return msgspec.json.encode(_checked_part(options.given["messages"], options.messages, write_image))
-
-
-def _checked_part(value: Any, checked: Any, write_image: Callable[[ImagePart], Any]) -> Any:
+def checked_part(value: Any, checked: Any, write_image: Callable[[ImagePart], Any]) -> Any:
     """`value` without the keys that were skipped in making `checked` from it."""
     if type(checked) is ImagePart:
         return write_image(checked)
@@ -59,12 +55,12 @@ def _checked_part(value: Any, checked: Any, write_image: Callable[[ImagePart], A
         known = dict(zip(checked.__struct_encode_fields__, astuple(checked), strict=True))
         tag = checked.__struct_config__.tag_field
         return {
-            name: _checked_part(value[name], known.get(name), write_image)
+            name: checked_part(value[name], known.get(name), write_image)
             for name in value
             if name in known or name == tag
         }
     is_list = isinstance(checked, list)
-    return list(map(_checked_part, value, checked, repeat(write_image))) if is_list else value
+    return list(map(checked_part, value, checked, repeat(write_image))) if is_list else value
 
 
 def hides_reasoning(options: RequestOptions, *, parses_reasoning: bool) -> bool:

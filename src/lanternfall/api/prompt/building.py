@@ -76,9 +76,7 @@ def messages_of(options: RequestOptions, *, takes_images: bool = False) -> list[
             raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
         if type(message.content) is list and not takes_images and ImagePart in map(type, message.content):
             place = images_in(options.messages)[0].place
-            raise unsupported(
-                f"{place}.type", "this model takes only text, and no images, audio, video or files"
-            )
+            raise unsupported(f"{place}.type", "this model takes only text, and no images, audio or files")
     return options.messages
 
 

@@ -1,7 +1,7 @@
 """Checks a chat's images, and writes each as the one kind of URL that an engine may be sent.
 
-Only a file's header is read, which shows its format and its size. The engine decodes the pixels, and refuses a
-file that is damaged. The media type that a client names is ignored, since it is often wrong.
+Only a file's header and a PNG's checksums are read. The engine decodes the pixels, and refuses a file that is
+damaged in other ways. The media type that a client names is ignored, since it is often wrong.
 """
 
 import warnings
@@ -11,13 +11,13 @@ from io import BytesIO
 from itertools import count
 
 import pybase64
-from msgspec import Raw
+from msgspec import Raw, json
 from PIL import Image, UnidentifiedImageError
 
 from lanternfall.api.errors import invalid, unsupported
 from lanternfall.api.options.body import Fields
 from lanternfall.api.options.conversation import ImagePart
-from lanternfall.api.options.engines import image_chat_of
+from lanternfall.api.options.engines import checked_part
 from lanternfall.api.options.fields import RequestOptions
 from lanternfall.protocol.images import image_id
 
@@ -25,9 +25,10 @@ MAX_IMAGES = 100
 MAX_PIXELS, MAX_TOTAL_PIXELS = 8192 * 8192, 400_000_000  # An engine holds four bytes for each.
 _FORMATS = ("PNG", "JPEG", "WEBP", "GIF")
 _MAX_PREFIX_CHARACTERS = 256
-_MAX_READS = 20_000  # Of all of a request's headers. A photo's take a few hundred at most.
+_MAX_READS = 40_000  # Of all of a request's files. A PNG takes three for each chunk, often of only 4 KiB.
 
 warnings.filterwarnings("ignore", module="PIL")  # Or a client's odd files would fill the log.
+Image.MAX_IMAGE_PIXELS = MAX_PIXELS // 2  # Pillow refuses twice this. It fills a GIF's canvas on opening it.
 
 
 def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
@@ -39,7 +40,7 @@ def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
             raise invalid(part.place, f"is one image too many: a request may have {MAX_IMAGES}")
         file = _file_in(part)
         sizes.append(_pixels_in(_CountedFile(file, reads), part.place))
-        if sizes[-1] > MAX_PIXELS or sum(sizes) > MAX_TOTAL_PIXELS:
+        if sum(sizes) > MAX_TOTAL_PIXELS:
             rule = f"an image may have {MAX_PIXELS:,}, and a request {MAX_TOTAL_PIXELS:,}"
             raise invalid(part.place, f"has too many pixels: {rule}", "image_too_large")
         url = Raw(b'"data:image/*;base64,%b"' % pybase64.b64encode(file))
@@ -48,7 +49,7 @@ def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
     if options.truncate_prompt_tokens is not None or options.add_special_tokens:
         name = "add_special_tokens" if options.add_special_tokens else "truncate_prompt_tokens"
         raise unsupported(name, "the chat has images")
-    return image_chat_of(options, engine_part)
+    return json.encode(checked_part(options.given["messages"], options.messages, engine_part))
 
 
 def _file_in(part: ImagePart) -> bytes:
@@ -71,17 +72,18 @@ class _CountedFile(BytesIO):
 
     def read(self, size: int | None = -1) -> bytes:
         if next(self._reads) > _MAX_READS:
-            raise ValueError("its header has too many parts")
+            raise ValueError("it has too many parts")
         return super().read(size)
 
 
 def _pixels_in(file: BytesIO, place: str) -> int:
     try:
         with Image.open(file, formats=_FORMATS) as image:
+            image.verify()  # vLLM answers a broken chunk with a 500, as if the fault were its own.
             return image.width * image.height
     except Image.DecompressionBombError:
-        return MAX_PIXELS + 1
+        return MAX_TOTAL_PIXELS + 1
     except UnidentifiedImageError:
         raise invalid(place, "is not a whole PNG, JPEG, WebP or GIF file", "invalid_image") from None
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, SyntaxError, IndexError) as error:
         raise invalid(place, f"is a damaged image: {error}", "invalid_image") from None

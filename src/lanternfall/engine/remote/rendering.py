@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 
 from lanternfall.engine.remote.backend import Backend
@@ -28,11 +29,14 @@ class RenderRequests:
     _model: str
     _check_served_names: Callable[[tuple[str, ...]], None]
     _tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    # An engine decodes the images of all its calls at once, and those of a 40 KB chat may take it 3 GB.
+    _images_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def on_render(self, sender: str, ask: Render) -> None:
-        if ask.model != self._model:
+        is_repeated = ask.image_chat and any(task.get_name() == str(ask.id) for task in self._tasks)
+        if ask.model != self._model or is_repeated:
             return
-        task = asyncio.create_task(self._answer(sender, ask))
+        task = asyncio.create_task(self._answer(sender, ask), name=str(ask.id))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -45,7 +49,7 @@ class RenderRequests:
     async def _answer(self, sender: str, ask: Render) -> None:
         due_s = time.monotonic() + _LEAST_S + len(ask.body) * _S_PER_BYTE
         try:
-            async with asyncio.timeout(_TIMEOUT_S):
+            async with asyncio.timeout(_TIMEOUT_S), self._images_turn if ask.image_chat else nullcontext():
                 with self._failures.noting(
                     "renderings of chats" if ask.is_for_chat_route else "calls to tokenise"
                 ):

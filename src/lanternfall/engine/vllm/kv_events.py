@@ -249,10 +249,8 @@ class BlockIndex:
             return
         has_images = _mark_images(event)
         tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
-        at = self._start_of(event)
-        if not (
-            at := at or (None if has_images else self._find(tokens, event))
-        ):  # Placeholders are all alike.
+        at = self._start_of(event) or (None if has_images else self._find(tokens, event))
+        if not at:  # An event with images cannot be searched for, since placeholders are all alike.
             return
         all_hashes, all_tokens = [], at.tail + tokens
         for index, block_hash in enumerate(event.block_hashes):

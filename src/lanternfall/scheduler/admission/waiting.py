@@ -41,6 +41,7 @@ _LEAST_SPARE_S = 1.0
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES = 8
 _LATE_RETRY_S = 0.03
+_MAX_OFFERED_IMAGE_BYTES = 256 * 2**20  # Each offer carries a chat's images again.
 _LATE_STRETCH = 2.0  # Late prompts cannot queue on a pod, so its lanes stand idle between them.
 _AWAIT_ADAPTER_S = 8.0  # How long a new request waits while every pod with its adapter is out of service.
 _AWAIT_NEW_SERVER_S = 60.0  # How long those that waited for a server may then queue for room on it.
@@ -299,7 +300,8 @@ class WaitingRoom:
         """One failure may be a draining engine's, and says nothing of the request or of the other engines."""
         has_pods = self._pool.availability.has_pods(stream.request.residency)
         is_only_busy = has_pods and not (stream.throttled or stream.engine_failures > 1)
-        return is_only_busy and self._io.now_s() < stream.waiting.until_s
+        is_cheap = stream.offers * len(stream.request.image_chat) < _MAX_OFFERED_IMAGE_BYTES
+        return is_only_busy and is_cheap and self._io.now_s() < stream.waiting.until_s
 
     def is_starving(self, stream: Stream, now_s: float) -> bool:
         """Whether it has waited so long that it no longer gives way to requests that can be on time.
