@@ -63,11 +63,20 @@ Turning ticks off as well gave a median of 191 ms, so they stay.
 since a follower doubts a pod that sends two statuses with no tokens between.
 
 **One connection for both directions.** An answer now carries its question's acknowledgement, and a pair of pods dials once. Both greetings must say `duplex`, so release 0.3.1 is dialled as before.
-We had rejected this because a closed connection means a dead peer. But a caller hangs up only after a minute of silence both ways, so the listener takes any closing within half of that for a death, and never hangs up itself.
+We had rejected this because a closed connection means a dead peer. At first the listener took a closing for a death only within 30 s of the last message, since a caller hangs up after 60.
 Listeners now give their uptime too, so that either end can tell which of two namesakes is the later. Links between regions keep two connections, since each direction has its own emulator and quota.
 
-This change had one bug that its tests missed. On a starved node a dial could time out just after its handshake, and uvloop then closes the transport without telling its protocol.
-The dead connection stayed on offer to borrow. A run of 468 starved nodes found it.
+This change had four bugs that its tests missed. On a starved node a dial could time out just after its handshake, and uvloop then closes the transport without telling its protocol.
+The dead connection stayed on offer to borrow. A run of 468 starved nodes found it. A second reader found the others:
+
+| Fault | Rule now |
+|---|---|
+| An answer that crossed an idle caller's closing was lost, and its sender took the caller for dead | The caller sends an empty frame and reads on. The listener closes |
+| A caller that died after 30 s of silence went unnoticed | Any other closing is a death |
+| After a partition, one end could still hold a connection that the other had timed out. Its next message was lost, and the reset read as a death | A peer that dials again replaces a connection that has been silent for 5 s |
+
+Eight processes with an idle limit of 50 ms, frozen in turn for up to 1.5 s, lost 122 of 15,362 messages and invented 33 deaths. They now lose none of 19,421 and invent none, nor with TLS (one run each).
+A rule of time alone, by which a listener stops borrowing after 20 s, was not built: it would miss more deaths, and a frozen listener would still invent one.
 
 A cluster of 31 nodes rolled from 0.3.1 and back under load, and all 1,017 replies were exact and on time.
 

@@ -47,7 +47,8 @@ def most_in_a_second(me, fleet, other=None):
     io = SocketIO(me, config, None)
     io._node = Node(io, config)
     if other:
-        io._on_met(other)
+        io.member_list.met(other)
+        io.notify_members()
     return io.pacers["b"].bytes_per_s * CLOCK_RATE_MARGIN + 2 * io.pacers["b"].burst_bytes
 
 

@@ -490,3 +490,76 @@ async def test_a_member_that_reports_through_another_counts_as_heard():
     ann.heard_of_s = lambda _: ann.io.now_s()
     assert ann.io.member_list.hears(bob, ann.io.now_s())
     ann.io.close()
+
+
+@on_uvloop
+async def test_an_answer_that_crosses_an_idle_callers_hanging_up_arrives_and_shows_no_death():
+    bob = await start(member("bob"))
+    await converse(ann := await start(member("ann"), bob.io.me), bob)
+    bob.io.send("ann", Drain(2, 1))
+    ann.io._idle_limits = IdleLimits(unused_s=0, sweep_s=1000)
+    ann.io._close_idle()
+    await until(lambda: bob.down or not (ann.io.connections or bob.io.connections))
+    assert ann.heard[1:] == [("bob", Drain(2, 1))] and not bob.down
+    await converse(ann, bob)
+    assert not (ann.down or ann.io.troubles or bob.io.troubles)
+
+
+@on_uvloop
+async def test_a_callers_death_is_noticed_however_long_it_has_been_silent():
+    bob = await start(member("bob"), idle_limits=IdleLimits(sweep_s=1000))
+    await converse(ann := await start(member("ann"), bob.io.me), bob)
+    bob.io._outboxes["ann"].idle_s = 50
+    bob.io._outboxes["ann"].channel.heard_at_s -= 50
+    ann.io.close()
+    await until(lambda: not bob.io.connections)
+    assert bob.down == ["ann"]
+
+
+@pytest.mark.parametrize("first", [0, 1], ids=["caller", "listener"])
+@on_uvloop
+async def test_after_a_partition_nothing_is_sent_on_a_connection_that_the_other_end_gave_up(first):
+    bob = await start(member("bob"))
+    await converse(*(nodes := [await start(member("ann"), bob.io.me), bob]))
+    one, other = nodes[first], nodes[1 - first]
+    other.io._outboxes[one.io.me.name].channel.heard_at_s -= 10
+    channel = one.io._outboxes[other.io.me.name].channel
+    with channel.transport.get_extra_info("socket").dup():  # So the other end hears of no closing.
+        channel.drop(TimeoutError())
+        await until(lambda: not one.io.connections)
+        await converse(one, other)
+    assert not one.down and not other.down
+
+
+@on_uvloop
+async def test_nodes_that_dial_each_other_at_once_lose_nothing_and_keep_their_order():
+    ann, bob = member("ann"), member("bob")
+    nodes = await start(ann, bob), await start(bob, ann)
+    for message in drains(50):
+        nodes[0].io.send("bob", message)
+        nodes[1].io.send("ann", message)
+        await asyncio.sleep(0)
+    await until(lambda: all(len(each.heard) == 50 for each in nodes))
+    assert all([message for _, message in each.heard] == drains(50) and not each.down for each in nodes)
+
+
+async def test_a_dial_that_is_cancelled_just_after_its_handshake_leaves_no_connection(monkeypatch):
+    loop = asyncio.get_running_loop()
+    connect = loop.create_connection
+
+    async def connect_until_cancelled(*args, **options):
+        transport, _ = await connect(*args, **options)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            transport.abort()
+
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.io.me)
+    monkeypatch.setattr(loop, "create_connection", connect_until_cancelled)
+    ann.io.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard)
+    outbox = ann.io._outboxes.pop("bob")
+    outbox.channel.transport.set_protocol(asyncio.Protocol())  # As with uvloop, its protocol is not told.
+    outbox.close()
+    await until(lambda: not ann.io.connections)

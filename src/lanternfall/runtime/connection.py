@@ -141,7 +141,7 @@ class Handshake:
         self._started_at_s = started_at_s
         self.peer_started_at_s: float | None = None  # On this node's monotonic clock.
         self.peers_successor = ""
-        self._key, self._me, self._calling, self._successor_of = key, me, calling, successor_of
+        self._key, self._me, self.calling, self._successor_of = key, me, calling, successor_of
         self.my_successor = ""  # As the peer says. Believe it only once the peer is proven.
         self._mine = self._theirs = b""
         self._claimed: Member | None = None
@@ -153,11 +153,11 @@ class Handshake:
         return any(self._meanings.get(name, mark) != mark for name, mark in self.peers_meanings.items())
 
     def opening(self) -> bytes:
-        return self._greet(self._calling) if self._calling else b""
+        return self._greet(self.calling) if self.calling else b""
 
     def receive(self, body: bytes) -> bytes:
         """Takes the peer's next frame, and returns what to send back."""
-        calling = self._calling is not None
+        calling = self.calling is not None
         if self._claimed is None:
             self._theirs, self._claimed = body, self._check(body)
             return b"" if calling else self._greet(self._claimed.name) + frame(self._proof(of_caller=False))
@@ -183,7 +183,7 @@ class Handshake:
             raise ProtocolError("not a greeting") from None
         if hello.version < OLDEST_VERSION or hello.oldest_version > VERSION:
             raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
-        if hello.to != self._me.name or self._calling not in (None, hello.sender.name):
+        if hello.to != self._me.name or self.calling not in (None, hello.sender.name):
             raise ProtocolError("another node has that address now")
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
@@ -193,7 +193,7 @@ class Handshake:
         return hello.sender
 
     def _proof(self, *, of_caller: bool) -> bytes:
-        greetings = (self._mine, self._theirs) if self._calling else (self._theirs, self._mine)
+        greetings = (self._mine, self._theirs) if self.calling else (self._theirs, self._mine)
         return hmac.digest(self._key, msgspec.msgpack.encode((of_caller, *greetings)), "sha256")
 
 
@@ -211,7 +211,8 @@ class Channel(asyncio.Protocol):
     """One end of a connection. After the handshake, each read goes to `on_frames`, which may raise `ProtocolError`.
 
     Within a region a listener answers on its caller's connection, unless it has dialled one of its own. That halves
-    the dials, and an answer carries its question's TCP acknowledgement. If both dial at once, both are kept.
+    the dials, and an answer carries its question's TCP acknowledgement. If both dial at once, both are kept. A
+    caller that has no more use for it sends an empty frame, and reads on until the listener closes it.
     """
 
     def __init__(

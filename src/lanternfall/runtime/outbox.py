@@ -13,13 +13,7 @@ from random import random
 from time import monotonic
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.connection import (
-    HANDSHAKE_S,
-    Bodies,
-    Channel,
-    Handshake,
-    is_local_exhaustion,
-)
+from lanternfall.runtime.connection import HANDSHAKE_S, Bodies, Channel, Handshake, frame, is_local_exhaustion
 
 log = logging.getLogger(__name__)
 
@@ -91,8 +85,9 @@ class Outbox:
     def is_open(self) -> bool:
         return self._transport is not None
 
-    def has_borrowed(self, channel: Channel) -> bool:
-        return channel is self.channel and not self._dialling
+    @property
+    def is_shared(self) -> bool:
+        return self.is_open and self.channel is not None and self.channel.handshake.is_duplex
 
     def has_room(self, size_bytes: int) -> bool:
         if self._transport and not self.frames:
@@ -128,7 +123,11 @@ class Outbox:
             self.dialled_at_s = monotonic()
             self._dialling = asyncio.create_task(self._dial())
 
-    def close(self) -> None:
+    def close(self, *, is_idle: bool = False) -> None:
+        if is_idle and self._dialling and self.is_shared:
+            self.frames.append(frame(b""))  # An answer may be on its way, so the listener hangs up.
+            self.flush()
+            self.channel = None
         channel, self.channel, self._closed = self.channel, None, True
         if self._dialling:
             self._dialling.cancel()

@@ -24,6 +24,7 @@ from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
 from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
+    HANDSHAKE_S,
     MAX_FRAME_BYTES,
     MAX_MEANINGS,
     Bodies,
@@ -86,9 +87,7 @@ class SocketIO:
         self.member_list = MemberList(
             me, known, self._heard_at_s, config.fleet.region_named, self.scope.watches
         )
-        self.look_up: Callable[[str], None] | None = (
-            None  # Asks for the address of a name that is not listed.
-        )
+        self.look_up: Callable[[str], None] | None = None  # Asks for the address of an unlisted name.
         self._held: dict[str, list[Message]] = {}  # By name: the messages that wait for a look-up.
         self._idle_limits = idle_limits or IdleLimits()
         self.troubles: Counter[str] = Counter()
@@ -116,9 +115,7 @@ class SocketIO:
             check=self._require_same_meanings,
         )
         self._marked = self._fleet, meaning_marks(self._fleet)
-        self._rivals: set[Member] = (
-            set()
-        )  # Schedulers that have another version of one of this node's models.
+        self._rivals: set[Member] = set()  # Schedulers with another version of one of this node's models.
         self._outboxes: dict[str, Outbox] = {}
         # Apart, so that tokens never wait behind KV cache. Each of these tables has one connection to a peer.
         self._bulk_outboxes: list[dict[str, Outbox]] = [
@@ -271,17 +268,15 @@ class SocketIO:
             self.troubles["unknown_peer"] += len(self._held.pop(name))
 
     def _close_idle(self) -> None:
-        """Only a caller hangs up, since a listener's doing so would read as its death."""
-        limits = self._idle_limits
-        now_s = monotonic()
-        self.call_at(now_s + in_step(limits.sweep_s), self._close_idle)
+        """Only a caller ends a connection, since a listener's doing so unasked would read as its death."""
+        limit_s, sweep_s, now_s = self._idle_limits.unused_s, self._idle_limits.sweep_s, monotonic()
+        self.call_at(now_s + in_step(sweep_s), self._close_idle)
         for outboxes in (self._outboxes, *self._bulk_outboxes):
             for name, outbox in list(outboxes.items()):
-                outbox.idle_s += limits.sweep_s
-                limit_s = limits.unused_s
+                outbox.idle_s += sweep_s
                 is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(outbox.peer) > limit_s
                 if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
-                    outboxes.pop(name).close()
+                    outboxes.pop(name).close(is_idle=True)
         for name in self.member_list.outsiders().difference(
             self._outboxes, *self._bulk_outboxes, self._callers
         ):
@@ -393,6 +388,9 @@ class SocketIO:
         earlier = [other for other, its_start in self._starts_of(peer.name) if start.replaces(its_start)]
         for other in earlier:
             other.drop(ConnectionAbortedError())  # If it still runs it dials again, and is told.
+        shared = outbox.channel if (outbox := self._outboxes.get(peer.name)) and outbox.is_shared else None
+        if shared and shared.peer == peer and channel.heard_at_s - shared.heard_at_s > HANDSHAKE_S:
+            self._outboxes.pop(peer.name).close()  # The peer dials again, so its own end has timed out.
         self._callers.setdefault(peer.name, set()).add(channel)
         self.member_list.met(peer, is_replacement=bool(earlier))
         self.notify_members()
@@ -437,15 +435,8 @@ class SocketIO:
             channels.discard(channel)
             if not channels:
                 del self._callers[channel.peer.name]
-        if (
-            channel.peer
-            and (outbox := self._outboxes.get(channel.peer.name))
-            and outbox.has_borrowed(channel)
-        ):
-            if min(outbox.idle_s, monotonic() - channel.heard_at_s) > self._idle_limits.unused_s / 2:
-                self._outboxes.pop(channel.peer.name).close()  # Its caller hangs up when it is unused.
-            else:
-                outbox.on_lost(channel, why)
+        if channel.peer and (outbox := self._outboxes.get(channel.peer.name)):
+            outbox.on_lost(channel, why)
         if isinstance(why, ProtocolError):
             self.troubles["protocol_error"] += 1
             log.warning("dropped a connection: %s", why, extra={"peer": channel.peer and channel.peer.name})
@@ -453,8 +444,14 @@ class SocketIO:
     def _channel_to_borrow(self, peer: Member) -> Channel | None:
         latest = self._latest_channel_of(peer.name)
         if latest and latest.peer == peer and latest.handshake.is_duplex and latest.transport:
-            return None if latest.transport.is_closing() else latest
+            return None if latest.handshake.calling or latest.transport.is_closing() else latest
         return None
+
+    def _hang_up_on(self, caller: str) -> None:
+        if (channel := self._latest_channel_of(caller)) and channel.transport:
+            if (outbox := self._outboxes.get(caller)) and outbox.channel is channel:
+                self._outboxes.pop(caller).close()
+            channel.transport.close()
 
     def _on_frames(self, sender: str, bodies: Bodies) -> None:
         self._begin_turn()
@@ -463,6 +460,8 @@ class SocketIO:
                 try:
                     message = self._decode(body)
                 except (ValueError, RecursionError) as error:
+                    if not body:
+                        return self._hang_up_on(sender)
                     if not is_of_a_newer_kind(body):
                         raise ProtocolError(f"a malformed message ({type(error).__name__})") from None
                     self.troubles["unknown_kind"] += 1  # It is as if lost, which any message may be.
@@ -487,11 +486,8 @@ class SocketIO:
                 self._post(outbox, framed)
             else:
                 self._pass_on(outbox, framed)
-        if outbox.channel and outbox.channel.handshake.is_duplex:
+        if outbox.channel and outbox.is_shared:
             self._on_caller_proven(outbox.channel, peer)
-        self._on_met(peer)
-
-    def _on_met(self, peer: Member) -> None:
         self.member_list.met(peer)
         self.notify_members()
 
