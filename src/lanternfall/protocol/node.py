@@ -57,7 +57,6 @@ class ClusterConfig:
     alphabet: Tokens
     model_digest: str = ""
     is_founding: bool = False  # Every node is being started at once, so none is left from before.
-    fleet_serial: int = 0  # Higher for a fleet file that was published later.
     pod_model: str = ""  # The model that a pod was launched for. By default, as `starting_model` says.
 
     def for_model(self, model: ModelSpec) -> "ClusterConfig":

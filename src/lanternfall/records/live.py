@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec import Struct
 from prometheus_client import REGISTRY
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
 from lanternfall.config.quotas import LinkQuotas
@@ -35,6 +35,7 @@ from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.archive import BATCH_BYTES, BULK_BYTES
 from lanternfall.runtime.node import Site
 from lanternfall.runtime.store import RelayedConnection, StoreConnection
+from lanternfall.runtime.telemetry import gauge
 
 FOLDER = "recorder"
 _DRAIN_S = 2.0
@@ -148,16 +149,7 @@ class RecordsMetrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         if recorder := self._records.recorder:
-            yield GaugeMetricFamily(
-                "lanternfall_recorder_caught_up", "1 once it can save resumes.", recorder.is_caught_up
-            )
-            yield GaugeMetricFamily(
-                "lanternfall_recorder_disk_failing",
-                "1 while its disk refuses facts.",
-                recorder.is_disk_failing,
-            )
-            yield GaugeMetricFamily(
-                "lanternfall_recorder_unshipped_bytes",
-                "Facts that it holds and the store does not have yet.",
-                recorder.unshipped_bytes,
-            )
+            yield gauge("recorder_caught_up", "1 once it can save resumes.", recorder.is_caught_up)
+            yield gauge("recorder_disk_failing", "1 while its disk refuses facts.", recorder.is_disk_failing)
+            meaning = "Facts that it holds and the store does not have yet."
+            yield gauge("recorder_unshipped_bytes", meaning, recorder.unshipped_bytes)

@@ -159,26 +159,23 @@ class Metrics:
         self.count_open_streams()
         models = [(_quoted(name), each) for name, each in self.of_model.items()]
         own = _quoted(self._label)
+
+        def of_models(attribute: str) -> list[tuple[str, Any]]:
+            return [(model, getattr(each, attribute)) for model, each in models]
+
         for attribute, name, meaning in _MODEL_COUNTERS:
-            yield _family(
-                "counter", name, meaning, [(model, getattr(each, attribute)) for model, each in models]
-            )
+            yield _family("counter", name, meaning, of_models(attribute))
         for attribute, name, meaning in _COUNTERS:
             yield _family("counter", name, meaning, [(own, getattr(self, attribute))])
         for attribute, name, meaning in _MODEL_GAUGES:
-            yield _family(
-                "gauge", name, meaning, [(model, getattr(each, attribute)) for model, each in models]
-            )
+            yield _family("gauge", name, meaning, of_models(attribute))
         for attribute, name, meaning in _GAUGES:
             yield _family("gauge", name, meaning, [(own, getattr(self, attribute)())])
         for attribute, name, meaning in _HISTOGRAMS:
             yield _heading("histogram", name, meaning)
-            for model, each in models:
-                yield getattr(each, attribute).lines(name, model)
+            yield from (durations.lines(name, model) for model, durations in of_models(attribute))
         for attribute, name, meaning, label in _LABELLED_COUNTERS:
-            yield _labelled_counter(
-                name, meaning, label, [(model, getattr(each, attribute)) for model, each in models]
-            )
+            yield _labelled_counter(name, meaning, label, of_models(attribute))
         yield _labelled_counter(
             "lanternfall_http_responses", "HTTP responses", "status", [(own, self._responses)]
         )

@@ -386,16 +386,8 @@ class Setup:
     def config(self) -> ClusterConfig:
         fleet = self.layout.fleet
         model = model_digest(fleet, self.alphabet.tobytes(), self.text_digest)
-        serial = 0 if self.layout.nodes else self.settings_serial  # Under `up`, all nodes have one file.
-        return ClusterConfig(
-            with_cluster_key(fleet, self.secret),
-            self.secret,
-            self.alphabet,
-            model,
-            self.is_founding,
-            serial,
-            pod_model=self.pod_model,
-        )
+        fleet = with_cluster_key(fleet, self.secret)
+        return ClusterConfig(fleet, self.secret, self.alphabet, model, self.is_founding, self.pod_model)
 
     @property
     def published_catalog(self) -> Catalog | None:
