@@ -141,6 +141,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.
 - [a request on cold caches](a-request-on-cold-caches.md): why a request's CPU did not halve, and remembering a conversation's tokens.
 - [trimming-without-changing-behaviour](trimming-without-changing-behaviour.md): small gains in the simulator, pods and passthrough, and how to time them on a busy machine.
+- [a-smaller-product](a-smaller-product.md): why refactoring saved 71 lines and not 2,500, and what removing each feature would save.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
 - [a-leaner-reply-path](a-leaner-reply-path.md): gathering new requests, one column for all of a stream's timers, and what is left.
 - [cheap-steps-for-cpu](cheap-steps-for-cpu.md): resting pods, ticks and lasting connections, what each gains alone, and the rigs that count.
