@@ -26,6 +26,21 @@ A simulated day on `servers` printed the same figures before and after, as did 1
 The planner pairs only pods of one kind, and each pod checks the same for itself. One decode pool for the region would leave a kind with no decoder, so each kind has its own. In
 `test_pools_campaign.py` even one odd server among four takes its share of both jobs.
 
+On real vLLM, engines with blocks of 128 and of 32 tokens passed the identity check, and twelve hand-offs from the first to the second gave the engines' own tokens. One with
+`--kv-cache-dtype=fp8` was refused by that flag, though its logprobs were within bfloat16's noise. A pool with a `kv_group` is now excused that flag. It stays in the proofs that a hand-off needs.
+
+## What a second reading broke
+
+| Case | What happened | Now |
+|---|---|---|
+| Three idle owned engines of one model, and a request for another | Nothing was ever rented, since the sizer took owned pods for any model's capacity | A model's need is at least its owned pods, in the mean pod's size |
+| A pool removed or renamed | Its pods stayed for good, with another pool's price, speed and kind of KV cache, and `stop` was told the wrong pool | `publish` refuses while it has pods |
+| A region of rented pods given only a reserved pool | The rented pods passed for the reserved ones, at no cost. Ten of twelve were still there after 20 minutes | Likewise |
+| A reserved pool added to a region at its quota | It was never filled | A tenth of the pods make way at a time |
+| One pool's absurd quote | The region's other pools kept their old prices too | Each price is judged by itself |
+
+Replacing a removed pool's pods unasked was the other choice. But no node would know their speed or their KV cache any more, and `max_pods = 0` already replaces them safely.
+
 ## What it saves
 
 `python -m lanternfall_lab.studies.sizing.pools` has three regions, each with four reserved servers, and a large and a small spot server at the same list price for their work. Figures are dollars for a million

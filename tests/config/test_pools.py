@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from lanternfall.cluster.settings import publish
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
-from lanternfall.config.settings import incompatibilities, startup_digest
+from lanternfall.config.settings import startup_digest
+from lanternfall.dashboard.snapshot import _pools
 from lanternfall.protocol.node import Member, starting_nodes
+from lanternfall.protocol.sizing import Instance, LaunchOrder, Quote
 
 FILE = """
 name = "pooled"
@@ -83,14 +85,49 @@ def test_a_mistake_is_refused_by_its_key(load, old, new, told):
         load(old, new)
 
 
-def test_a_running_pool_cannot_change_its_kv_cache(load):
-    assert not list(incompatibilities(load(), load("max_pods = 7", "max_pods = 9")))
-    assert "l40s" in next(incompatibilities(load(), load('profile = "fp8"', "")))
-
-
 def test_pools_are_not_published_beside_an_older_node(load):
     older = Member("old-pod", "decode", "us", 1, fleet_digest="g0123456789abcdef")
     publish._require_known_restrictions(load_fleet("laptop"), [older])
     publish._require_known_restrictions(load(), [replace(older, fleet_digest=startup_digest(load()))])
     with pytest.raises(InputError, match="`pools` would be ignored by old-pod"):
         publish._require_known_restrictions(load(), [older])
+
+
+@pytest.mark.parametrize(
+    ("pod", "change"),
+    [
+        ("us-pod-l40s-7", {"name": "l4"}),
+        ("us-pod-l40s-7", {"profile": "default"}),
+        ("us-pod-l40s-7", {"kv_group": "apart"}),
+        ("us-pod-l40s-0", {"market": "reserved", "engines": ("http://a",)}),
+        ("us-pod-7", {"market": "reserved"}),
+    ],
+)
+def test_no_running_pod_is_published_into_another_pool(load, pod, change):
+    old = replace(load(), rents_engines=True)
+    owned, rented = old.regions[0].pools
+
+    def publish_with(pod, **change):
+        new = replace(old, regions=(replace(old.regions[0], pools=(owned, replace(rented, **change))),))
+        publish._require_same_pools(old, new, [Member(pod, "decode", "us", 1)])
+
+    publish_with(pod, max_pods=9, market="on-demand")
+    publish_with("us-pod-owned-0", **change)
+    publish_with("l40s-1", **change)
+    with pytest.raises(InputError, match=f"the pool of {pod}"):
+        publish_with(pod, **change)
+
+
+def test_a_pod_that_was_started_by_hand_is_not_billed_as_rented(load):
+    fleet = load()
+    rented = {"us-pod-7": Instance(LaunchOrder("us-pod-7", "us", "decode", True), "running")}
+    quote = Quote.of(fleet.regions[0], {"owned": 1.0, "l40s": 10.0})
+    pools = _pools(fleet.regions[0], {*rented, "us-pod-owned-0", "mine"}, rented, quote)
+    assert [(pool.pods, pool.usd_per_hour) for pool in pools] == [(1, 2), (1, 10)]
+
+
+def test_the_controller_is_not_given_the_pod_of_an_owned_engine(load):
+    new = replace(load(), rents_engines=True)
+    old = replace(load(), regions=(replace(new.regions[0], pools=(), engines=("http://a",)),))
+    with pytest.raises(InputError, match="us-pod-0, its owner"):
+        publish._require_same_pools(old, new, [Member("us-pod-0", "decode", "us", 1)])

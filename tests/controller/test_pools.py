@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Region, Sizing
+from lanternfall.config.loader import checked
 from lanternfall.config.pools import Pool
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from tests.controller.rig import Rig
@@ -36,6 +37,14 @@ def rig_of(*pools, sizer="dpp", demand_pods=9.0):
 
 def pods(rig):
     return Counter(each.order.name.split("-")[2] for each in rig.cloud.listing().instances)
+
+
+def roll_to(rig, **changes):
+    rig.fleet = rig.cloud._fleet = replace(rig.fleet, regions=(replace(rig.fleet.regions[0], **changes),))
+    rig.cluster.config = replace_fields(rig.cluster.config, fleet=checked(rig.fleet, "the new fleet"))
+    for name in ("controller-0", "controller-1"):
+        rig.restart(name)
+    rig.run(600)
 
 
 @pytest.mark.parametrize("sizer", ["dpp", "threshold"])
@@ -81,23 +90,36 @@ def test_slow_growth_is_not_bought_in_small_pods_whose_work_is_dearer():
 
 def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
     rig = rig_of(OWNED, LARGE, SMALL)
-    region = replace(rig.fleet.regions[0], pools=(OWNED, replace(LARGE, max_pods=0), SMALL))
-    rig.cluster.config = replace_fields(rig.cluster.config, fleet=replace(rig.fleet, regions=(region,)))
-    for name in ("controller-0", "controller-1"):
-        rig.restart(name)
-    rig.run(600)
+    roll_to(rig, pools=(OWNED, replace(LARGE, max_pods=0), SMALL))
     assert pods(rig).keys() == {"owned", "small"} and rig.worst_good_share(600) > 0.99
 
 
 def test_pods_from_before_the_pools_are_kept_until_the_reserved_ones_serve():
     rig = rig_of()
-    region = replace(rig.fleet.regions[0], pools=(replace(OWNED, pods=12), SMALL))
-    rig.cloud._fleet = fleet = replace(rig.fleet, regions=(region,))
-    rig.cluster.config = replace_fields(rig.cluster.config, fleet=fleet)
-    for name in ("controller-0", "controller-1"):
-        rig.restart(name)
-    rig.run(600)
+    roll_to(rig, pools=(replace(OWNED, pods=12), SMALL))
     assert pods(rig) == {"owned": 12} and rig.worst_good_share(600) > 0.99
+
+
+@pytest.mark.parametrize(
+    ("pools", "wanted"),
+    [
+        ((replace(OWNED, pods=6), LARGE), {"owned": 6, "large": 6}),
+        ((replace(OWNED, pods=12), replace(LARGE, max_pods=0)), {"owned": 12}),
+        ((replace(LARGE, max_pods=0), replace(LARGE, name="new")), {"new": 12}),
+    ],
+)
+def test_rented_pods_that_fill_the_regions_quota_make_way_a_few_at_a_time(pools, wanted):
+    rig = rig_of(replace(LARGE, max_pods=12), demand_pods=11.0)
+    roll_to(rig, pools=pools, max_pods=12)
+    assert pods(rig) == wanted and rig.worst_good_share(600) > 0.85
+
+
+def test_one_pools_absurd_price_does_not_hide_a_rise_in_anothers():
+    rig = rig_of(OWNED, LARGE, SMALL)
+    rig.cloud.apply(SetPrice(pool="small", factor=1000))
+    rig.cloud.apply(SetPrice(pool="large", factor=4))
+    rig.run(30)
+    assert [each.usd_per_hour for each in rig.snapshot().regions["us"].supplies.values()] == [0, 4 * 360, 150]
 
 
 def test_a_reserved_pool_is_billed_whole_and_a_fleet_of_nothing_else_is_left_alone():

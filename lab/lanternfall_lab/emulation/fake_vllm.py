@@ -697,8 +697,10 @@ def _error(message: str, param: str | None = None, code: int = 400) -> dict[str,
 
 
 async def _serve_for_ever() -> None:
-    """As a program, it takes vLLM's `--host` and `--port`, and a little time for each token."""
+    """As a program, it takes vLLM's `--port` and `--served-model-name`, and a little time for each token."""
     engine = FakeVllm()
+    if "--served-model-name" in sys.argv:
+        engine.served_name = sys.argv[sys.argv.index("--served-model-name") + 1]
     engine.prompt_token_s, engine.token_s = 0.0002, 0.01
     await engine.start(int(sys.argv[sys.argv.index("--port") + 1]))
     await asyncio.Future()

@@ -83,17 +83,22 @@ class Region(Struct, frozen=True, kw_only=True, dict=True):
             Pool(name="spot", market="spot", profile=self.decode_profile),
             Pool(name="on-demand", market="on-demand", profile=self.decode_profile),
         ]
-        first = min(pools, key=lambda pool: pool.is_reserved)
-        first = replace(first, pods=first.pods + max(self.pods - sum(pool.pods for pool in pools), 0))
-        return {pool.name: pool for pool in pools} | {first.name: first}
+        rest = max(self.pods - sum(pool.pods for pool in pools), 0)
+        first = min(pools, key=lambda pool: (pool.is_reserved, pool.quota_pods(self.pods) < pool.pods + rest))
+        return {pool.name: pool for pool in pools} | {first.name: replace(first, pods=first.pods + rest)}
 
     def pod_name(self, pool: str, number: int) -> str:
         return f"{self.name}-pod-{pool}-{number}" if self.pools else f"{self.name}-pod-{number}"
 
     def pool_named_in(self, pod: str) -> Pool | None:
         """The listed pool that a pod's name gives. A pod with none has the region's own profiles."""
-        name = pod.removeprefix(f"{self.name}-pod-").rpartition("-")[0]
-        return self.pool_named.get(name) if self.pools else None
+        name = pod.removeprefix(prefix := f"{self.name}-pod-").rpartition("-")[0]
+        return self.pool_named.get(name) if self.pools and pod.startswith(prefix) else None
+
+    def is_rented_name(self, pod: str) -> bool:
+        """Whether it is a name that the controller gives its pods."""
+        pool, (stem, _, serial) = self.pool_named_in(pod), pod.rpartition("-")
+        return serial.isdecimal() and (not pool.engines if pool else stem == f"{self.name}-pod")
 
     def pool_of(self, pod: str, *, spot: bool = True) -> Pool:
         """The pool that a rented pod counts in. If its name gives none, that is the first of its market."""

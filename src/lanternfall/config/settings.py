@@ -139,10 +139,5 @@ def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
     for region in new.regions:
         if (before := old.region_named.get(region.name)) and before.geo not in (None, region.geo):
             yield f"the `geo` of {region.name}"
-        for pool in region.pools if before else ():
-            pod = region.pod_name(pool.name, 0)
-            is_changed = old.kv_kind_of(region.name, pod) != new.kv_kind_of(region.name, pod)
-            if is_changed and old.region_named[region.name].pool_named_in(pod):
-                yield f"the KV cache of the pool {pool.name} in {region.name}, unless it gets another name"
     if old.has_real_engines != new.has_real_engines:
         yield "whether its engines are real"

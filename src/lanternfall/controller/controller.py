@@ -39,9 +39,8 @@ _log = logging.getLogger(__name__)
 DRAIN_S = 45.0  # Most streams finish by themselves in this time, and the pod migrates the rest.
 _DRAIN_GRACE_S = 30.0  # After this much more, a pod that seems to have gone is ended.
 _LONGEST_DRAIN_S = 3600.0  # Streams that could not move have this long to finish. No pod is rented for ever.
-_URGENT_LOSS = (
-    0.004  # Losing this share of the fleet brings a decision forward. Smaller losses wait for the slot.
-)
+# Losing this share of the fleet brings a decision forward. Smaller losses wait for the slot.
+_URGENT_LOSS = 0.004
 _DEALS_PER_SLOT = 5
 _KEPT_ACTIONS = 60  # Of one decision, so that the stored state does not grow with the fleet.
 
@@ -360,13 +359,10 @@ class Controller(Node):
     @property
     def fault(self) -> str:
         """Why this replica could not do its job when it last led, until it has had time to try again."""
-        has_recovered = (
-            self._leader and (self._leader.listed_s or -math.inf) > self._stuck_at_s + _STAND_BACK_S
-        )
-        is_recent = self.io.now_s() < self._stuck_at_s + _STAND_BACK_S + 2 * _STUCK_S
-        return (
-            "it cannot get, or cannot use, a listing of its pods" if is_recent and not has_recovered else ""
-        )
+        retry_s, leader = self._stuck_at_s + _STAND_BACK_S, self._leader
+        has_recovered = leader and (leader.listed_s or -math.inf) > retry_s
+        is_faulty = not has_recovered and self.io.now_s() < retry_s + 2 * _STUCK_S
+        return "it cannot get, or cannot use, a listing of its pods" if is_faulty else ""
 
     def silence_of(self, pod: str) -> Silence | None:
         """For a provider that must judge whether a pod exists. None if the pod reports."""

@@ -216,7 +216,8 @@ class Dealer:
         wanted = self._wanted
         demand = wanted.demand_pods.sum(axis=1) / wanted.pod_capacity.mean()
         pods = np.maximum(np.ceil(demand + np.sqrt(demand / wanted.lanes)), wanted.fewest)
-        return int(pods[wanted.fewest >= 1].sum()) if self._listed > 1 else 0
+        pods = np.maximum(pods * (wanted.fewest >= 1), wanted.kept.sum(axis=1))  # Owned ones serve no other.
+        return int(pods.sum()) if self._listed > 1 else 0
 
     def bound_work(self) -> tuple[BoundWork, ...]:
         """Returns what all models need between them, in each set of regions that some request is bound to."""

@@ -10,6 +10,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache
+from statistics import fmean
 from typing import NamedTuple
 
 import msgspec
@@ -27,7 +28,7 @@ from lanternfall.controller.forecast import (
     Vector,
     pod_speed,
 )
-from lanternfall.controller.policy import BoundWork, Observation, SizingPlan, Supply, lane_factor, recall
+from lanternfall.controller.policy import Observation, SizingPlan, Supply, lane_factor, recall
 from lanternfall.protocol.sizing import Prices
 
 _COARSE_STEPS = 24
@@ -52,12 +53,9 @@ class PoolTable:
         self.is_spot = self.of(lambda each: each.market == "spot")
         self.is_reserved = self.of(lambda each: each.market == "reserved")
         # True where the column's pool does the same work for less than the row's, in one region and market.
-        markets, prices = (
-            np.array([each.market for each in self._supplies]),
-            self.of(lambda s: s.usd_for_work),
-        )
-        is_rival = (self.members @ self.members.T > 0) & (markets[:, None] == markets)
-        self.is_cheaper = is_rival & (prices < prices[:, None])
+        markets = np.array([f"{region} {regions[region].supplies[n].market}" for region, n in self.keys])
+        prices = self.of(lambda each: each.usd_for_work)
+        self.is_cheaper = (markets[:, None] == markets) & (prices < prices[:, None])
 
     def of(self, figure: Callable[[Supply], float]) -> Vector:
         return np.array([figure(each) for each in self._supplies], float)
@@ -412,9 +410,7 @@ class DriftPlusPenalty:
         kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods, ready_per_s)]
         rise = 1 + kept.risks.surge_share(self._fleet.sizing, kept.watched_s)
         dip_pods = present_pods - later_pods
-        regions = self._fleet.regions
-        pods_per_decode_pod = sum(r.pods for r in regions) / max(sum(r.decode_pods for r in regions), 1)
-        floor_pods = observation.fewest_decode_pods * pods_per_decode_pod * kept.capacity.usable
+        floor_pods = observation.fewest_decode_pods * self._work_of_a_decode_pod(observation, kept)
         surge_pods, kept_surge_pods = (
             max(pods, floor_pods) + pods * (rise - 1) for pods in (now_pods, now_pods + dip_pods)
         )
@@ -442,6 +438,7 @@ class DriftPlusPenalty:
         usable_pods = kept.capacity.usable * speeds
         spot_pods = (start * pools.is_spot) @ pools.sizes * usable_pods
         cache_worth = kept.capacity.cache_worth(observation.decode_share)
+        one_pod = self._work_of_a_decode_pod(observation, kept)
         return Objective(
             pools=pools,
             cost=cost,
@@ -458,14 +455,16 @@ class DriftPlusPenalty:
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
             ),
             debt_weight=tuning.miss_weight * math.exp(kept.queues.debt),
+            # Bound work gets its share of the fleet's room for a surge, since it can use none elsewhere.
             bound_pods=tuple(
-                self._bound_pods(each, kept, max(demand_pods, surge_pods)) for each in observation.bound
+                (np.array(each.inside), max(each.share * max(demand_pods, surge_pods), each.models * one_pod))
+                for each in observation.bound
             ),
         )
 
-    def _bound_pods(self, work: BoundWork, kept: _Memory, fleet_pods: float) -> tuple[Vector, float]:
-        """Bound work gets its share of the fleet's room for a surge, since it can use none elsewhere."""
-        regions = self._fleet.regions
-        pods_per_decode_pod = sum(r.pods for r in regions) / max(sum(r.decode_pods for r in regions), 1)
-        floor_pods = work.models * pods_per_decode_pod * kept.capacity.usable
-        return np.array(work.inside), max(work.share * fleet_pods, floor_pods)
+    def _work_of_a_decode_pod(self, observation: Observation, kept: _Memory) -> float:
+        """What the mean one can carry, with the prefill pods that go with it."""
+        listed, seen = self._fleet.regions, observation.regions.values()
+        pods = sum(r.pods for r in listed) / max(sum(r.decode_pods for r in listed), 1)
+        size = fmean([r.pod_size for r in seen], [max(r.serving_pods, 1e-9) for r in seen])
+        return pods * size * kept.capacity.usable

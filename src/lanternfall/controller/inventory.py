@@ -247,9 +247,7 @@ class Inventory:
 
     def _lost(self, names: Iterable[str], pods: dict[str, Rented]) -> list[LaunchOrder]:
         """Returns those of the pods that we counted on until now, and that are gone or going."""
-        counted = [
-            self.pods[name] for name in names if name in self.pods and self.pods[name].phase != "leaving"
-        ]
+        counted = [pod for name in names if (pod := self.pods.get(name)) and pod.phase != "leaving"]
         return [p.order for p in counted if p.order.name not in pods or pods[p.order.name].phase == "leaving"]
 
     def _note_health(self, now_s: float, listed: dict[str, Instance], intents: Intents) -> None:

@@ -186,11 +186,11 @@ class Observer:
     def _quote(self, region: Region, quote: Quote | None) -> Quote:
         usual, quoted = self._fleet.listed_prices(region.name), quote.by_pool if quote else {}
         rented = [name for name, pool in region.pool_named.items() if not pool.is_reserved]
-        if all(is_believable(quoted.get(name, 0.0), usual[name]) for name in rented):
-            return Quote.of(region, usual | {name: quoted[name] for name in rented})
-        self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
+        believed = {n: quoted[n] for n in rented if is_believable(quoted.get(n, 0.0), usual[n])}
+        if len(believed) < len(rented):
+            self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
         last = self._last[region.name].supplies if region.name in self._last else {}
-        return Quote.of(region, usual | {name: last[name].usd_per_hour for name in rented if name in last})
+        return Quote.of(region, usual | {n: last[n].usd_per_hour for n in rented if n in last} | believed)
 
 
 def _by_market(supplies: dict[str, Supply], count: Callable[[Supply], int]) -> Size:

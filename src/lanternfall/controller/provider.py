@@ -52,8 +52,7 @@ def owned_pods(fleet: Fleet, members: Mapping[str, Member]) -> list[Instance]:
     """No provider lists the pods of a reserved pool's own engines. They count while they are members."""
     names = [name for region in fleet.regions if region.pools for name in region.engine_urls]
     pods = [members[name] for name in names if name in members]
-    orders = [LaunchOrder(pod.name, pod.region, cast(PodRole, pod.role), False) for pod in pods]
-    return [Instance(order, "running") for order in orders]
+    return [Instance(LaunchOrder(p.name, p.region, cast(PodRole, p.role), False), "running") for p in pods]
 
 
 class EmulatedProvider:

@@ -24,8 +24,7 @@ _TELLING = 0.1  # Below this the measured mix means little.
 # nothing meanwhile.
 _TURNING_FRACTION = 0.05
 _MAX_DECODE_FILL = 0.8  # Retiring a pod may leave the rest this full of running streams, which still grow.
-
-
+_MAKING_WAY_FRACTION = 0.1
 _SUREST = 3
 
 
@@ -48,10 +47,7 @@ class _Stock:
     ) -> None:
         self.kinds: dict[_Kind, list[Rented]] = defaultdict(list)  # The last of each would be missed least.
         self._ordered = ordered
-        ranked = sorted(
-            [pod for pod in pods if pod.order.name in ranks], key=lambda pod: ranks[pod.order.name]
-        )
-        for pod in reversed(ranked + [pod for pod in pods if pod.order.name not in ranks]):
+        for pod in sorted(pods, key=lambda pod: ranks.get(pod.order.name, math.inf))[::-1]:
             self.add(pod)
 
     def __iter__(self) -> Iterator[Rented]:
@@ -166,7 +162,8 @@ class Reconciler:
         for pool, change in changes.items():
             for _ in range(-change):
                 retire(pool, filled)
-        for _ in range(len(pods) - region.quota_pods):  # It has been lowered.
+        # The region's quota may have been lowered, or be filled by pods that are to be replaced.
+        for _ in range(len(pods) + _making_way(region, seen) - region.quota_pods):
             retire(None, 0, must=True)
         for pool, change in changes.items():
             for _ in range(change):
@@ -227,17 +224,15 @@ class Reconciler:
         With no `pool`, it is one of any rented pool.
         """
         # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
-        spare = {
-            (r, n)
-            for r, floor in floors.items()
-            for n in range(_SUREST + 1)
-            if pods.count(r, sureness=n) > floor
-        }
+        spare = {(r, n) for r in floors for n in range(_SUREST + 1) if pods.count(r, sureness=n) > floors[r]}
         excess = {each: pods.excess(each, shares) for each in floors}
 
-        def reluctance(kind: _Kind) -> tuple[bool, bool, float, float]:
+        def reluctance(kind: _Kind) -> tuple[float, ...]:
             rank = self._ranks.get(pods.kinds[kind][-1].order.name, math.inf)
-            return kind.takes_work, kind.role != role, -excess[kind.role].get(kind.model, math.inf), rank
+            richness = excess[kind.role].get(kind.model, math.inf)
+            in_pool = sum(pods.count(each, pool=kind.pool) for each in floors) if must else 0
+            fits = in_pool <= kind.pool.quota_pods(len(pods))
+            return fits, kind.takes_work, kind.role != role, -richness, rank
 
         kinds = [kind for kind, each in pods.kinds.items() if each and kind.may_end]
         kinds = [kind for kind in kinds if (kind.pool == pool if pool else not kind.pool.is_reserved)]
@@ -270,6 +265,14 @@ class Reconciler:
 def _minimums(region: Region) -> dict[PodRole, int]:
     decode_pods = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
     return {"decode": decode_pods, "prefill": region.min_pods - decode_pods}
+
+
+def _making_way(region: Region, seen: RegionObservation) -> int:
+    """The room to make, a little at a time, for missing reserved pods and for successors of those over a quota."""
+    pools = [(region.pool_named[name], each) for name, each in seen.supplies.items()]
+    missing = sum(pool.pods - each.rented for pool, each in pools if pool.is_reserved and each.in_stock)
+    owed = max(missing, -sum(min(each.room, 0) for _, each in pools))
+    return 0 if seen.booting.pods else min(owed, math.ceil(_MAKING_WAY_FRACTION * seen.rented.pods))
 
 
 def _decodes_now(pod: Rented) -> bool:

@@ -5,7 +5,7 @@ What nobody answered for is `None` or absent, never an old value: an operator mu
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -257,18 +257,19 @@ class SnapshotBuilder:
             len(schedulers),
             (quote and quote.spot_usd_per_hour) or None,
             (quote and quote.on_demand_usd_per_hour) or None,
-            _pools(region, names, quote) if region.pools else [],
+            [*_pools(region, names, rented, quote)] if region.pools else [],
         )
 
 
-def _pools(region: Region, pods: Iterable[str], quote: Quote | None) -> list[PoolSnapshot]:
-    counts, pools = Counter([region.pool_of(name).name for name in pods]), []
+def _pools(
+    region: Region, pods: set[str], rented: dict[str, Instance], quote: Quote | None
+) -> Iterator[PoolSnapshot]:
+    counts = Counter([region.pool_of(name, spot=each.order.spot) for name, each in rented.items()])
+    counts.update(filter(None, map(region.pool_named_in, pods - rented.keys())))  # Others are in no pool.
     for name, pool in region.pool_named.items():
         price = quote.by_pool.get(name) if quote else None
-        usd = price and price * (pool.pods if pool.is_reserved else counts[name])
-        quota = region.quota_of(pool)
-        pools.append(PoolSnapshot(name, pool.market, pool.profile, counts[name], quota, price, usd))
-    return pools
+        usd = price and price * max(counts[pool], pool.pods * pool.is_reserved)
+        yield PoolSnapshot(name, pool.market, pool.profile, counts[pool], region.quota_of(pool), price, usd)
 
 
 def _storage_troubles(answers: Answers) -> list[str]:

@@ -8,7 +8,6 @@ import asyncio
 import logging
 import math
 import os
-import re
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
@@ -24,7 +23,6 @@ from msgspec import field as struct_field
 from lanternfall.config.cost_model import Positive
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.pools import Pool
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.provider import list_prices
 from lanternfall.controller.telemetry import Silence
@@ -129,10 +127,8 @@ class DesiredEngines(Struct):
         if (rental := self.rentals.get(name)) is None or rental.stage is RentalStage.STOPPING:
             return
         if ending == "boot-failure":
-            self.failures[_source(rental.order)] = (
-                self.failures.get(_source(rental.order), (0, now))[0] + 1,
-                now,
-            )
+            source = _source(rental.order)
+            self.failures[source] = self.failures.get(source, (0, now))[0] + 1, now
         if rental.stage is RentalStage.ORDERED:
             del self.rentals[name]
         rental.stage, rental.staged_at = RentalStage.STOPPING, now
@@ -172,11 +168,11 @@ class DesiredEngines(Struct):
         for name, member in members.items():
             if (rental := self.rentals.get(name)) and rental.stage is RentalStage.ORDERED:
                 rental.stage, rental.staged_at = RentalStage.BOOTING, now  # The store has lost its `start`.
-            if rental or not (member.role in POD_ROLES and is_rented_name(fleet, name, member.region)):
+            region = fleet.region_named.get(member.region)
+            if rental or not (member.role in POD_ROLES and region and region.is_rented_name(name)):
                 continue
             role: PodRole = "prefill" if member.role == "prefill" else "decode"
-            pool = _listed_pool(fleet, name, member.region)
-            order = LaunchOrder(name, member.region, role, spot=not pool or pool.market == "spot")
+            order = LaunchOrder(name, member.region, role, spot=region.pool_of(name).market == "spot")
             if name not in self.endings:
                 self.rentals[name] = EngineRental(order, unix_time, RentalStage.RUNNING, now)
             elif now > self.stopped_at.get(name, 0.0) + _MEMBERSHIP_LAPSES_S:
@@ -212,11 +208,8 @@ class DesiredEngines(Struct):
         ]
 
     def due_to_stop(self, now: float) -> list[LaunchOrder]:
-        return [
-            r.order
-            for r in self.rentals.values()
-            if r.stage is RentalStage.STOPPING and now > r.start_ends_by
-        ]
+        stopping = [r for r in self.rentals.values() if r.stage is RentalStage.STOPPING]
+        return [r.order for r in stopping if now > r.start_ends_by]
 
     def booting(self) -> list[str]:
         return [
@@ -247,17 +240,6 @@ def _decode(entry: StoreEntry) -> DesiredEngines:
 def _source(order: LaunchOrder) -> str:
     """The region, and the pool if the name has one. One pool's failures must not hold up another's starts."""
     return order.name.rpartition("-")[0].removesuffix("-pod")
-
-
-def _listed_pool(fleet: Fleet, name: str, region: str) -> Pool | None:
-    return fleet.region_named[region].pool_named_in(name) if region in fleet.region_named else None
-
-
-def is_rented_name(fleet: Fleet, name: str, region: str) -> bool:
-    """Whether it is a name that the controller gives its pods."""
-    pool = _listed_pool(fleet, name, region)
-    part = f"{pool.name}-" if pool and not pool.engines else ""
-    return bool(re.fullmatch(rf"{region}-pod-{part}\d+", name))
 
 
 class Commands(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -427,8 +409,7 @@ class CommandProvider:
 
     async def _start(self, order: LaunchOrder) -> None:
         status = await self._run("start", self._commands.start, order)
-        is_listed = bool(_listed_pool(self._node.config.fleet, order.name, order.region))
-        is_sold_out = status == SOLD_OUT_STATUS and (order.spot or is_listed)
+        is_sold_out = status == SOLD_OUT_STATUS and (order.spot or _source(order) != order.region)
         self._starts[order.name] = None if status == 0 else "stock-out" if is_sold_out else "boot-failure"
 
     async def _stop(self, order: LaunchOrder) -> None:
@@ -440,13 +421,14 @@ class CommandProvider:
     async def _run(self, what: str, command: str, order: LaunchOrder) -> int | None:
         """Its exit status, or `None` if it took too long or could not be run."""
         market = "spot" if order.spot else "on-demand"
-        pool = _listed_pool(self._node.config.fleet, order.name, order.region)
+        region = self._node.config.fleet.region_named.get(order.region)
+        pool = region and region.pool_named_in(order.name)
         env = self._env | {
             "LANTERNFALL_POD": order.name,
             "LANTERNFALL_REGION": order.region,
             "LANTERNFALL_ROLE": order.role,
             "LANTERNFALL_MODEL": order.model or self._node.config.fleet.default_model.name,
-            "LANTERNFALL_POOL": pool.name if pool else market,
+            "LANTERNFALL_POOL": _source(order).partition("-pod-")[2] or market,  # Even once it is removed.
             "LANTERNFALL_MARKET": pool.market if pool else market,
         }
         log.info("running the %s command", what, extra={"pod": order.name})

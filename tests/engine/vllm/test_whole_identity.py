@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.pools import Pool
 from lanternfall.engine.remote import loaded_files
 from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import Evidence
@@ -19,6 +20,7 @@ from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.world import engine_url
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import QUESTION, added_up
+from tests.engine.vllm.rig import wrapping
 from tests.engine.vllm.test_deployments import ask, world_of
 from tests.engine.vllm.test_identity import CHANGES, GREEDY, digest_of, write_model
 from tests.engine.vllm.test_identity import later as later
@@ -163,6 +165,20 @@ async def test_an_engine_with_another_flag_that_no_answer_shows_is_refused(rig, 
     await rig.start()
     monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch(flags=launch.flags_among(["vllm"])))
     assert [flag[:12] in each for each in await refusals_in(await later({}))] == [True]
+
+
+@pytest.mark.parametrize("kv_group", ["", "fp8"])
+async def test_only_a_pool_with_a_kv_group_may_have_another_precision_of_kv_cache(rig, monkeypatch, kv_group):
+    def in_pools(urls, *settings):
+        fleet = wrapping(urls, *settings)
+        usual = Pool(name="usual", market="reserved", engines=(f"{urls[0]}?flag=",))
+        fp8 = Pool(name="fp8", market="reserved", engines=(f"{urls[1]}?flag=--kv-cache-dtype%3Dfp8",))
+        pools = usual, replace(fp8, kv_group=kv_group)
+        return replace(fleet, regions=(replace(fleet.regions[0], engines=(), pools=pools),))
+
+    monkeypatch.setattr("tests.engine.vllm.test_real_engine_paths.wrapping", in_pools)
+    await rig.start()
+    assert ["--kv-cache-dtype" in each for each in await refusals_in(rig)] == ([] if kv_group else [True])
 
 
 def test_flags_are_compared_by_their_meaning():

@@ -276,8 +276,8 @@ class FluidFleet:
         return scheduler
 
     def _size_of(self, pod: Member) -> float:
-        pool = self.fleet.region_named[pod.region].pool_of(pod.name)
-        return self.fleet.size_of(pod.region, pool, self.serving.decode_share)
+        pool = self.fleet.region_named[pod.region].pool_named_in(pod.name)
+        return self.fleet.size_of(pod.region, pool, self.serving.decode_share) if pool else 1.0
 
     def _step(self) -> None:
         clock = self.cluster.clock

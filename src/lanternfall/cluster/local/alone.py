@@ -29,7 +29,6 @@ from lanternfall.cluster.settings.from_schedulers import FleetFromSchedulers
 from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
-from lanternfall.providers.commands import is_rented_name
 from lanternfall.providers.notices import NoticeSource
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import last_incarnation, last_port
@@ -132,13 +131,14 @@ def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool
         raise InputError(f"--name {name} is one of the fleet's own nodes")
     if rented and (layout.nodes or role not in POD_ROLES):
         raise InputError("--rented is for the pods that a controller makes, with --kubernetes or --commands")
-    if fleet.rents_engines and role in POD_ROLES and is_rented_name(fleet, name, region) and not rented:
+    place = fleet.region_named[region]
+    if fleet.rents_engines and role in POD_ROLES and place.is_rented_name(name) and not rented:
         raise InputError(f"--name {name} is for the controller's pods, which it may stop; choose another")
     own = starting_nodes(fleet)
     # Every region's link quotas allow for every controller, so those may run anywhere.
     is_own_controller = role == "controller" and any(node[:2] == (name, role) for node in own)
     if rented or is_own_controller or (name, role, region) in own:
         return False
-    if fleet.links and not fleet.region_named[region].guests:
+    if fleet.links and not place.guests:
         raise InputError(f"the links have no quota for {name}: give {region} some `guests` in the fleet file")
     return bool(fleet.links)

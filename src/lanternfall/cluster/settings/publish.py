@@ -288,6 +288,7 @@ class _Publisher:
         elif not self._force:
             is_redefined = bool(redefined_models(old_fleet, fleet) or resized_models(old_fleet, fleet))
             _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
+            _require_same_pools(old_fleet, fleet, members)
         if not self._force:
             _require_known_restrictions(fleet, members)
         current = startup_digest(fleet)
@@ -437,6 +438,22 @@ def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None
         raise InputError(
             f"`pools` would be ignored by {min(older)}, which runs an older release; upgrade it first"
         )
+
+
+def _require_same_pools(old: Fleet, new: Fleet, members: Sequence[Member]) -> None:
+    """Otherwise a pod would take on another pool's speed, price and KV cache, or the wrong one would be ended."""
+    for pod in [each for each in members if each.role in POD_ROLES and each.region in old.region_named]:
+        if _pool_terms(old, pod) != _pool_terms(new, pod) and (old.has_pools or new.has_pools):
+            advice = "stop it, or keep its pool as a rented one with `max_pods = 0` until that is empty"
+            raise InputError(f"the pool of {pod.name}, its owner or its KV cache cannot change; {advice}")
+
+
+def _pool_terms(fleet: Fleet, pod: Member) -> tuple[object, ...]:
+    region = fleet.region_named[pod.region]
+    is_rented = fleet.rents_engines and region.is_rented_name(pod.name)
+    if region.pool_named_in(pod.name):
+        return is_rented, fleet.kv_kind_of(pod.region, pod.name)
+    return is_rented, is_rented and region.pool_of(pod.name).is_reserved
 
 
 def _require_only_live_changes(changes: Sequence[str], obstacle: str) -> None:

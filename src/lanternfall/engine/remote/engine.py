@@ -133,13 +133,14 @@ class RemoteEngine(Engine[RemoteSequence]):
         )
         self._client = self._backend.client
         self.shelf = RemoteShelf(self._client, self._take_export)
-        self._identity = IdentityCheck(url, self._backend, records, check_served_names, loaded)
-        expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
+        region = config.fleet.region_named[io.me.region]
+        kv_group = pool.kv_group if (pool := region.pool_named_in(io.me.name)) else ""
+        self._identity = IdentityCheck(url, self._backend, records, check_served_names, loaded, kv_group)
         self._health = EngineHealth(
             self._backend,
             self._identity,
             self,
-            expects_handoff=expects_handoff,
+            expects_handoff=region.engines_hand_off,
             only_prefills=io.me.role == "prefill",
         )
         self._freezes = FreezeWatch(io)
@@ -161,7 +162,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             self._backend, io, self._failures, records.spec.name, check_served_names
         ).on_render
         self.fault = self._health.fault
-        if expects_handoff:
+        if region.engines_hand_off:
             leases.start_era()
 
     async def watch(self, on_change: Callable[[], None]) -> None:

@@ -54,7 +54,9 @@ class IdentityCheck:
         records: IdentityRecords,
         check_served_names: Callable[[tuple[str, ...]], None],
         loaded: Copy | None,
+        kv_group: str = "",
     ) -> None:
+        self._kv_group = kv_group
         self.adapter_names = records.spec.adapters
         self.served: ServedModel | None = None  # As of the last time that the engine passed.
         self.is_on_long_prompts = False
@@ -316,5 +318,7 @@ class IdentityCheck:
     def _with_digests(self, name: str, shown: Evidence) -> Evidence:
         """Adds what the pod has read without asking the engine."""
         config, weights, _, others = self._files.digests(name) or Digests()
-        traits = {f"digest of {pattern}": digest or NONE for pattern, digest in others} | self._flags
+        # A `kv_group` may have its own precision of KV cache. Its `proofs` still differ by that.
+        flags = {n: each for n, each in self._flags.items() if not (self._kv_group and "kv-cache-dtype" in n)}
+        traits = {f"digest of {pattern}": digest or NONE for pattern, digest in others} | flags
         return replace(shown, config_sha256=config, weights_sha256=weights, traits={} if name else traits)
