@@ -72,3 +72,16 @@ These changes have no figure of their own:
 
 At load 0.6 on 216 simulated servers, seed 9402 was **held for all over ten minutes:** 99.43% good, and 97.4% for the worst model. So the dealer's last change did not break it.
 Over three minutes, seed 9401 was 99.43% good too, but its surging model only 88.3%. That model had two servers, and was given a third 24 s after the dealer saw the rise, so a short window is mostly that wait.
+
+## Measured again, with no change aimed at them
+
+| | Measured | Aim |
+|---|---|---|
+| Twelve models on 216 simulated servers at load 0.95, for 240 s after 180 s | 97.94 and 98.36% good, on seeds 9411 and 9412. A third run was stopped unfinished | Held for all |
+| The p99 pause after one of two live schedulers is killed | 2.35 and 2.14 s | 1.5 s |
+| One live scheduler under the SDKs' retries, in one run | 362 good a second of 450 offered. Of 2,000, it served 186 in the first 5 s, and 383 in the next 15 | 80% of its capacity |
+
+The scheduler was already overloaded at 450, so its capacity may be higher than 362. Four surviving schedulers, and a region's loss, were not measured again.
+
+A live region at `b291b0a6` was 95.3% good for ten minutes, with a p99 gap of 257 ms, while its hosts withheld 15%. That run was longer than the others, so its caches were warmer.
+**Three of its phases were not traced:** a cold start left 16% good for 80 s, a preemption of a quarter of the decode servers left 70%, and twice the load was served at 2,882 good a second, against 3,495.

@@ -59,7 +59,7 @@ def test_only_pods_that_confirm_a_hit_never_start_on_one_that_is_gone(tmp_path):
 
 
 def test_without_shedding_an_overload_refuses_more_requests():
-    overload = Options(load=1.2, warmup_s=5, seconds=5, seed=1)
+    overload = Options(load=1.2, warmup_s=5, seconds=10, seed=1)
     ours, without = simulate(replace(overload, shed=0.1)), simulate(replace(overload, shed=0))
     assert ours.shed > without.shed == 0
     assert without.refused > ours.refused
