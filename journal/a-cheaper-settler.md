@@ -28,6 +28,9 @@ CPU µs for each request, on Python 3.11. The rows of a column ran side by side,
 
 Those runs made claims as structs. They are named tuples again, so that the stored schema is unchanged, which the profile puts at 1%.
 
+Those runs also let a claim whose contest had ended stay behind an open one, which was **a mistake.** It reached the checkpoint, and a settler of `130ed6e0` took it for open.
+After a roll back, a late earlier try then took the place of one that was billed already, and both were billed. Ended claims are now all removed, which takes 0.5 ms for 10,000 each time that the slowest trio has shipped more.
+
 ## What did not
 
 Each ran three times beside the code above, and was within its noise of about 5%: inflating each entry just before it is decoded, encoding into one buffer, and huge pages for glibc's own heap.

@@ -639,3 +639,15 @@ A model that had written neither read the changed tests of `6b686d65` and `dbd91
 | `test_nginx.py` sends 34 and 35 MB, where it sent 17 and 18 | As strict. Both are just over the new limit, and the assertions and times are the same |
 
 That reader then changed three tests of images, which nobody else has read. They cut short a JPEG in place of a PNG, so that the engine is still the one to refuse it.
+
+## The cheaper settler, and the log that never worked
+
+A model that had written none of them read the changed tests of `7bddadb1`, `c1867fe8`, `323bd0cf` and `ad5d4c36`. It made the last row's change itself, and nobody else has read that.
+
+| Change | Verdict |
+|---|---|
+| Five `resumed-*` transcripts lose one line each | Each was the first leg's move, and the end after it has the same position, digest, hit and plan. No byte that a client gets has changed. 26 transcripts still show such a move, and 31 tests there fail if progress is never recorded |
+| `test_plain.py` no longer compares a waived plain verdict | As strict. The quick way no longer makes one, but hands the request to `outcome`. If it ignores waivers, all 30 seeds of the comparison in that file fail |
+| A stop on a bad disk that heals after 40 s is no longer expected to fail | Stricter |
+| Three tests pack the verdicts that they append | As strict |
+| The test and the seeds of a log that never worked demand service, where they allowed `503` | They now allow `resume_timed_out` by the deadline, since [the refusal is gone](a-log-that-never-worked.md#options). The bounds on traffic are the same |

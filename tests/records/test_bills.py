@@ -168,6 +168,17 @@ async def test_a_recorder_that_hears_no_peer_does_not_speak_for_two_that_still_m
     assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
 
 
+async def test_a_checkpoint_has_no_claim_whose_try_is_billed_already(rig):
+    """A settler of 130ed6e0 would let an earlier try take its place, and then bill both."""
+    await rig.mark(NOON_MS)
+    await rig.ship(ended(NEXT, call=b"another call", at_ms=NOON_MS + 5000), ended(REF, call=CALL))
+    await rig.mark(NOON_MS + 2000)
+    await rig.settle()
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    assert waived_tries(rig) == {REF.id: False}
+    assert [claim.request_id for claim in checkpoint.contests.claims] == [NEXT.id]
+
+
 async def test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig):
     await rig.mark(NOON_MS, FAR, FAR)
     await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))

@@ -9,7 +9,6 @@ All of this follows from the log's entries alone, so settlers that overlap choos
 """
 
 from collections import OrderedDict
-from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -48,7 +47,7 @@ class ContestsState(Struct, frozen=True, array_like=True):
 
 class Contests:
     def __init__(self, state: ContestsState) -> None:
-        # In the log's order. Those from before `shipped_ms` are no longer contested, and leave from the front.
+        # Those that could still lose to an earlier one, in the log's order.
         self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
@@ -68,7 +67,7 @@ class Contests:
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
         leader = self._claims.get(claim.call)
-        if not leader or leader.at_ms <= max(claim.at_ms, self.shipped_ms):
+        if not leader or leader.at_ms <= claim.at_ms:
             return claim
         del self._claims[claim.call]
         self.begin(claim)
@@ -94,14 +93,11 @@ class Contests:
                 del words[name]
             if not words:
                 del self._words[trio]
-        before_ms, self.shipped_ms = self.shipped_ms, self._shipped_by_all_ms()
-        claims = self._claims.values()
-        if self.shipped_ms < before_ms:  # A trio is waited for again, but no contest may open again.
-            ended = [each for each in claims if each.at_ms <= before_ms]
-        else:
-            ended = list(takewhile(lambda each: each.at_ms <= self.shipped_ms, claims))
-        for claim in ended:
-            del self._claims[claim.call]
+        before_ms, shipped_ms = self.shipped_ms, self._shipped_by_all_ms()
+        self.shipped_ms = shipped_ms
+        if shipped_ms > before_ms:
+            for claim in [each for each in self._claims.values() if each.at_ms <= shipped_ms]:
+                del self._claims[claim.call]
 
     def _shipped_by_all_ms(self) -> int:
         return min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)
