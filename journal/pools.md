@@ -60,7 +60,27 @@ first. This alone saved 7%, 0% and 2% on the seeds on which it was found. In the
 
 **The aim of beating the best single kind was missed on those three days, by 3%.** On seed 7311 the large server was cheaper in every region on average, and on 7312 in two of three, so there was little to choose. The mixed fleet also starts
 half on the wrong kind, and replaces a pod only for a saving of about 40%. Three short days mostly measure the draw of prices: on 36 fluid days (seeds 101 to 136) the ratio of one day to the large kind's ran from 0.55 to 1.23. The means there were 1,648 for both
-kinds, 1,840 for large, 1,808 for small and 1,829 for the threshold. Many more simulated days, at four minutes of a core each, would settle it.
+kinds, 1,840 for large, 1,808 for small and 1,829 for the threshold.
+
+### Eight new days
+
+Seeds 7321 to 7328 ran at `6950530d`, with no further tuning. Three were planned at first, and the other five were queued before the mix's figures on those were read.
+
+| Seed | 7321 | 7322 | 7323 | 7324 | 7325 | 7326 | 7327 | 7328 | Mean |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Both kinds | 1,534 | 1,297 | 1,497 | 1,561 | 1,677 | 2,040 | 1,476 | 1,802 | 1,611 |
+| Only large | 1,497 | 1,213 | 1,356 | 1,512 | 2,626 | 2,218 | 1,814 | 1,970 | 1,776 |
+| Only small | 1,734 | 1,502 | 1,894 | 1,545 | 1,647 | 2,116 | 1,370 | 1,772 | 1,698 |
+| Threshold on both | 1,853 | 1,618 | 1,553 | 1,648 | 1,810 | 2,266 | 1,895 | 1,742 | 1,798 |
+
+On seed 7328 neither the mix nor the small kind alone was held (worst minutes of 93.6% and 94.6%). The cause was not traced.
+
+**The mix loses a little on many days, and wins much on a few.** On 32 fluid days (seeds 101 to 132) it cost more than the large kind on 13, and 0.89 times as much on average. It beat a day's better kind on only one simulated day of the eight.
+
+- **It does not switch too eagerly.** In the simulated trace of seed 7311, it booted pods for growth and after reclaims, and hardly ever to change kind.
+- **Some days have nothing to win.** A fleet that changed kind at once and for nothing, in the two cheapest regions, would pay 1.00, 0.98 and 0.84 times the large kind's prices on seeds 7311 to 7313. Over 400 seeds that is 0.85, with a deviation of 0.11.
+- **A pod outlives the price that it was bought for.** In the fluid trace of seed 7323 the mix ordered small servers at $13.5 and $15.5 for a large one's work, and still had them at $20.7. A price lasts about ten boots, so replacing them seldom pays.
+- **No rule was found.** Retiring a pod is charged for its cache at its own price, so the dearest are the hardest to replace. Charging the fleet's lowest price instead cost 1.006 times as much, and the region's lowest 1.001 (± 0.003, on those 32 fluid days).
 
 ## Wrong guesses
 
