@@ -73,7 +73,7 @@ Seeds 7321 to 7328 ran at `6950530d`, with no further tuning. Three were planned
 | Only small | 1,734 | 1,502 | 1,894 | 1,545 | 1,647 | 2,116 | 1,370 | 1,772 | 1,698 |
 | Threshold on both | 1,853 | 1,618 | 1,553 | 1,648 | 1,810 | 2,266 | 1,895 | 1,742 | 1,798 |
 
-On seed 7328 neither the mix nor the small kind alone was held (worst minutes of 93.6% and 94.6%). The cause was not traced.
+On seed 7328 neither the mix nor the small kind alone was held (worst minutes of 93.6% and 94.6%). The mix's two bad minutes followed a reclaim of two thirds of the region in which it had 35 of its 37 rented pods. The large kind had almost none there.
 
 **The mix loses a little on many days, and wins much on a few.** On 32 fluid days (seeds 101 to 132) it cost more than the large kind on 13, and 0.89 times as much on average. It beat a day's better kind on only one simulated day of the eight.
 
