@@ -651,3 +651,15 @@ A model that had written none of them read the changed tests of `7bddadb1`, `c18
 | A stop on a bad disk that heals after 40 s is no longer expected to fail | Stricter |
 | Three tests pack the verdicts that they append | As strict |
 | The test and the seeds of a log that never worked demand service, where they allowed `503` | They now allow `resume_timed_out` by the deadline, since [the refusal is gone](a-log-that-never-worked.md#options). The bounds on traffic are the same |
+
+## The door
+
+A model that had written none of them read the changed tests of `8ac80e84`, `2f591b5d` and `07b02300`.
+
+| Change | Verdict |
+|---|---|
+| The real `test_continuing.py` expects `(continues, door)` in the status | As strict. It is still the exact list |
+| The new test of gaps allows 250 ms, rounded to a millisecond | It loosens no earlier test, and the rounding is under 0.5 ms. It has no slack, so it shows that the door adds nothing to the longest gap, and not that real gaps keep under 250 ms |
+| A warm reply may cause no scrape, where it could cause one for each health check | Stricter |
+| The swap of an engine comes at two times, where it came at one | Stricter |
+| `test_plugin.py` also takes an internal of the door away | Stricter |

@@ -49,9 +49,17 @@ just after the model had emptied the core's caches. The same messages cost about
 
 The test of gaps first failed at 250.0 ms with steps of 45 ms, and I blamed the tick. An engine with no door has the same gap, when its pod goes from frames every 50 ms to every 200.
 
+## What a second reader found
+
+Through a pod on real vLLM, 72 kinds of request had the same tokens, text, logprobs and endings with the door as on a stock engine, each cold and warm. So did replies that were preempted, or whose engine was killed.
+
+One fault was older than the door. Two engines that one script launches often have the same `process_start_time_seconds`, since Linux counts it in ticks of 10 ms. A proxy swapped one for the other, and a client got
+a whole reply from the wrong model before the next health check saw its path. A start's mark now includes the time at which its HTTP server was built, which is to the microsecond.
+
 ## What is left
 
 - The door proves that an answer came from the process that was examined. It does not show that process's files or flags, so an engine on another machine is still unproven.
+- `lanternfall_only_tokens` is for one prompt and one choice, which is all that a pod sends. With more, its events do not say whose tokens they are.
 - A reply that is passed through gets the name and the hit, but still one event for each token, since a parser's output can depend on where deltas end.
 - One-token calls show their hit only with `--enable-prompt-tokens-details`, so a prompt that is prefilled in chunks or handed off still needs that flag.
 - Our own processes still take 25 to 32 ms where smg takes 8, and the API servers make up for only part of that. Half of an agent's samples are in no Python frame, which suggests wake-ups: it has 40 ticks a second for 4 requests.

@@ -256,7 +256,7 @@ class FakeVllm:
 
     async def _name_process(self, http: web.Request, response: web.StreamResponse) -> None:
         if self.has_door and ASK_HEADER in http.headers:
-            start = http.host, self.boots, self.started_s
+            start = http.host, self.boots, self.started_s, self.ready_s
             response.headers[PROCESS_HEADER] = f"{start} {next(self._answers) % self.api_servers}"
 
     async def _take_time(self, seconds: float) -> None:

@@ -67,6 +67,18 @@ def test_no_token_is_taken_from_another_model_that_a_proxy_swaps_in(has_door, af
     run(story)
 
 
+@pytest.mark.parametrize("has_door", [True, False])
+def test_nor_from_one_that_was_launched_in_the_same_tick_of_the_kernel(has_door):
+    async def story(world: World) -> None:
+        engine = await only_engine(world)
+        engine.ready_s, engine.weights = (engine.ready_s or engine.started_s) + 0.3, 1
+        replies, reader = len(engine.replies), Reader(world, SHORT, 1)
+        await asyncio.sleep(5)
+        assert len(engine.replies) > replies and not reader.tokens
+
+    run(story, plugin_has_door=has_door)
+
+
 def test_a_hit_is_credited_though_the_engine_would_not_report_it():
     async def story(world: World) -> None:
         assert (await bill_a_warm_reply_that_moves(world, {}))[1]["cached_tokens"] == 12 * BLOCK_TOKENS

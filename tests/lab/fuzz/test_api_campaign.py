@@ -9,6 +9,7 @@ from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.cli.main import app
 from lanternfall.engine.remote import shelf_files
+from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.protocol.reply import Usage
 from lanternfall.records import lookups, settler, settling
 from lanternfall.records.answers import answer_of
@@ -38,6 +39,7 @@ from lanternfall_lab.fuzz.api.run import (
     SEEDS_OF_PLUGINS,
     SEEDS_OF_RECORDING_GATES,
     SEEDS_OF_SHELVES,
+    SEEDS_OF_SWAPS,
     run_api_seed,
 )
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
@@ -110,6 +112,11 @@ def test_every_promise_is_kept_while_replies_are_continued_by_the_plugin():
     assert sum(report.seen["continued"] for report in reports)
 
 
+def test_no_token_is_taken_from_an_engine_that_is_swapped_for_another_model():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_SWAPS[:9]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+
+
 def test_every_promise_is_kept_while_kv_cache_crosses_between_shelves():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_SHELVES[:8]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
@@ -153,6 +160,10 @@ def spoil_resumes(self, tokens, end, take=ResponseStream.take):
     take(self, [token + bool(self.parsed.resume_token) for token in tokens], end)
 
 
+async def trust(*_):
+    pass
+
+
 async def read_nothing(*_):
     return Contents([], [], is_whole=True)
 
@@ -177,6 +188,13 @@ PLANTED = {
         recovery,
         "way_to_continue",
         lambda *_, **__: Way.RESTORED,
+    ),
+    "an answer's process is not checked": (
+        "wrong",
+        SEEDS_OF_SWAPS[8:40],
+        EngineHealth,
+        "confirm_model",
+        trust,
     ),
     "a shelf's checksums are ignored": (
         "wrong",

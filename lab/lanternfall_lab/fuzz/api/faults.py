@@ -341,6 +341,16 @@ class Faults:
         self._world.set_wall_clock(name, 0.0)
         self._has_wrong_clock = False
 
+    async def swap_engine(self, after_s: float, for_s: float, rng: Random) -> None:
+        """A proxy sends new calls to an engine with other weights, and then to a new one with the right ones."""
+        await asyncio.sleep(after_s)
+        engine = rng.choice(self._world.engines)
+        self._note(f"the engine of {engine.pod} is swapped for another model", for_s)
+        self._world.witness.stop([engine.pod], for_s + _RESTART_S)
+        engine.started_s, engine.weights = engine.started_s + 60, 99
+        await asyncio.sleep(for_s)
+        engine.started_s, engine.weights = engine.started_s + 60, 0
+
     async def _lose_pod(self, for_s: float) -> None:
         world, rng = self._world, self._rng
         draw = rng.random() if world.engines else 1.0

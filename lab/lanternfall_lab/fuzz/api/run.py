@@ -58,6 +58,7 @@ _ENDINGS_SHARE = 0.4
 _OPERATOR_SHARE = 0.25  # Of the same seeds. An operator removes or retires a trio that goes on running.
 # All of their engines have the plugin, or only some. A third call the dialects, and a third hand KV cache off.
 SEEDS_OF_PLUGINS = range(70_000_000, 71_000_000)
+SEEDS_OF_SWAPS = SEEDS_OF_PLUGINS[500_000:]  # An engine is swapped for another model, and back.
 # Their clients call the dialects, on engines that may have Mamba layers, ignore token ids, or leave misses out.
 SEEDS_OF_ODD_ENGINES = range(16_000_000, 17_000_000)
 # Their recorders' memory holds only a few batches, so outages leave files. Every fourth fleet has a lone recorder.
@@ -328,6 +329,9 @@ async def _story(report: SeedReport, world: World) -> None:
             group.create_task(
                 flood(world, Random(f"flood {number} {report.seed}"), pace.faults_s, faults.log)
             )
+        if report.seed in SEEDS_OF_SWAPS and not is_calm:
+            swaps, half_s = Random(f"swaps {report.seed}"), pace.faults_s / 2
+            group.create_task(faults.swap_engine(swaps.uniform(0, half_s), swaps.uniform(0, half_s), swaps))
         at_endings = Random(f"endings {report.seed}")
         if report.seed >= FIRST_ENDINGS_SEED and not is_calm and at_endings.random() < _ENDINGS_SHARE:
             group.create_task(faults.crash_at_endings(pace.faults_s - 3, at_endings))

@@ -290,8 +290,9 @@ class World:
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
             repeated = self._repeated_after(body["prompt"]) if has_moved else body.get("delivered", [])
             reply = [*repeated, *tokens, fake_vllm.EOS][: body["max_tokens"]]
-        if [checksum for _, checksum in body.get("images", ())] != self.images.get(body["prompt"][0], []):
-            return reply  # It is about other images than its client sent, so no checker may find it.
+        images = [checksum for _, checksum in body.get("images", ())]
+        if "weights" in body or images != self.images.get(body["prompt"][0], []):
+            return reply  # It has another model or other images than its client's, so no checker may find it.
         self.texts[body["prompt"][0]].append(body["prompt"] + reply)
         self.model_of_text[*body["prompt"], *reply] = body["model"]
         start = RESTORED if body.get("delivered") else 0 if has_moved else len(body["prompt"])

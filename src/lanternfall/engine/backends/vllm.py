@@ -38,9 +38,9 @@ class VllmBackend(Backend):
 
     async def start(self) -> Start:
         """An engine with several API servers, as data parallelism has by default, shows no start time."""
-        metrics = await self.client.some_metrics(STARTED)
-        if started_s := metrics.total(STARTED):
-            return Start(started_s, started_s, metrics.process)
+        metrics = await self.client.some_metrics(STARTED, READY)
+        if started_s := metrics.total(STARTED):  # That is only to 10 ms, so engines of one script share it.
+            return Start(started_s + (metrics.total(READY) or 0), started_s, metrics.process)
         if metrics.mark is None and metrics.times_calls:
             await self.client.leave_mark()
             metrics = await self.client.some_metrics(STARTED)

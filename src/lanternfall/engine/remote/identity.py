@@ -269,7 +269,8 @@ class IdentityCheck:
         defaults = SamplingDefaults() if evidence.samples_plainly else evidence.defaults
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
         repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
-        server = crc32(f"{self._client.url} {self._start.mark}".encode()) if self._start.mark else 0
+        mark = self._start.started_s or self._start.mark  # As in earlier releases, which may share a server.
+        server = crc32(f"{self._client.url} {mark}".encode()) if mark else 0
         # Without drafts a seed names one reply, and a continuation must keep to it.
         trial = self._client.trial
         continues = trial.follows_seeds or (trial.continues and may_draft)
