@@ -25,7 +25,7 @@ STREAMED = AGENT | {"stream": True}
 def shown(rig) -> snapshot.PodSnapshot:
     """The first pod, as `status` and the dashboard have it."""
     pod = rig.sites[0].core.pool.cluster_state.pods["us-east-pod-0"]
-    return snapshot._pod(pod.name, None, stats._pod(pod, ""), "unknown")
+    return snapshot._pod(pod.region.spec, pod.name, None, stats._pod(pod, ""), "unknown")
 
 
 @pytest.fixture

@@ -118,7 +118,7 @@ async def test_a_resume_from_the_last_event_is_told_the_reasoning_tokens_again(r
     monkeypatch.setattr(
         fake_vllm.FakeVllm,
         "_stream",
-        lambda self, http, body, usage: stream(self, http, body, usage | details),
+        lambda self, http, body, usage, hit: stream(self, http, body, usage | details, hit),
     )
     site, body = await rig.start(), completion(5, logprobs=1, stream_options={"include_usage": True})
     first = await site.run(body)
