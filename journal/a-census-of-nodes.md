@@ -79,3 +79,30 @@ those above. It mostly uses the same connections.
 | 864 | Pod | under 0.0001 | under 0.1 | 2 |
 | 8,640 | | under 0.0001 | 0.5 | 3 |
 | 34,560 | | 0.0002 | 2.0 | 4 |
+
+## One region at three sizes
+
+lanternfall census 864 8640 34560 --regions 1       # 25 minutes and 26 GB
+
+This simulates one region of `servers` at each size, under `peak` at load 0.6. Each figure is the mean of the busier half
+of a sample of nodes, from one run at about `2a4500c6` on a 2.1 GHz Xeon. CPU is that of a node's decisions alone: sockets,
+HTTP and records take a live scheduler about half a core more.
+
+| Node | Servers in six regions | Cores | MB of state | Connections | Messages/s |
+|---|--:|--:|--:|--:|--:|
+| Scheduler | 864 | 0.041 | 11 | 254 | 1,221 |
+| | 8,640 | 0.078 | 72 | 283 | 1,347 |
+| | 34,560 | 0.078 | 146 | 470 | 1,704 |
+| Pod | 864 | 0.0023 | 0.7 | 80 | 80 |
+| | 8,640 | 0.0035 | 0.8 | 166 | 93 |
+| | 34,560 | 0.0020 | 0.7 | 165 | 80 |
+| Controller, for this one region | 864 | 0.0004 | 0.1 | 10 | 7 |
+| | 8,640 | 0.0022 | 0.7 | 82 | 54 |
+| | 34,560 | 0.0062 | 2.9 | 322 | 210 |
+
+Schedulers and pods meet the target for CPU and messages. **A scheduler's memory still grows with its region,** mostly for
+the prefix index, and **a controller's load with the fleet,** since it hears every scheduler. So does a pod's list of members,
+which is left out here. [The journal](a-census-of-nodes.md#the-final-figures) has that, and all six regions together.
+
+Live, three store nodes shared three cores with 8,640 stand-ins for pods (`python -m lanternfall_lab.studies.node_census.store_load 8640`).
+After a cold start every pod had found a scheduler in 52 s, which cost the store 6 ms of CPU for each. Idle, it took 0.3 cores.

@@ -34,3 +34,7 @@ Recorders that refuse stamps are now avoided only by stamped batches. While no t
 
 That is one run in virtual time, on three regions. The campaign's seeds from 310,000,000 start with no log, or lose it while every recorder's disk is full.
 In that second case an ending does wait, until something takes it or its deadline comes, since no client may hear of a completion that is on no disk.
+
+## The exact conditions of the limit
+
+**A new fleet serves no resume until its store has worked once.** The resume gets keep-alives, and `resume_timed_out` if its deadline comes first. Wait for `lanternfall_recorder_caught_up` before you send traffic. *Why:* Settlers wait only for trios that the log lists.

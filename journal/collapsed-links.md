@@ -111,3 +111,15 @@ and `bench` like any other. To time the response as well:
 That one was never replanned. It had nearly arrived, so the gate let it finish, and its first token came 3.4 s after the
 fall; those that were replanned waited 14 s. At four times the load the targets are missed: about 13 of 200 later
 requests are accepted and then late, and the last replanning takes 2 to 18 s.
+
+## Against a blind gate
+
+`lanternfall herding --seed N [--policy blind-gate]` drops a busy link from 10 Gb/s to 400 Mb/s for 30 s, under thirty
+schedulers. The blind gate goes on believing its best estimate. Simulated at `5dd928bc`, on seeds 1 to 3, with the worst times:
+
+| | Ours | With a blind gate |
+|---|--:|--:|
+| The gate follows the fall | 0.76 s | It does not |
+| Requests in flight are planned again | 0.74 s | 23.6 s |
+| Later requests that are neither good nor refused | 0 of 151 | 127 of 151 |
+| The link is used again after it recovers | 4.5 s | 2.5 s |

@@ -65,3 +65,25 @@ The share of 15% is a constant that we chose on 18 servers. The pool finds its s
 | **Past the limit, new conversations are shed before those under way** | Nothing |
 
 A server whose streams fill its memory counts as busy, in `lane_time` and for the controller, however quick its steps are.
+
+## The figures by seed
+
+Simulated at `d62599ef`, on 18 tiered servers in one region, with `+noise` and `--shed 0`, for 600 s after 360 s. A fixed
+number of sessions ran, on seeds that nothing was tuned on. [The journal](homes-for-agents.md) has the method.
+
+| | Seed 101 | 102 | 103 |
+|---|--:|--:|--:|
+| Requests/s held for all | **8.02** | **8.24** | **8.15** |
+| Held by the last release; and the next load tried, which was not | 6.55; 6.87 | 6.93; 7.45 | 6.46; 6.86 |
+| Ratio of the loads held | 1.22 | 1.19 | 1.26 |
+| Warm turns that are prompt | 99.1% | 98.8% | 96.2% |
+| Later turns' TTFT at about the last release's goodput: p50, p90, p99, s | 0.49, 1.10, 2.27 | 0.50, 1.10, 2.10 | 0.48, 1.10, 2.20 |
+| The same for the last release | 0.96, 3.30, 11.5 | 0.85, 2.51, 7.78 | 0.89, 2.90, 8.51 |
+
+Our re-implementation of Mooncake held 6.25 requests/s on seed 101 with the last release's pods, so our lead is at most
+1.28. Given our pods and homes (`mooncake,prefill_share=0.28,homes=1`) it held 7.73 there, and the same 8.15 as we did on
+seed 103, so **no lead in goodput is shown.** On that seed 81% of its warm turns were prompt.
+
+On 108 servers in six regions, this was held for all at 47.5 requests/s, with streams judged 30 s after the last request:
+
+    lanternfall sim --fleet servers-tiered --scale 0.0125 --workload agents --load 0.92 --warmup 600 --seconds 300 --policy lanternfall+noise --shed 0 --seed 101

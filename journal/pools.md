@@ -87,3 +87,19 @@ On seed 7328 neither the mix nor the small kind alone was held (worst minutes of
 - **A threshold that always moves to the cheapest kind is a straw man.** In the fluid model it cost 2,058, against 1,801 if it moves only to save half (12 seeds, `target=0.72`). The baseline now does the latter.
 - **A longer `tenure` should make `dpp` switch more readily, and so save.** At 6 in place of 3 it cost 1,720 against 1,710 (fluid, 12 seeds).
 - **`dpp` at its defaults does not beat a tuned threshold,** since it keeps 45% for a surge that `day` never brings. On seeds 7301 to 7303 it cost 1.02 times `target=0.76`. With `surge_share=0.2` it cost 0.83 times, but held only two days of the three (first code).
+
+## Two kinds against one
+
+python -m lanternfall_lab.studies.sizing.pools out --seed 7321 --seeds 8    # simulated, at 6950530d
+
+Three regions each have four reserved servers, and [pools](../docs/controller.md#pools) of a large and a small spot server whose prices move apart. A day lasts 20 minutes, and nothing was tuned on these. The table gives the mean cost of `dpp` on both kinds,
+for a good request, as a multiple of each rival's. It leaves out the reserved servers.
+
+| Rival | 8 days | The first 3 |
+|---|--:|--:|
+| The best single kind over all days | 0.95 | 1.06 |
+| Each day's best kind, chosen in hindsight | 1.03 | 1.06 |
+| `threshold`, at its default, on the same pools | 0.90 | 0.86 |
+
+**A second kind insures against choosing the wrong one, and eight days are too few to prove the 5%.** The mix failed to hold one day, with a minute that was 93.6% good, as did the small kind alone.
+A tuned threshold is about as cheap as `dpp`: see [the journal](pools.md).

@@ -12,3 +12,15 @@ were cheaper by about 0.2. We did not time the change by itself.
 
 **The answer is nearly, for both.** [The benchmarks](../docs/benchmarks.md#racks) have the figures. Each release ran once, at the same time, on machines of its own, and each
 had one region under 95%. This release refused 861 requests where the earlier one refused 49, and had fewer late: 1,223 against 1,536.
+
+## The runs in brief
+
+`lanternfall-tiered` served `peak` live, at `--load 0.992 --ramp` with default shedding. The warm-ups were short, so caches were still
+filling. **Neither release held either load by every rule.** No reply was wrong or lost.
+
+| Racks and schedulers | Requests/s | Machines | Warm-up and scored time | Good on `5f4403d7` | **On `5c7880cf`** |
+|---|--:|---|---|---|---|
+| 48 and 32 | 2,457 | Nine for each release, with 70 cores | 150 and 60 s, seed 4103 | 98.9% | 98.6% |
+| 24 and 18 | 1,281 | One of 32 cores, alternately | 100 and 40 s, seed 4102 | 99.3, 99.4, 99.4% | 99.2, 99.4, **81.5%** |
+
+In the worst run the load generators lagged too, by 34 ms at p99 against 5, so the machine had probably slowed. We did not trace it.

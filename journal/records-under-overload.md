@@ -104,3 +104,19 @@ The smallest shipments are still retried without a back-off, so a store that is 
 Two live runs had two regions, each with three schedulers, five gates and three pods, and a store of three. The trios regrouped in each direction, under 15 requests/s from OpenAI's SDK without retries.
 The second fleet was planned as large. Between its rolls, three settlers' processes were killed and one was frozen, and a store node and four recording gates were killed.
 All 2,911 and 3,705 replies were exact, and usage had exactly the requests and tokens that were received, with none in doubt.
+
+## Four played loads
+
+These studies play facts that were captured from a live scheduler: 4.7 for each request, which with its verdict take 900 bytes of the log.
+`python -m lanternfall_lab.studies.settling_afar` runs the whole path in six emulated regions. Each row ran once, on 32 shared cores, at about `7304c00b`.
+**The goal of 50,000 requests/s is missed,** since each of the four settlers fills a core. [The journal](records-under-overload.md) has each stage's cost.
+
+| Requests/s | Fault | Result |
+|--:|---|---|
+| 35,000 | None | Usage is 22 s behind after 105 s, and slowly growing |
+| 50,000 | None | 44 s behind after 75 s, and growing |
+| 25,000 | The store is frozen for 60 s | Within 60 s again after 135 s, and then exact |
+| 22,000 | Settlers are killed while the host withholds a quarter of the CPU | The store stays jammed for minutes |
+
+Since then a settler takes 46 to 55 µs a request, where it took 77 to 89 ([three runs each, on busy cores](a-cheaper-settler.md)).
+At about `d92e98f5`, reading one tenant's totals for a day took 0.04 to 0.08 s (`settling --requests 10000000 --hours 24`).

@@ -99,3 +99,20 @@ the region's other lanes could have taken them. One region of 80 pods, about 90%
 | Rent 0.1, and its delay costs 5 times as much | 1,884 ms |
 
 On seed 2 the chosen row went from 2,022 ms to 1,270. It changes no plan while nothing fails.
+
+## Three failures, live
+
+lanternfall bench --fleet servers-tiered --scale 0.025 --shed 0 --workload preemption --warmup 45 --seconds 60 --seed 4111
+
+These ran live on one 32-core machine, alternately, on seeds 4111 to 4113. The first two had 216 servers and about 500 requests/s;
+`stale-directory` had `--load 0.8 --warmup 60 --seconds 45`. Caches were still filling, so most misses were refusals. `herding`
+brings its own fleet, whose link is what is loaded. No reply was wrong or lost, and no limit was exceeded.
+
+| Good requests | `5f4403d7` | **`112eb2c5`** |
+|---|---|---|
+| A decode server with 168 watched streams vanishes | 98.2, 97.5, 98.7% | 97.7, 97.1, 97.9% |
+| The longest pause of those streams | 0.24, 0.24, 1.29 s | 0.26, 0.24, 0.25 s |
+| Schedulers hear of evictions 5 s late | 98.4, 96.4, 99.5% | 98.6, 97.8, 99.6% |
+| Thirty schedulers share a link that collapses | 318 of 318 | 318 of 318 |
+
+Simulated, `--workload evacuation` is 99.8 to 100% good on two seeds. On one of them it is 97.3% with `--policy no-crossing`. [The journal](evacuating-a-region.md) has the method.

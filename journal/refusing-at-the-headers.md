@@ -81,3 +81,24 @@ any of this. The cure is more schedulers, or more CPU for each.
 A pod's agent is *starved* once its timers have kept firing late for 0.25 s, by over a tenth of `ttft_base_ms`, while it has 16 requests or more (`pod/starvation.py`). It then declines
 new requests whenever it is late, and says so in its reports, so schedulers plan without it. It still takes streams that are failing over or migrating.
 `scheduler_declines{reason="cpu"}` counts these.
+
+## Five shortages of CPU
+
+python -m lanternfall_lab.studies.overload schedulers 640 --schedulers 1 --tenants 10000 --seconds 15 --seed 4
+
+This runs 20 racks live on four cores of a 2.1 GHz Xeon, two of which send the load. It offers `peak` at 70% of the
+capacity that you name, and surges to 2, 4 and 10 times that capacity. `shipped` clients follow the shipped client's
+rules, and `plain` ones send once. Each cell is good requests a second over a surge of 15 s, with its worst 5 s in
+brackets. These are single runs at about `0b3e0341`, on a machine whose speed varied, so compare only along a row.
+
+| Short of CPU | Tenants | Clients | Named capacity | 2× | 4× | 10× |
+|---|--:|---|--:|--:|--:|--:|
+| One scheduler, on a core | 10,000 | shipped | 640 | 628 (521) | 563 (518) | 440 (425) |
+| The same; one tenant sends the surge | 2 | plain | 320, half of the true one | 633 (618) | 711 (658) | 682 (618) |
+| Pods, on a quarter of a core | 1 | shipped | 300 | 410 (291) | 437 (389) | 418 (399) |
+| Two schedulers, pods and store, on one core | 2 | plain | 350 | 471 (444) | 419 (394) | 353 (335) |
+| The same | 10,000 | shipped | 170, half of the true one | 343 (336) | 354 (348) | 344 (305) |
+
+No accepted stream failed, and in the first 5 s after each surge at least 97% of requests were good. In the second row the
+other tenant stayed 99% good. A refusal at the headers took 70 µs, and serving a request about 3 ms.
+[The journal](refusing-at-the-headers.md) has the worse runs.

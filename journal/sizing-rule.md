@@ -142,3 +142,21 @@ It is drift plus penalty again, with the rent already committed (`controller/sha
 - **Forwarding** grows as the square of the demand that a region cannot serve, and of the round trip to the model's spare pods.
 - **Each pool** costs about two servers, in headroom, part-filled decode steps and copies of popular prefixes. A model with only one pool pays for the risk of losing it.
 - **Each change** has a price, which is higher if it opens or closes a pool. That is what stops thrashing.
+
+## Ten days on servers
+
+Ten days of `day` on 216 tiered servers, seeds 4001 to 4010, at about `f89d1840`. They are from [the fluid model](../docs/controller.md#cost-against-service)
+(`lanternfall frontier --fluid`), so they are estimates. No whole day has been simulated with today's defaults.
+
+| Sizer | Dollars for a million good requests | Days held | Worst minute |
+|---|--:|--:|--:|
+| **`dpp`** | **2,629** | 10 | 99.9% |
+| `threshold`, at its default of 0.68 | 2,865 | 10 | 99.4% |
+| `threshold,target=0.74` | 2,650 | 10 | 96.8% |
+| `threshold,target=0.76` | 2,585 | 9 | 93.7% |
+
+So `dpp` is 8% cheaper than the default threshold, and 1% cheaper than the cheapest that held every day.
+Those days last an hour. [On 24 hours](twelve-models-at-the-limit.md#a-real-day-and-dollars), overlapping reclaims took the worst minute to 83% and 91%. With `v = 0.15` it was 96% or more, for about 10% more dollars.
+
+`python -m lanternfall_lab.studies.sizing.worst_reclaim SEED` simulates only the 15 minutes around a day's largest reclaim. At about `a137407c`, `dpp` held
+all three that we ran, with worst minutes of 99.7%, 99.98% and 97.7% (seeds 2003, 5001 and 5002).

@@ -101,3 +101,18 @@ All of it was on real vLLM, once, and gave no wrong token and no second over a l
 
 A block stays in a pod's index until its copies in GPU and host memory have both gone. It is published as if in GPU memory, so no plan allows for its load. With a shelf this is off: vLLM lets a request
 load through one connector only, so a transfer that began where host memory ends would fail.
+
+## First tokens by model and share
+
+`python -m lanternfall_lab.studies.layered_first_token [--mlp-width 128]` streams 145 MB, for 6,000 tokens, over an emulated link of 60 ms. Each engine has one shared core of an EPYC.
+The wire time is at the gate's pace. Each row has three runs, the last two six, and no second was over the share.
+
+| MLP | Share, Gb/s | Prefill, s | Wire, s | First token, s | Over the longer |
+|---|--:|--:|--:|--:|--:|
+| 4,096 | 0.2 | 6.2 | 11.1 | 11.4 to 11.7 | 3 to 5% |
+| 4,096 | 2 | 6.2 to 6.9, with the saving | 1.0 | 6.7 to 7.4 | 7 to 8% |
+| 128 | 0.4 | 2.0 | 4.9 | 5.2 to 5.4 | 6 to 9% |
+| 128 | 2 | 2.0 to 2.4 | 1.0 | 2.5 to 2.7 | **12 to 35%,** and 20% between medians |
+| 128, with `--spare-core` | 2 | 1.9 to 2.3 | 1.0 | 2.3 to 2.4 | 13 to 21%, and 15% between medians |
+
+The second row is noisy: [the journal](the-shelf.md#the-first-token) has runs that were up to 54% over a prefill with no pod.

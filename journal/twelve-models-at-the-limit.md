@@ -100,3 +100,18 @@ The minute at 82.8% followed two reclaims 85 s apart, which took 63 of 168 serve
 
 **Probes.** A link that KV cache cannot afford now gets a full probe once a minute, and not every 5 s, unless it has fallen or a transfer has asked for it. That takes it from 0.5% of the link to under 0.1%.
 Doing so on every idle link left the estimates of cheap ones stale, and failed their tests.
+
+## Each aim and its runs
+
+These are single simulated runs on 216 tiered servers, with `+noise`, for 90 to 300 s, on seeds that nothing was tuned on. The floods are from `9c0b9911`, with default shedding.
+The [costs](dealing-servers-to-models.md#the-final-figures) are from `37eebaf1`, and the [loads](more-from-small-pools.md#the-final-figures) from `20671627`, with none.
+
+| Aim | Measured | |
+|---|---|---|
+| Hold load 0.95 of `target` for all | [At load 0.95](twelve-models-at-the-limit.md#on-new-seeds), twelve were 97.56% and 98.35% good. At 0.9 they were held for all on two seeds of three. One model is held for all at load 1.15 | Missed |
+| Hold 40 models for all at load 0.6 | Over ten minutes, 99.43% good, and 97.4% for the worst model | Met on one seed. Over three minutes, a surging model misses |
+| With 200 models, keep those that have 90% of the requests 99% good | Together they were 99.3% good. The worst of the 27 was 94.7% | Met only together, on one seed |
+| Cost 25% less than a pool for each model | `dpp` was held for all at $3,540 and $3,649 for a million good requests. That is 31% and 28% below a setting of `pools` that still failed | Met, on two seeds and against one setting |
+| Other tenants stay 97% good through a flood and a dark region | On [two seeds](naming-a-flood-of-long-replies.md#on-new-seeds), they were 96.45% and 98.38% good under long replies, 96.94% and 97.91% under cold prompts, and 97.69% and 98.93% with no flood. Under tiny calls they were 97.85% good, on a seed used for tuning | Missed on one seed of the two |
+
+Larger pools do better. [One region of 1,440 servers](twelve-models-at-the-limit.md#on-1440-servers) was held for all at load 1.05, and 99.20% good, but for only 70 s and with a trial form of the dealer.

@@ -70,3 +70,7 @@ The two frontends then served side by side, as proven, and that was wrong. In fl
 other tokens from each, since they disagreed on when its grammar applies. The same tokens also got other text and another count of reasoning tokens. So streams that failed over
 between them ended with `resume_mismatch`, or with `engine_error` where the plugin's grammar refused the other's tokens. The frontend is now a trait, read from `/version`.
 Whether an engine needs a chat's messages would also tell them apart, but it would refuse a Python release without that field, which `trust=1` is meant to allow.
+
+## The exact conditions of the limit
+
+**An unproven engine can serve with slightly other weights or RoPE scaling while its logprobs cannot be compared to the last bit.** That lasts until both it and another engine have been idle for a few seconds, and for good if it has `--disable-log-stats` or `trust=1`, or never repeats itself. Run each agent beside its engine, and declare `weights_sha256`. *Why:* A busy engine rounds differently, so a difference proves nothing.

@@ -118,3 +118,33 @@ Three more were judged without being built.
 - **On a crowded machine, pods sent each status to two schedulers on average, not one.** A follower asks the pod itself once a relayed status is 8 ms late, and is then told directly for 5 s. The live region had about 15% of such copies.
 - **In ten cells, a request takes 8.7 token frames, against 3.7 in one.** Each of the nine small models has about four decode pods, and all 60 schedulers use them. Sending one frame to each cell would need a relay for tokens.
 - **Following the whole fleet takes 94 ms of a scheduler's second** (`lanternfall_lab.studies.cells.following`). A third is ranking, and a sixth is cache keys. Keys in columns would save an estimated 5% of a scheduler.
+
+## Each run against 0.3.1
+
+`make bench` ran live on one quiet 32-core AMD machine with Python 3.11, three times each and alternately, with 78,552 requests
+a run. Every run was held and at least 99.99% good, with a p99 TTFT of 3.7 s and no wrong or lost reply.
+
+| | `130ed6e0` (0.3.1) | **`33fe3b04`** |
+|---|---|---|
+| A scheduler's CPU a request, ms | 6.18, 5.72, 5.49 | 4.94, 4.58, 4.60 |
+| The whole cluster's cores | 11.56, 10.68, 10.26 | 7.94, 7.37, 7.39 |
+| Median first token, ms | 201, 196, 197 | 224, 220, 222 |
+| p99 gap, ms | 222, 210, 209 | 214, 213, 214 |
+
+By the medians, a scheduler takes 20% less CPU, and **the whole cluster 31% less.** The aim of 45% is missed. The load generator also took 11% less, so some of that gain may be the machine's.
+First tokens came 24 ms later, since schedulers gathered new requests. They now do that [only when short of CPU](what-sleeping-costs.md).
+
+One cell of 144 servers (`python -m lanternfall_lab.studies.one_cell`) ran in the same way, with 9,031 requests a run.
+
+| | `130ed6e0` (0.3.1) | **`0762df35`** | Ratio | Aim |
+|---|---|---|--:|--:|
+| The product's CPU a request, ms | 16.62, 16.05, 15.88 | 11.94, 11.80, 11.96 | 0.74 | 0.55 |
+| Idle cores | 1.29, 1.29, 1.33 | 0.49, 0.48, 0.48 | 0.38 | 0.33 |
+| Internal packets a request | 66, 67, 66 | 37, 37, 37 | 0.56 | 0.5 |
+| Good, % | 96.9, 97.1, 97.9 | 98.2, 98.3, 98.0 | | |
+| p99 first token, s | 5.6, 5.7, 5.4 | 6.2, 6.0, 6.1 | | |
+| p99 gap, ms | 216, 216, 215 | 212, 212, 212 | | |
+
+**All three aims are missed, and the p99 first token is 10% later,** though fewer requests are refused.
+[The journal](what-sleeping-costs.md) has the profile. `python -m lanternfall_lab.studies.store_cost` divides
+[the store's part](what-the-store-spends.md) by process.

@@ -39,3 +39,7 @@ A completion costs two writes to shared memory, and no message or stored byte.
 
 The reply stays `completed`, in doubt, if the machine or the Kubernetes pod is lost too, if the next run is not heard within the
 30 s that a verdict waits, or if the kill falls between the note and the write. The first two look just like a lost receipt.
+
+## The exact conditions of the limit
+
+**A reply can be billed as `completed` though its client saw no ending, if its scheduler's machine is lost just then.** So it can if that scheduler stays dead, frozen or cut off for 30 s, or loses its `/dev/shm`. The record has `usage_in_doubt`. Use a client that resumes. *Why:* Only that machine knows whether the ending was written, and a reply that arrived must be billed.

@@ -64,3 +64,39 @@ changes each share by about a quarter, but keeps the mean lengths and the 70% of
 There are 10,000 tenants at any scale, with equal weights and one cache domain, and the top 100 send nearly 90% of requests.
 A dozen models follow a power law, and one climbs from 2% to 20% of requests in two minutes. Give the fleet `--models 12`,
 or their traffic goes to the models that it has. A run may end up to 25 minutes after its last request, with a 30,000-token reply.
+
+## The shape of each workload
+
+| `--workload` | Requests/s | Mean prompt, reply | What it is |
+|---|---|---|---|
+| `peak` | 25,000 | 6,000, 300 | A chat assistant's busiest hour |
+| `day` | up to 25,000 | 6,000, 300 | The same through six time zones, with a spot market (`--preemptions`) |
+| `office-hours`, `launch`, `spikes`, `drift` | varies | 6,000, 300 | On `day`'s market: work starts and stops within three hours; demand climbs by 60%; one region's demand doubles or triples at once; demand takes a random walk |
+| `short-chats` | 80,000 | 540, 250 | Single questions with almost nothing to reuse |
+| `long-documents` | 7,000 | 36,000, 250 | Several short questions about each long document |
+| `tool-loops` | 35,000 | 17,000, 120 | A dozen quick turns, each adding a tool's output |
+| `sessions` | 20,000 | 26,500, 180 | Long working sessions, each opened with a long text of its own, with heavy-tailed pauses |
+| `mixed` | 20,000 | 22,500, 200 | Coding agents in bursts, short chats, `peak`'s chat and readers of documents, on one fleet |
+| `flash-crowd` | 17,500, then 23,500 | 11,000, 280 | Chat, then a crowd on one cold 30,000-token prefix |
+| `surge` | 40,000 for 50 s, then 25,000 | about 6,000, 300 | An overload, and then a minute that is scored from 10 s after it |
+| `flex-batch` | 20,500 | 6,200, 315 | Chat, beside lumps of `flex` work |
+| `flex-day` | up to 25,000 | about 5,700, 300 | `day`, in which a fifth of the requests are single `flex` turns that [can wait an hour](../docs/controller.md#letting-the-reserve-earn) |
+| `target` | 22,000 | 6,200, 350 | [Many kinds of traffic, from 10,000 tenants to a dozen models](../docs/workloads.md#the-targets-traffic) |
+| `agents` | 4,100 | 67,000, 570 | Coding agents alone: sessions of up to 80 calls, of which 3% reason for 2,000 to 30,000 tokens. Give it `--warmup 600` or more |
+| `reasoning` | 4,000 | 2,200, 4,000 | Short questions whose replies take minutes. Only 500 tokens of each stay in the conversation |
+| `light` | 833 | 5,800, 80 | A gentle load that ends quickly, for trying things out |
+
+In `peak`, each turn contains the real reply to the last, the busiest region has three times the traffic of the quietest, and links wander between 1 and 20 Gb/s, or near their rate if that is outside this range.
+An infinite cache would hit 70% of its tokens. That is an assumption, which `--reusable` sets from 0.4 to 0.8.
+
+## The shape of each scenario
+
+| `--workload` | What happens |
+|---|---|
+| `preemption` | `peak` at 80%. A decode pod gathers 3,000 more streams (a server, 167), and vanishes |
+| `preemption-with-notice` | The same, with 30 s of warning |
+| `outages` | `peak`, while in turn a tenth of `us-east`'s pods vanish, a tenth of all schedulers freeze for 8 s, and `eu-west` is cut off for 20 s |
+| `flood-long-replies`, `flood-cold-prompts`, `flood-tiny-calls` | `target` at 70%. The tenant `flooder` lifts demand to 150% of an ideal fleet, and one region is cut off for up to 180 s. `watched` is the other tenants' requests from the other regions |
+| `stale-directory` | `peak`, while pods drop a tenth of their unpinned KV cache every 10 s, and schedulers hear of every change 5 s late |
+| `herding` | Thirty schedulers ship KV cache over one link, which falls from 10 Gb/s to 400 Mb/s. It brings its own fleet |
+| `evacuation` | Agents lose one of three regions, with 120 s of notice. It brings its own fleet. Give it `--warmup 420 --seconds 240`, and `--policy no-crossing` or `no-evacuation` for a baseline |

@@ -17,3 +17,7 @@ completions into errors.
 
 **Test.** `test_a_scheduler_that_is_not_run_still_ends_a_stream_by_its_deadline` in `tests/api/test_pauses.py` is expected to
 fail.
+
+## The exact conditions of the limit
+
+**A scheduler that is paused or starved of CPU can send a deadline's error late, even past the deadline.** The error of a finished reply whose record cannot be saved also comes only 0.3 to 0.6 s early. Give schedulers cores of their own, and a client's own timeout some seconds more. *Why:* A process that is not run writes nothing.

@@ -13,3 +13,7 @@ second.
 
 **Test.** `test_a_client_that_reads_on_after_its_latest_event_is_sent_one_reply` in `tests/api/test_two_completions.py` is
 expected to fail.
+
+## The exact conditions of the limit
+
+**On real engines, a client that sends `X-Is-Latest` though it has later tokens can be sent other tokens.** So can one that reads two connections at once. Resume only from your last event, as our client does. *Why:* That header is the client's word, which nothing can check without the log.

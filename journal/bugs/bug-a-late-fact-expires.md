@@ -30,3 +30,7 @@ A random test of drops, restarts and carried pages broke three drafts:
 **Test.** `tests/records/test_expiry.py`, for backlogs in any order.
 
 **Cost.** A checkpoint has up to 24 more numbers for each scheduler.
+
+## The exact conditions of the limit
+
+**A request is not billed if its records arrive after the archive has dropped those of its neighbours.** Those are requests that began at its scheduler just before and after it, within a quarter second, or around a gap that is not among that scheduler's eight longest. It takes a cut, in the middle of a backlog, that lasts longer than the archive keeps records. `RecordsCameTooLate` fires. *Why:* Only a list of every id, kept for good, could tell it from a repeat.

@@ -26,3 +26,9 @@ in each event id. A scheduler of 0.3.1 takes those for the end of the plan's rea
 
 **Test.** `tests/api/test_retired_trios.py`, and `test_a_hang_up_is_unknown_if_a_retired_trio_may_have_saved_a_resume` in
 `tests/records/test_lost_legs.py`. The model of the roster has the rule, and the model of a trio shows the case that is left.
+
+## The exact conditions of the limit
+
+**A verdict can miss a resume that a cut-off trio saved, if that trio was retired over a week before, or one of its recorders returned on an old disk while all its clocks went back.** `RecordsCameTooLate` fires if such a resume completed and is shipped. Stop the nodes of a trio that you retire, and keep clocks in sync. *Why:* Such a trio sees just what it would at a time when it had to serve.
+
+**A retired trio's hole in usage ends at its retirement, even if it was only cut off and went on serving.** If it never returns with its disks, its later requests are missing and in no hole. Stop a trio's nodes before you retire it. *Why:* A dead trio and a cut-off one leave the same marks, so the hole could otherwise never end.

@@ -15,3 +15,7 @@ in a hundred did, and answers were final up to 10 s late.
 answer without the store could contradict a final one.
 
 **Test.** The last two tests in `tests/records/test_lookups.py`, of which the second is expected to fail.
+
+## The exact conditions of the limit
+
+**If the store or a scheduler is starved of CPU, a look-up can get `503`, and answers become final late.** Ask again, and give the store cores of its own. *Why:* A process that is not run answers nothing.

@@ -27,3 +27,7 @@ any time. The scheduler's disk is then the only lasting one, so no placement of 
 after an ending took 10 of 10 completions (virtual time). Its endings now wait for the store as others do for a far copy, and stop
 waiting after 0.75 s of silence. That costs one append for each batch of endings. The test is
 `test_an_end_outlives_the_disk_of_a_lone_recorder`, in `tests/records/test_recorder.py`.
+
+## The exact conditions of the limit
+
+**A lone recorder that loses its disk while the store is away loses the records since the outage began.** With the store it loses only its last quarter second of hang-ups, errors and positions, so those requests end as `unknown`. It takes a fleet of one region with one scheduler and one controller. Run two schedulers. *Why:* It must go on serving, and has no second disk.

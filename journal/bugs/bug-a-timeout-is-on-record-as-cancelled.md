@@ -18,3 +18,7 @@ finds none of its request's facts records nothing, since a fact without the prom
 that begin `test_so_is_one` in `tests/api/test_pauses.py`, of which the last is expected to fail.
 
 **Cost.** An unread resume that times out costs one view, which its tenant is charged for.
+
+## The exact conditions of the limit
+
+**A request can stay `cancelled` though a last resume was told `resume_timed_out`.** The resume must arrive after the deadline, or time out unread at a scheduler that cannot reach the request's records. *Why:* The error says `request_status: unknown`, since that scheduler cannot know or change the verdict.

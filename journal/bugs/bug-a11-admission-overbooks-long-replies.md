@@ -60,3 +60,7 @@ again from its start, for which a tight deadline has no time. One case of `test_
 **Known issue.** A reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss it if its engine then slows, or if other tenants' work has no other pod to go to, is cached on that one, or comes in its first half second, so allow `tpot_ms` for each token.
 
 **A last attempt (K26).** Pods held every promised step against all tenants, and made no promise that needs over half of a pod among several. That deleted code, but an idle fleet then refused replies with 2.4 times the time that they needed, which nearly always complete. With [the refusal of replies that are too long](bug-reply-too-long-for-its-deadline-is-accepted.md), over 40 of about 2,000 tests failed. It was undone.
+
+## The exact conditions of the limit
+
+**A reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss it.** It happens if its engine then slows, or other tenants' work has to share its pod. Allow `tpot_ms` for each token in the deadline. *Why:* Admission cannot foresee an engine's speed.

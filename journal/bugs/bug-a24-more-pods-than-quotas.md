@@ -15,3 +15,7 @@ No fix is possible for nodes that cannot hear of each other, whether extra pods 
 **Test.** `tests/runtime/test_crowded_regions.py`, whose second case is expected to fail.
 
 **Cost.** Guests and pods that have just died count too, so a full region's pods can have a little less than their quota.
+
+## The exact conditions of the limit
+
+**Nodes that cannot hear of each other can put a link over its share.** That takes two pairs of nodes with one name, or more `--rented` pods than `max_pods`. Let the controller start rented pods. *Why:* A link's quotas are divided by name.

@@ -81,3 +81,7 @@ Each had 250 tokens to make, on servers that were full of other recoveries. The 
 **Live, with one tenant.** The script's runs were made one at a time, on two cores. One of 1,469 accepted streams missed before those changes, and one of 2,181 after, with none in the controls. Both had resumed, and had every token but no ending. That does not look like a shortage of pods, and was not traced.
 
 **Known issue.** When most of an overloaded fleet is lost, a stream with a long context can still miss a deadline of under a minute (at 40 s with four tenants, 4 of 1,263 in one live run before the last fixes, and about 1 in 2,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again. In one live run, 5 of 355 also missed after overloaded pods had been starved of CPU for about 30 s.
+
+## The exact conditions of the limit
+
+**When most of an overloaded fleet is lost, a stream with a long context can miss a deadline of under a minute.** About 1 in 2,000 did in simulation, at 40 s, and some also do when overloaded pods are starved of CPU. Allow a longer deadline, and send the text so far with a resume, so that the reply need not be made again. *Why:* The pods that are left cannot make every reply again in time.

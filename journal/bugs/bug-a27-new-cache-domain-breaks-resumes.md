@@ -34,3 +34,7 @@ renderings if the template prints the date, and 40 if it prints the time. So wit
 tenant's thread from about 100 KB, or 7 KB. With real engines it is twice that, and about 200 if it prints seconds.
 
 **Given up.** A search of 30 s in every zone was built and undone. It takes 1,320 renderings, and a model that tested it on vLLM saw 11 of 12 resumes of long chats time out, which the narrower search serves in 2 s. With the likeliest zones first, the others would still take that long. No search helps if the scheduler lacks the engine's template. To refuse such templates would stop every request of a fleet that works, to spare a rare resume an explicit error.
+
+## The exact conditions of the limit
+
+**A resume can get `400` if a real model's chat template prints minutes or seconds.** It happens if the engine rendered the request over 10 s after it arrived (1 s, if its time zone is neither UTC nor the scheduler's), or the fleet file has another template than the engine. Take the time of day out of the template. *Why:* The prompt is then different each time that it is rendered.

@@ -28,3 +28,7 @@ Dividing also refused every prompt of a sixth of the limit. It and the next desi
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.
 
 **Cost.** One small write a second while any limit on tokens is in use. A prompt that is given back while a scheduler restarts can be charged again from that one's file, which delays its tenant by under a minute. A handover from an earlier release shares nothing.
+
+## The exact conditions of the limit
+
+**A burst at N schedulers can take N times a tenant's tokens a minute.** The tenant then waits out the debt. Each side of a partition also allows the whole limit. Set `max_streams` or `max_requests_per_s` too, to bound a burst. *Why:* Schedulers admit without asking each other, so that each side of a partition can serve.

@@ -13,3 +13,7 @@
 **Test.** `test_a_stream_that_cannot_be_resumed_outlasts_a_drain` in `tests/api/test_draining.py` is expected to fail.
 
 **Cost.** None.
+
+## The exact conditions of the limit
+
+**A stream that outlasts its scheduler's drain ends with `scheduler_draining`.** A drain lasts 300 s by default, and 2 s when `up` stops. Use a client that resumes, or a longer drain. *Why:* A drain must end at some time.

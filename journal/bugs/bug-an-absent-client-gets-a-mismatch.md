@@ -11,3 +11,7 @@ done. The reply must then be made again, and an engine that does not repeat itse
 be a wrong reply. To waive the tokens would make staying away a way to get them free.
 
 **Test.** A case in `tests/engine/vllm/test_limits_of_resuming.py` is expected to fail.
+
+## The exact conditions of the limit
+
+**On real engines, a seeded, greedy or passed-through reply can get `resume_mismatch` after its client was away for 10 s.** So can a completed reply whose copies are gone. The tokens that were written stay billed, and a completion that was already final stays `completed`. Resume promptly. *Why:* Such an engine cannot repeat a reply, and does not run on for an absent client.

@@ -15,3 +15,7 @@ No fix is possible for the scheduler itself. It hears the same whether or not a 
 **Test.** `test_and_then_names_a_silent_scheduler_that_the_fleet_file_does_not_count` and the test after it, in `tests/cluster/test_without_up.py`. `test_a_scheduler_that_nobody_reaches_refuses_a_revoked_key` is expected to fail.
 
 **Cost.** An upgrade that removes a key fails while a scheduler is down. So do later ones, until that scheduler confirms or an operator runs `publish --force`.
+
+## The exact conditions of the limit
+
+**A scheduler that nobody can reach goes on taking a revoked key.** That lasts until it reaches the store or another scheduler. `tenants` and `publish` name it and exit with 1, so take it out of your load balancer. *Why:* It must go on serving while it is cut off, and cannot hear of the change.

@@ -15,3 +15,7 @@
 **Cost.** A new parser needs a new `revision`.
 
 **What is left.** Two engines whose flags are not known can have different parsers of one kind, and `status` calls them unproven. A grammar could force a text in every parser's format through them. That was not built: it takes hundreds of steps, and a grammar does not fix the text's tokens, on which parsers depend.
+
+## The exact conditions of the limit
+
+**An unproven engine can serve with another parser, other added tokens, or a setting that shows only beyond 1,024 tokens.** So can one with any small change, if a proxy swaps it in and it shows no start time. A chat with no tools can then also show a call's markup that its parser would drop. Run each agent beside its engine, or give its URL `model_dir` and `flag`. *Why:* No route names those settings, and no probe's logprobs depend on them.

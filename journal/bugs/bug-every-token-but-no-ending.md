@@ -14,3 +14,7 @@ One reason for the first silence was found by reading. In a long turn of the loo
 **Fix.** The sweep now covers held endings ([the journal](../a-leaner-reply-path.md)). A process that is not run at all still writes nothing.
 
 **Test.** `test_it_gets_them_during_a_long_turn_of_the_loop_too` in `tests/api/test_record_safety.py` covers the keep-alives alone.
+
+## The exact conditions of the limit
+
+**On schedulers that are starved of CPU, a stream can get every token and still miss its ending.** It happens if its client leaves after a second of silence, and never waits longer for a resume's status line. Two of 3,650 streams also did after several faults together, which was not traced. Give schedulers cores of their own, and wait longer after each failed try. *Why:* A process that is not run writes nothing.

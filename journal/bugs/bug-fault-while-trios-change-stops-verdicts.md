@@ -19,3 +19,7 @@ if their machines were cut off together and still saving resumes. Only the opera
 **Test.** `test_a_trio_closes_when_its_region_loses_a_scheduler` in `tests/records/test_unseen_resumes.py`, and
 `test_a_trio_that_is_dissolved_during_two_faults_leaves_no_gap` in `tests/records/test_departures.py`. There,
 `test_a_trio_closes_though_one_node_lost_its_disk_and_another_was_killed_for_good` is expected to fail.
+
+## The exact conditions of the limit
+
+**If a recorder loses its disk while a scheduler of its trio is removed, verdicts can wait for the old trio.** It takes a removal in which that scheduler could not close its recorder, since it was killed, or stopped before the others had the new fleet file. Run `lanternfall recorders`, and retire the old trio. Requests that waited then settle in doubt. *Why:* A dead trio and a cut-off one look alike.

@@ -30,3 +30,7 @@ The rest has no fix. A killed scheduler can only close, the inner proxy can only
 **Cost.** Five bytes for each write to that SDK in HTTP/1.0.
 
 **Known issue.** Behind two nginx in a row at their defaults, a client other than ours or OpenAI's Python SDK, or one that reads very slowly, can take a broken stream for a whole one: set `proxy_http_version 1.1` on the outer one, or check `finish_reason`.
+
+## The exact conditions of the limit
+
+**Behind two nginx proxies in a row, a broken stream can look whole.** At their defaults it ends cleanly, and only our client and OpenAI's Python SDK notice, unless they read very slowly. Set `proxy_http_version 1.1` on the outer proxy, or check `finish_reason`. *Why:* HTTP/1.0 has no way to mark a body as broken.

@@ -21,3 +21,7 @@ waits for. No command causes it: `roll` restarts no store node while another is 
 **Cost.** None.
 
 **Known issue.** With one of three store nodes dead, restarting another stops writes until the first is back or replaced; five nodes avoid this.
+
+## The exact conditions of the limit
+
+**With one of three store nodes dead, restarting another stops all writes.** They go on once the first is back or replaced. Five nodes avoid this. *Why:* One node of three is no majority.

@@ -23,3 +23,7 @@ either the verdict is late or the wrong try may be billed. We wait for 15 s.
 
 **Cost.** A trio of a small fleet makes up to four times as many appends. One with 34 pages or more in a shipment, as at full
 size, makes as many as before.
+
+## The exact conditions of the limit
+
+**For the first 15 s that a region is cut off, calls with `X-Call-Key` do not become final anywhere.** That region may have completed an earlier try. Ask again. *Why:* Only the first try to complete may carry the bill.

@@ -51,3 +51,7 @@ last 10 s of tokens are not billed. A kill before a write and one after it leave
 
 **What is given up.** To record each token before it is written would bill tokens that were never sent, and to record it
 afterwards leaves this gap. Its size is a choice of cost, but no size is zero.
+
+## The exact conditions of the limit
+
+**A stream that dies with its scheduler is not billed for about its last 10 s of tokens.** Unless a resume completes it, it has `usage_in_doubt`, and it is `unknown` if nobody resumed it. So is one whose client hung up just before the crash. Stop schedulers with SIGTERM. *Why:* No step can both write a token and record it.

@@ -25,3 +25,7 @@ Every node sees the same in both, and only one is `completed`. Likewise two trie
 **The status.** Nobody can know which try was read, so such a record is now `unknown`, and keeps the completion's bill. At first a failed
 resume that knew of the completion disputed nothing, but the tightened campaign showed clients that had truly lost the end there.
 The test that was expected to fail now asks for that answer.
+
+## The exact conditions of the limit
+
+**On real engines, a reply that one connection completed is `unknown` if another, which may have been the client's last, got an error.** It is billed as completed, with `usage_in_doubt`, and is final only at its deadline. Send `X-Is-Latest` and `X-Sent-Before`, as our client does. *Why:* Without them, nobody can tell which connection the client read.

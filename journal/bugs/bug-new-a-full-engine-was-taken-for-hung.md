@@ -31,3 +31,7 @@ examined before its answers are used, and that waits for a slot.
 Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so is one case of `test_so_is_one_that_crawls`.
 
 **Given up.** With no metrics, a full engine and a hung one give the same answers. Excusing the silence while calls are open was built and undone. In virtual time the full engine then stayed in service, but a reply on a hung one missed its deadline of 30 s beside two sound engines, where it otherwise completes in 15.3 s. On a fleet's only engine, the full engine's reply comes after 15.0 s either way.
+
+## The exact conditions of the limit
+
+**With `--disable-log-stats`, an engine that is full of unstreamed passthroughs is taken for hung.** It gets no work until one ends, and those replies may start afresh elsewhere, so leave its stats on. Conversely, an engine that only crawls can keep such a reply until its deadline. *Why:* Its stats are the only sign that such replies advance.

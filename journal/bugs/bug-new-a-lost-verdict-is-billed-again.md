@@ -28,3 +28,7 @@ before then that has no verdict is waived and in doubt.
 **What is given up.** A total is a sum, and only the lost verdicts said which requests it has. Two histories, in which
 different requests of one size had been counted, leave the same sources. So some request must either go free or be billed
 twice, and we choose the first. `test_a_request_that_was_still_open_at_such_a_gap_is_billed` is expected to fail.
+
+## The exact conditions of the limit
+
+**After a restore that lacks entries which the totals had counted, some requests of that time go free.** Requests that those entries may have settled are waived and in doubt, so one that was billed also counts as waived. Name every copy that you have. *Why:* A total does not name the requests that it counted.

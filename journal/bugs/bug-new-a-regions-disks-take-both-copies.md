@@ -67,3 +67,7 @@ plain outage of the store would then have stored every end three more times.
 It costs one small message for each batch of a cut-off region, and up to four far copies of such an end. A recorder that restarts
 during an outage relays its region's ends once more. Each sender has 10 KB on its way, so a long partition's ends take time to
 leave: in that test, 2,500 have left within 15 s.
+
+## The exact conditions of the limit
+
+**A region that is cut off and then loses its disks loses the records of that time.** It takes a reply that completed while no other region and no store answered within 0.75 s, or by its deadline. Such records leave the region once the partition heals. If the store is still away, each sender moves only about 10 KB in each round trip. Usage lists that time among its `holes`. Put a region's recorders on separate, lasting disks. *Why:* It must go on serving, and no byte can leave it.

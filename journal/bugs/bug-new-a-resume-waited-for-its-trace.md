@@ -38,3 +38,7 @@ the milliseconds after a resume begins. A fleet of one or two schedulers now has
 **Why it is given up.** We did serve such resumes, as above, and it made false final answers: the other side settles the
 request without knowing of them. A fault may cost time, but not a right answer. After 1.5 s the stream suggests another
 scheduler, and otherwise it ends with an error before its deadline.
+
+## The exact conditions of the limit
+
+**A scheduler that reaches neither the store nor two recorders of one trio serves no resume.** It sends only keep-alives until it does. Resume at another scheduler. *Why:* A resume that is not on record could contradict a verdict.

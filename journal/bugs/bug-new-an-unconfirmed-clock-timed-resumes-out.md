@@ -15,3 +15,7 @@
 **What was rejected.** Such a scheduler also dates new requests by its clock, so they are billed under a later hour. The log's
 marks bound the time only from below: after an outage they can advance while far behind it. To set a clock back by them would
 misdate the requests of a scheduler whose clock is right.
+
+## The exact conditions of the limit
+
+**A lone scheduler whose clock is fast ends resumes early, and bills requests under a later hour.** It happens if it has restarted and no peer has confirmed its clock. A resume ends early if the error is less than the time left plus 5 s. Keep clocks in sync. *Why:* It has no other clock to compare with.

@@ -16,3 +16,7 @@ Over HTTP/1.1 all three got `413` at once, and so did curl over HTTP/2. The requ
 **Cost.** The client knows the schedulers' limit.
 
 **Known issue.** Over HTTP/2 behind nginx, OpenAI's Python SDK waits until its timeout for a body of over 4 MiB.
+
+## The exact conditions of the limit
+
+**Over HTTP/2 behind nginx, OpenAI's Python SDK times out on a body of over 32 MiB instead of getting `413`.** Leave it on HTTP/1.1, which is its default, or use our client. *Why:* The SDK does not read an answer while HTTP/2's flow control blocks its upload.

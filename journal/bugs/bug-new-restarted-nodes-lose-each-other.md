@@ -18,3 +18,7 @@ The test after it has a third node, which introduces them.
 **Cost.** While the store is away and such a node is down, each asker sends up to eight small messages a second. Pods and gates of `4dbbd817` do not answer them.
 
 **Known issue.** If two nodes both come back at other addresses while the store is away, and no other node has stayed where it was, they do not find each other until it is back, so give nodes addresses that last, such as DNS names with a fixed `--port`.
+
+## The exact conditions of the limit
+
+**Two nodes that both change address while the store is away do not find each other until it is back.** It happens only if no other node has kept its address. Give nodes addresses that last, such as DNS names with a fixed `--port`. *Why:* Neither has any address of the other to try.

@@ -30,3 +30,7 @@ The lead is a relay that ends TLS itself and checks the password, in both of NAT
 **Later.** The route port is now behind [a relay](../pacing-the-store.md) that wants a key first, and keeps at most 256 callers without one.
 
 **Known issue.** A flood of connections with no secret at a store node's port for clients can make it hold up to 65,536 of them, at 16 to 45 KB each, so open that port only to the cluster's own machines, as `deploy/kubernetes` does.
+
+## The exact conditions of the limit
+
+**Unauthenticated connections can make a store node grow.** It holds up to 65,536 of them, at 16 to 45 KB each. Open its client port only to the cluster's own machines, as `deploy/kubernetes` does. *Why:* NATS allocates for a connection before it asks for a credential.

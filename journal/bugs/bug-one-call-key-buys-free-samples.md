@@ -17,3 +17,7 @@
 **What is left.** On an engine that does not repeat itself, one seed can give several replies. The records cannot compare two tries' tokens, and to bill the one that differs would bill an honest retry twice. The credit for waivers bounds it.
 
 **Given up.** An honest retry and a repeat for a new sample send the same bytes, and such an engine answers both with another reply. One of the two must be billed wrongly.
+
+## The exact conditions of the limit
+
+**On engines that do not repeat themselves, the tries of one call can get different replies for one bill.** They share a seed, but half precision can still make them differ. The tenant's credit for waivers bounds the gain. *Why:* A retry and a repeat are the same bytes.

@@ -17,3 +17,7 @@ A model that tested this fix found that a call through the front still timed out
 **Test.** `tests/scheduler/test_open_refusals.py::test_it_tells_a_stream_of_another_model_which_region_to_try`. Its case of a client that takes no hint is expected to fail. For the front, `tests/api/test_front.py::test_a_reply_that_is_broken_off_goes_to_the_region_that_was_named`.
 
 **Cost.** A client may probe a region that is really gone.
+
+## The exact conditions of the limit
+
+**A client with only a balancer's URL can keep resuming in a cut-off region that lacks its model.** Other models keep `/health` passing there, so the stream misses its deadline. Give our client or the front a URL for each region. *Why:* The balancer does not know which model a resume needs.

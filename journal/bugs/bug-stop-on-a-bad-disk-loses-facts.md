@@ -13,3 +13,7 @@
 **Test.** `tests/records/test_bad_disks_at_a_stop.py`. All three seeds pass.
 
 **Cost.** Such a stop lasts until something heals.
+
+## The exact conditions of the limit
+
+**A scheduler that is killed while it is cut off and its disk is full or stalled loses its last facts.** An orderly stop waits for either to heal. Its requests are then billed as after a crash. *Why:* Nothing can take a byte from it.

@@ -19,3 +19,7 @@
 **What I got wrong.** I first gave up on a whole call that omits an optional parameter, since the parser gives the same JSON for one that was cut, and drops its own markup. But the token ids still have that markup. They also show a call that was cut inside its last value, which has every parameter and was being run.
 
 **Markers inside a value.** Counting markers took a value's `</function>` for the end of its call, and fell back on the parameters when the counts differed. Both ran a cut call. The text is now scanned in order, and markers inside a value's tags or quotes are passed over. An unclosed value counts as cut, even if the model only forgot its tag. Where no markers can be read, a call that is cut in its last value still passes, and that is a known issue.
+
+## The exact conditions of the limit
+
+**After a stop sequence, a whole tool call that omits an optional parameter is reported as cut short if its model's markers are not [known](../../src/lanternfall/api/dialects/call_markers.py), or its reasoning is hidden.** Messages says `stop_sequence`, and Responses `incomplete`. Do not combine such tools with stop sequences. *Why:* Only the tokens show whether the model or its parser closed the call.

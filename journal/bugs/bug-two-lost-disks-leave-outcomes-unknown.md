@@ -16,3 +16,7 @@ expected to fail.
 
 A restore leaves the same kind of gap, since nothing shows whether the lost store had taken a resume after its last copy. The
 gap runs on for about 12 s, because a mark that was on its way to the old store looks like a new one.
+
+## The exact conditions of the limit
+
+**If two recorders of a trio lose their disks, or the store is restored, unfinished resumable requests of that time become `unknown`.** They have `usage_in_doubt`, and can be billed for too little. Put recorders on separate disks, and wait 15 s after a restore. *Why:* A hang-up and a lost resume then leave the same log.

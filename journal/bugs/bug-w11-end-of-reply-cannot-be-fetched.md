@@ -51,3 +51,7 @@ holds up to 64 KiB more, out of the room for prompts, while that is less than ha
 A late resume costs two questions to every scheduler, and hears `resume_timed_out` up to 0.3 s later if one is silent.
 
 **Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline or too late for a pod to make it again, gets `resume_timed_out` if its record and a scheduler that has the reply cannot both be reached in time: because they are silent or far away, or it is very long, was crowded out of memory or was lost with both its holders.
+
+## The exact conditions of the limit
+
+**A very late resume for the end of a completed reply can get `resume_timed_out`.** In the last 1.5 s before the deadline, or when no pod has time to make the reply again, the resume needs both the record and a scheduler that still has the reply in memory. Leave some seconds to spare in `X-Deadline-Ms`. *Why:* Nothing else has the tokens in time.

@@ -32,3 +32,7 @@ More workers have more word caches, which brings back part of [X20](bug-x20-smal
 **Known issue.** With a fleet of one real engine, a tenant's longest text can delay other tenants' text prompts by about a second for each 128,000 tokens of the window, unless the engine has more `--renderer-num-workers` than there are schedulers; prompts given as token ids do not wait.
 
 **Given up.** Three attempts are above. What is left is the time that the engine's one thread takes over a prompt that fits its window. Only refusing such prompts would remove it.
+
+## The exact conditions of the limit
+
+**With only one real engine, one tenant's long text delays other tenants' text prompts.** The longest that is allowed takes about a second for each 128,000 tokens of the window. Give the engine more `--renderer-num-workers` than there are schedulers. Prompts that are sent as token ids do not wait. *Why:* vLLM tokenises one text at a time by default.
