@@ -105,3 +105,25 @@ All are for 300 s, with replies cut as above. Load and floods had 150 s of warm-
 | Others under long replies | | | 92.86% |
 
 We had no core time for the empty cells, for tiny calls, for one model's load on this code, or for finding the load that twelve hold on every seed.
+
+## What the dealer does in each case
+
+A pod runs one [model](../docs/models.md) at a time. Under every sizer but `pools`, the controller deals its pods out to the models.
+
+| When | What happens |
+|---|---|
+| A fleet starts | Simulated pods are dealt by each model's `share`, after two decode pods for each. Rented engines start evenly divided |
+| A model's demand rises | It gains pods within about 20 s in the regions that have it, and within about 130 s in others |
+| A model is seldom used | It lives in one or two regions, near its clients, and its requests travel |
+| A model with no pod is asked for | It gets one, which `dpp` rents if need be. Until then, or with `fixed`, [rare models take turns](../docs/models.md#more-models-than-pods) |
+| A model has had no request or open stream in 5 minutes | It keeps a pod or two while the fleet has room, and otherwise only its `min_pods`. A restarted controller begins those minutes again |
+| A model is added | It gets its `min_pods`, or a pod or two if there is room. An alias brings it more only once requests come, so set `min_pods` first |
+| A region goes silent | Its pods are left alone, and a model that lived only there is loaded elsewhere |
+| Demand is a quarter above capacity | Each model keeps the pods that it has a use for. One that has few can still gain its share by demand, up to an equal share of the fleet |
+
+To change a pod's model, the controller drains it, and the provider restarts it with an empty cache. A simulated pod
+takes 5 s for that if another pod of its region runs the model, and otherwise 120 s. A real pod is ended, and a new one is
+started with `LANTERNFALL_MODEL` set, so every change takes a boot. Engines that the fleet file lists by URL keep their models.
+
+The pod counts minimise the sum of four costs (`controller/sharing.py`): missed work, which gives each model headroom of about the square root of its load; forwarding to other regions;
+the overhead of each pool, about two servers; and a price for each change, which stops thrashing and is higher in a fleet of over 300 pods.

@@ -49,3 +49,7 @@ clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md) have entries of t
   even if no scheduler is left. A broken stream also raises after 60 s with no scheduler. An unstreamed call with several
   prompts learns its default deadline only with its reply, so there the SDK's `timeout` alone applies.
 - A call that has had its `200` is resumed, or it raises: with `resume_refused` if a proxy has spoiled the resume.
+
+## When the shipped client leaves a scheduler
+
+The client leaves a silent scheduler 0.1 s after a heartbeat is due, or later if that asked for patience, and avoids one that failed for 1 to 30 s. While one scheduler after another falls silent, it waits up to 3 s longer.

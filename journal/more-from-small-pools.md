@@ -117,3 +117,14 @@ Two smaller runs did not show this, so we do not know whether more early frames,
 - A surge can use only the regions that its model already has. Weights kept in host memory in a third region would let it start there in seconds, and would make a rare model's turn short too.
 - A move that closes one pool and opens a larger one. The search cannot find that, so a model can be stuck in a region that has no pod to give.
 - Recomputing evicted prefixes still takes 3% of all time, and changing models 2%.
+
+## How rare models take turns
+
+A model is *rare* if it has work for under half a pod, and is among the least busy that have 8% of the work between them. Rare models share the pods that
+the others can spare, and at least a tenth of the fleet or four pods. If the others would leave none, every model with work for under half a pod counts as rare, or if need be every model. If there are more rare models than pods for them, they take turns:
+
+- The busiest keep their pods. Another takes over a pod once its own requests have waited for as long, in total, as that pod's would in five minutes.
+- A turn lasts for at least 40 s after the model has loaded. Its running streams then finish before the pod changes model.
+- Requests wait as above, so one whose deadline comes before its model's turn is refused.
+
+A model with `min_pods` never takes turns. Models whose requests are bound to a geography take turns by the same rule, if it has fewer pods than there are such models.

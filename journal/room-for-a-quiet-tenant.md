@@ -19,3 +19,17 @@ its rate could lose an honest stream. So new requests stop using a share long be
 
 **What it does not do.** The reserve is small: about one request a second for each of ten tenants on 480 pods, by arithmetic. Beyond that, tenants share the common
 room as before. A scheduler's count starts afresh when it restarts.
+
+## The rules of fair sharing
+
+Fair sharing needs no configuring. Each model's lanes are divided by `weight`, and what one tenant leaves goes to the others. An honest tenant stays 99% good beside
+a tenant, or a caller with no key, that attacks the schedulers, which [the audit](../docs/development.md#the-audit) checks.
+
+While another tenant is active, a tenant may have 1.4 times its share by weight, which is 70% between equals. Beyond that its new requests are *best effort*,
+which pods take only where they delay nobody, and once streams fill 70% of all lanes it gets `429` for more. When the fleet is short of room, schedulers [shed](../docs/overload.md) the costliest requests of the tenants that
+ask most for their weight. Some room is kept even for tenants that are not active.
+
+A resume waits where a new request would be refused, unless its pod has failed, so hanging up and resuming gains nothing. While a resume waits, its tenant's new requests may get `429`.
+
+A tenant *floods* when it asks for far more than its share and than the others, while they are busy too. It then gets only what the others leave, and they are neither throttled nor shed
+if the fleet could hold them alone. A flood takes two to four seconds to notice. One of long replies takes 10 to 20 s, and what it was granted by then [can still delay others](../docs/benchmarks.md#twelve-models).

@@ -155,3 +155,21 @@ many seconds of slack, and to use all of it was the mistake.
 | A chunk of a long prompt | Its blocks stay pinned | A one-token request. Its blocks may be evicted before the next |
 | What can be exported | Anything that it holds | A finished request's KV cache, so a prefix first needs a one-token request |
 | Between two batches | Nothing | 1 ms, while the agent learns that one has ended |
+
+## The rules in brief
+
+A rack divides prefill from decode among its own lanes. A server has one lane, so its region has to do that.
+`scheduler/state/timing.py` says how work waits on each.
+
+- **The prefill-to-decode ratio follows the load.** Streams are packed onto as few servers as their time, memory and
+  network need. Those are the decode pool, and the rest prefill at full speed. No engine is reconfigured: every
+  scheduler derives the pool from the same load reports, and a server that leaves it gets no new streams. Among unlike [pools](../docs/controller.md#pools),
+  the slowest servers decode first, and each kind of KV cache has a decode pool of its own.
+- **A very small region is not disaggregated,** since that would save less than it costs. Each server does both jobs,
+  and prefills in the time by which its streams are ahead of their SLO.
+- **Any server can use another's KV cache.** The planner compares waiting for the server that holds a prefix, fetching
+  the prefix from its GPU or host memory, and recomputing it.
+- **A conversation stays where its KV cache is.** A long cached context waits briefly for room near its holder, before
+  it is recomputed elsewhere. Only that server offloads it to host memory.
+
+A region of 288 pods or more is divided into [cells](../docs/cells.md) (`scheduler/cells/`).

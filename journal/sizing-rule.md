@@ -160,3 +160,50 @@ Those days last an hour. [On 24 hours](twelve-models-at-the-limit.md#a-real-day-
 
 `python -m lanternfall_lab.studies.sizing.worst_reclaim SEED` simulates only the 15 minutes around a day's largest reclaim. At about `a137407c`, `dpp` held
 all three that we ran, with worst minutes of 99.7%, 99.98% and 97.7% (seeds 2003, 5001 and 5002).
+
+## The rule in one page
+
+The controller keeps two scores of its own failures: work that is waiting, and requests that were missed. Each slot it
+picks the pod counts that best trade the growth of those scores (the *drift*) against `V` times the rent (the *penalty*).
+
+Region r is offered the work `a_r`, and rents `n_r` pods at the price `p_r`, which give it the capacity `c_r`. A pod that
+decodes also prefills, so roles do not enter. A slot lasts `T`, and `ε` is `miss_share`:
+
+    Q_r ← max(0, Q_r + T·(running + waiting + refused or late work − c_r))       work, by region
+    Z   ← max(0, Z + T·(share of requests refused or late − ε))                  latency debt
+
+The Lyapunov function is `Σ κ_r·Q_r²/2 + K·e^Z`, with `κ_r = V·θ/(a_r·T²)`, where `θ` is the cost of forwarding a request to
+another region. Its drift plus the penalty is what the pools' counts must minimise (`controller/dpp.py`):
+
+    V·(Σ p·n + switching)  +  V·θ·Σ (a_r + Q_r/T − c_r)₊² / 2a_r  +  K·e^Z·E[missed work]
+
+Missed work is the whole fleet's expected shortfall, from demand above its forecast and from reclaims of spot pods. A reclaim strikes one region, so the rule spreads pods over regions and clouds, and now and
+then rents one on demand. Switching is the cost of launching and retiring pods, so small gains move nothing. Orders are made for the demand one boot ahead, and retirements for the present.
+
+The controller learns its parameters as it runs, and `lanternfall status` shows `usable`, `forwarding_cost` and `forecast_error`. The planner also uses the queues as prices, so a plan's `cost_usd` is a score, and not a bill.
+
+Under ideal assumptions, the average cost is within `O(1/V)` of the least possible, and the average backlog is `O(V)`. Real pods boot slowly and are preempted, so `miss_share` is an aim and not a promise.
+[The journal](sizing-rule.md#the-terms-of-the-rule-its-limits-and-its-bounds) explains each term, and gives the bounds.
+
+These hold whatever pods cost.
+
+- **Room for a surge** (`surge_pods` in `status`). No pod boots in time for a sudden rise, so the controller keeps room for
+  `surge_share` more demand. The same pods are the reserve against reclaims. `surge_trial_s = 600` halves that room
+  after a calm spell, which saves rent, but a first large surge or reclaim may then not be held.
+- **A floor for each region** (`floor_pods`). Short prompts have no time for a long journey, so a region gives up its
+  pods only as forwarding proves harmless.
+- **Nothing is retired while cache hits are falling,** since a fleet that is short of memory has more work for each pod that goes.
+
+## Retiring pods, and bad inputs
+
+A pod that is to go is drained, and streams with nowhere to move have an hour to finish. No pod is retired if the rest
+would be over 80% full of running streams, or to make way for one that does not serve yet.
+
+A pod is *unhealthy* while its engine has failed, at least half of its schedulers have ejected it, or it is silent. It is
+not counted as capacity, and is replaced after three minutes. If most of a region's pods and some of its schedulers are
+silent, they may be serving behind a partition. The region's minimum is then rented anew, and they are ended once enough
+pods are heard, or after 15 minutes.
+
+A region with no believable quote keeps its last prices, and impossible reports are
+dropped. While any region's schedulers, or a quarter of its pods, are unheard, nothing shrinks. No decision goes below a
+minimum, above a quota, or more than doubles a region. Rejected inputs are logged, and kept with the last 40 decisions in the store's `controller.state`.

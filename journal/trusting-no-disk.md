@@ -63,3 +63,8 @@ The two plans that [can fail](audit-of-the-store.md) by spoiling all three disks
 `test_a_wiped_node_and_a_lagging_one_cannot_outvote_a_confirmed_write` stops the node that has the write. When a process group with a stopped member is orphaned, the kernel sends all of it SIGHUP and SIGCONT, and
 a test's cluster was in the test runner's group. The node woke, and the store rightly took the write that the test says it must refuse. We ended the group's leader at that moment: the node woke and the test
 failed 3 times of 3. With the cluster in a group of its own it stayed stopped, and the test passed 3 of 3. Its assertions are unchanged.
+
+## When the store restores itself
+
+If the only whole disk is rolled back while the others copy from it, the store restores itself from every disk, given room for a copy of each. It waits for you instead if the disks disagree,
+if `store backup` has ever been run, or if a release before 0.3.1 founded it. The old store's folder in `DISK/archive` stays until you delete it.
