@@ -202,11 +202,13 @@ async def test_plain_sampling_is_continued_again_if_its_continuation_never_begin
     monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 0.3)
     site, stream, frozen = await rig.start(), FakeVllm._stream, []
 
-    async def freeze_the_first_continuation(engine: FakeVllm, http: Any, body: Any, usage: Any) -> Any:
+    async def freeze_the_first_continuation(
+        engine: FakeVllm, http: Any, body: Any, usage: Any, hit: int
+    ) -> Any:
         if len(body["prompt"]) > 3 and not frozen:
             frozen.append(body)
             await asyncio.Future()
-        return await stream(engine, http, body, usage)
+        return await stream(engine, http, body, usage, hit)
 
     monkeypatch.setattr(FakeVllm, "_stream", freeze_the_first_continuation)
     rig.set_all(repeats_itself=False, breaks_after=8, token_s=0.005)
