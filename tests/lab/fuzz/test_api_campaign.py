@@ -79,6 +79,10 @@ def test_no_resume_hangs_in_a_fleet_whose_log_has_never_worked(monkeypatch):
     assert any("before the log worked" in breach for breach in breaches)
 
 
+def test_a_request_in_a_lasting_gap_is_final_soon_after_its_deadline():
+    assert run_api_seed(300_079_015).breaches == []
+
+
 def test_gates_that_only_record_keep_every_promise():
     assert [breach for seed in SEEDS_OF_RECORDING_GATES[:2] for breach in run_api_seed(seed).breaches] == []
 
