@@ -102,3 +102,22 @@ Why the misses:
 - **A frozen scheduler on live racks.** Over a thousand streams resume at once, on three shared cores. We did not find where the time goes.
 
 After a region is lost, a few very long replies pause for up to 70 s. Those that we looked at had passed about 1,400 tokens, which is probably too much text for `X-Delivered-Text`, so they were decoded again from the start.
+
+## The copy on each kind of pod
+
+A context of 32,000 tokens takes 3.4 s to prefill, so a short pause needs a copy of its KV cache elsewhere.
+
+| Pods | The copy | A failover computes |
+|---|---|---|
+| Racks with host memory | A *replica* in a neighbour's host memory, which follows the reply | About a block |
+| Servers | What the prefill pod's cache still holds, since a stock engine cannot export a running request | The reply so far |
+| Other racks | None | Most of the context |
+
+Replicas displace cache that would have been hit. [`replicate_from_tokens`](../docs/fleet-file.md#objectives) leaves out short contexts, and
+a value above the context window turns replicas off.
+
+Simulated at 90% of goodput, the busiest pod's streams pause for 0.8 s at p99 among eight racks to a region, 1.3 s among two, and up
+to 1.6 s on servers. Replicas cost racks about 2% of their goodput. [The journal](a-second-copy.md) has the designs that lost.
+
+    lanternfall sim --fleet lanternfall-tiered --scale 0.025 --workload outages --load 0.93 --warmup 300 --seconds 300
+    python -m lanternfall_lab.studies.failures --load 1.05 pod-lost pod-stutters scheduler-frozen

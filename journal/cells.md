@@ -104,3 +104,49 @@ since a region of one cell asks nobody. Questions must be batched to avoid that.
 
 A cell's cost is (prefill time + 0.1 s) × (1 + occupancy) × a random factor from 1 to 1.3. Prefill that a fetch would save counts a quarter. The chosen cell enters a holder from another cell as a closed pod,
 with one key in its index for 2 s. The planner then uses it as a source with no change, and pods need none. A common system prompt is a hot anchor, which was not studied.
+
+## Cells as they are built
+
+| Setting | Effect |
+|---|---|
+| `cell_pods` in [the fleet file](../docs/fleet-file.md), by default 144 | A region has one cell for each this many pods, rounded down. It counts its starting pods, or half of `max_pods` if that is more |
+| A region's `schedulers` | Each cell needs two, so a region with too few has fewer and larger cells. Give each cell of busy servers four, as the shipped fleets do, or six on cores that are slow or shared |
+
+A node's name picks its cell. `us-east-pod-23` is in cell 3 of ten, and so is `us-east-scheduler-13`. A name that ends in no
+number is hashed. Cells grow and shrink with their region. A new number of cells takes effect as nodes restart,
+and nodes of both fleet files work together meanwhile.
+
+Spread a region's clients over all of its schedulers, or more streams decode in other cells, which costs messages.
+
+`lanternfall_scheduler_pods{known_by}` counts the pods in each row.
+
+| `known_by` | Pods | What it hears |
+|---|---|---|
+| `reports` | Its own cell's | Each pod's status, five times a second, or once while it rests. It judges [their health](../docs/failures.md) |
+| `digest` | The rest of its region | Each cell's KV events and loads, five times a second, or half as often past 16 cells |
+| `summary` | One cell of each other region, and up to 12 pods of each model that this cell lacks | Their loads, and the region's size and occupancy for each model, every 0.4 s |
+| `hearsay` | Other remote pods that hold a prefix which this region has used | Their KV events, in the summary. Such a pod gets no work from here, but its neighbours fetch the prefix from it |
+
+In a cell of 16 pods or more, the first scheduler by name is the *watcher*. It alone gets the statuses and summaries, and passes them on within 40 ms.
+A scheduler that misses one asks its source directly, so nobody is elected. Each scheduler follows one scheduler of each other cell, and turns to another when that one fails or sees fewer pods.
+
+**It is prefilled wherever its KV cache is, and decoded in its scheduler's cell.** Only the decode pod sends tokens, so a
+scheduler's messages and connections stay within its cell. No scheduler relays tokens, so
+[failover, resumes and records](../docs/guarantees.md) work exactly as in a region of one cell.
+
+- Five times a second, a scheduler draws some of the other cells' lightest pods. They compete with its own for cold prefills,
+  which evens out the cells' loads.
+- A stream decodes in another cell when its own has no room, or when that is the quickest way to recover it. A rack, or an
+  engine that cannot transfer KV cache, decodes what it prefilled, in any cell.
+- A few servers cannot be divided well between prefill and decode. So where cells have fewer than 24 pods of a model,
+  neighbouring cells share one decode pool for it.
+
+| Trouble | What happens |
+|---|---|
+| One of its schedulers dies | Its clients resume at any other. If it was the watcher, the others hear the pods directly within 0.3 s, and the next takes over |
+| All of its schedulers die | Its pods report to the other cells, spread evenly, and are in use again within 2 s. They go back when a scheduler does. This needs neither the store nor the controller |
+| All of its schedulers freeze, or are cut off | The same, within 12 s. Meanwhile its pods get no new work, and running streams go on |
+| Its schedulers are cut off from one of another cell | After 12 s, that scheduler asks up to 288 such pods to report to it as well |
+| All of its pods are lost | Its streams fail over to other cells, where its schedulers also place new requests |
+
+Those times are simulated, and `tests/scheduler/test_several_cells.py` and `test_watchers.py` hold the code to them.

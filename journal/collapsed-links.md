@@ -123,3 +123,39 @@ schedulers. The blind gate goes on believing its best estimate. Simulated at `5d
 | Requests in flight are planned again | 0.74 s | 23.6 s |
 | Later requests that are neither good nor refused | 0 of 151 | 127 of 151 |
 | The link is used again after it recovers | 4.5 s | 2.5 s |
+
+## The gate and the share, in brief
+
+| Part | Carries | Who may send | Kept by |
+|---|---|---|---|
+| Fixed: 15%, more on a narrow link or from a very large region | prompts, tokens, control | every node, up to its own quota | a pacer in each node (`link/pacer.py`) |
+| Leased: the rest, less one spare quota | KV cache, probes | pods, one send credit at a time | the region's gate (`link/gate.py`) |
+
+The fleet file alone divides the fixed part, among the store and every node that the region may have, so losing every gate and the whole store stops no stream.
+
+A fleet is refused if a link is too narrow to let each scheduler send a 128,000-token prompt at once.
+
+Each store node paces what it sends to its peers, and what it answers to clients in other regions. Those clients call 2,000 ports above the store node's own, so 6222 by default.
+A client that cannot reach that port does without that store node, and logs an error that names the port.
+
+A node answers its clients' reads from its own replicas, so they do not compete with Raft. Links that are too slow make the store's calls time out, but [leave it its majority](the-stores-majority.md).
+Its log then says that a round trip took over 2 s, and also whether a quota is full or its disk has stalled.
+
+One gate owns all of a region's outbound links, by a 12-second lease in the store. The others stand by.
+
+- It **admits** a transfer only if it will arrive by its deadline and within 15 s, and makes no other late.
+- It **paces** transfers with send credits, earliest deadline first, at 90% of the measured capacity and at most about 64% of the share.
+- It **measures** capacity from the receivers' acks. An idle link is probed, which takes about 0.5% of it and is billed as egress. If sending KV cache over it costs three times as much as computing it, that falls to under 0.1% after a minute without a transfer.
+- It **revokes** a transfer that can no longer arrive in time, and the request is planned again.
+
+A second after a link collapses, nothing is granted on its old capacity. A request that is already late uses a link only if that is quicker than computing its prompt.
+So schedulers cannot herd onto a link that has collapsed, however old their own estimates are
+([measured](../docs/benchmarks.md#a-link-that-collapses)). If the owner dies, no KV cache leaves that region for about 20 s, and
+requests recompute or move instead.
+
+With `kv_crosses_regions`, a probe would measure only its own TCP window. So a gate reports the share as the capacity until transfers have been late for
+16 round trips, and then what they got, which it doubles every 6 s. The first transfer after a collapse is therefore lost, and its prompt is computed again.
+A pod opens up to 32 connections to each receiver. New ones take about 13 round trips to reach their speed.
+
+A link may carry less than even the fixed part of its share. A scheduler whose offers are then answered late pauses before each prompt that it sends there, which
+`lanternfall_scheduler_backpressure_pause_seconds` shows. A request that does not fit is served in another region, waits briefly, or gets `429`. Recoveries go first.

@@ -33,3 +33,15 @@ The first version started a batch's streams all at once, and was refused with a 
 in which all of them decode is counted. The step is time over tokens between two deliveries, not the gap between chunks, because a chunk may carry several tokens.
 
 **Not done.** It has not timed a real vLLM, or anything on a GPU.
+
+## More about the simulated engines
+
+Every lane that decodes pays `d`, whatever it carries. So when there is prefill to do, a pod packs its streams onto as
+few lanes as keep a step under 49.5 ms, and prefills on the rest.
+
+A pod's network, or *fabric*, is shared by its transfers: those that it sends take turns, and those that it receives get
+equal shares. A chunk's layers go in one message at its end, and the earlier ones count as having crossed whenever the fabric was idle.
+
+With `host_memory_bytes`, what GPU memory evicts is written to host memory, and the room is not free until it has been.
+A hit there is loaded a layer at a time, while the prefill runs, and all of a pod's loads share one rate, as its writes do. Host memory cannot be computed on, vanishes with its pod, and counts as declared memory under
+[the fifth promise](../docs/guarantees.md#5-no-pods-memory-and-no-links-reserved-share-is-exceeded).

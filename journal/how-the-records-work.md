@@ -125,3 +125,43 @@ saves no resume of their requests. A request whose scheduler had not heard of th
 
 If one recorder is dead and another crashes, the trio waits for the dead one's disk, and the list names that node.
 Start it again, or retire it: that gives up only its disk, and the other two go on.
+
+## Waits, faults and timers
+
+```mermaid
+flowchart LR
+    S[Scheduler] -- facts --> T[Three recorders<br/>of its region]
+    S -- a copy --> F[One recorder<br/>of the nearest region]
+    T -- facts, marks --> L[(Log in the store)]
+    F -. if no receipt comes .-> L
+    L --> Z[Settler]
+    Z -- verdicts --> L
+    Z --> U[(Usage totals)]
+```
+
+A stream's `200` waits until its acceptance is saved, and gets `503` after 5 s. A resume's tokens wait until the resume is saved. A stream's position is saved every 10 s, and nothing waits for that.
+
+A completion's ending waits until the completion is saved and another region has a copy, which takes one round trip to the nearest. If nobody outside answers
+within 0.75 s, the region counts as cut off, and endings wait for no far copy. That can take 2 s longer if many batches were late in the last minute. If a scheduler crashes before it has written an ending, its next run withdraws
+the completion, by a note in `/dev/shm`.
+
+| Trouble | What happens |
+|---|---|
+| One recorder of a trio is down, or loses its disk | Nothing |
+| Two are down | Facts go to another trio or the store. Requests that could have been resumed there, and did not complete, wait for their verdicts |
+| Two lose their disks together | Such requests [settle as `unknown`](../docs/limits.md#statuses) soon after their deadlines |
+| The store is away | Recorders keep facts on disk, and the store gets them all when it is back. They leave 256 MiB free, or a tenth of a small disk |
+| A recorder's disk is full or stalled | It ships from memory, which holds 64 MiB, and sends no marks |
+| A scheduler reaches no trio and no store | It refuses new requests with `503`, holds its endings, and keeps sending its facts. If it is stopped, it leaves them on its own disk for its next start |
+| A new fleet's store has never worked | No trio can save a resume until the log has listed it. New requests are served, and resumes wait |
+| A file is damaged | Its intact batches are shipped. A file that cannot be read stays for the next start, and may be deleted |
+
+To call a request `cancelled`, one must know that nobody served a resume of it. So every 2 s each recorder appends a *mark*, which says that the log has all that the recorder took.
+An unfinished request is settled once two recorders of **every** trio have marked past its life. That is why [a silent trio delays verdicts](../docs/operations.md#outcomes-that-stay-unknown).
+The records' time never goes back, so a fleet that once ran with all its clocks ahead stays ahead, and comes round by 1 ms a second.
+
+The log has four *partitions*, the streams `records-0` to `records-3`, and older entries are read from [the archive](../docs/backups.md). Each partition has a settler. Settlers run
+inside gates and controllers, or in schedulers if the fleet has neither, and `lanternfall status` names them. In a fleet that may grow to 1,000 pods, they run in a child process of that node, with up to 3 GB of memory for each. A child that freezes is replaced after 20 s.
+
+Each request is added once to [the usage totals](../docs/api.md#usage), and a settler's crash or a second settler changes nothing. Another node takes a partition over about 15 s after its settler dies,
+or within two minutes if it is stuck. An entry that cannot be decoded stops its settler and fires `UsageBehind`, since skipping it would lose a bill.

@@ -58,3 +58,33 @@ the prompt, and a resume with another prompt must get `400` before any token. A 
 
 **The prefill.** With one region of three killed, at 130 requests a second on 18 pods, 328 streams resumed. Their pause was 1.25 s at the median, 1.98 s at p90 and **4.25 s at p99**, in one run. The cost model's cold prefill of their own
 prompts is 4.14 s at p99, and the pause beyond it was 1.79 s at p99. So 3 s needs the KV cache of prompts over 20,000 tokens to be in another region before the loss. The review's 8.1 s was of another load, and we did not run the old code on this one.
+
+## How each fault is noticed, and the pauses
+
+A pod reports to its schedulers five times a second, or once a second while it is idle. A pod whose report is overdue gets no work until it is heard.
+
+| The decode pod | Is noticed | Its streams |
+|---|---|---|
+| is killed | at once | fail over, and recompute what survived nowhere else |
+| vanishes or freezes | after 0.3 to 0.4 s, or up to 1 s on a busy machine | are *hedged*: a second attempt starts, and whichever delivers the next token keeps the stream |
+| stutters, or runs slow | within 2 s | migrate with their KV cache, and the pod is *ejected* |
+| has a preemption notice | at once | finish, or migrate with their KV cache in the last 12 s. If most of its region has one, long conversations first move to other regions, at their next turns |
+
+An ejected pod gets no work for 5 s, which doubles with each ejection up to 80 s, and `lanternfall status` says why. A pod is ejected only while half of its
+neighbours are well, and never if it is the region's last decode pod.
+
+Nodes that often stall plan first tokens sooner, send urgent tokens sooner and make decode steps up to 15% quicker, which [costs a few percent of the GPUs](holding-load-on-stalling-hosts.md).
+
+| The scheduler | Is noticed | Clients that [resume](../docs/api.md#resuming) |
+|---|---|---|
+| is killed | at once | go on at another scheduler, from the same pod |
+| freezes | after 0.5 s, or up to 0.9 s if it has many streams | do the same |
+| stutters, or is starved of CPU | within 2 s | are told to move, if it stalls for half of 1.5 s or a third of 6 s, and most of its neighbours have been on time for 30 s. Otherwise they bear seconds of silence |
+| is cut off from a stream's pod | after about 0.3 s | are told to resume in the pod's region |
+| is cut off from every pod | after about a second | have their connections broken, and resume at another |
+
+One scheduler takes over about 450 streams a second, so give a busy region four or more. If the pod is lost too, a stream also pauses for
+the prefill of its prompt. [The journal](leaving-in-a-crowd.md) has the pauses.
+
+Reacting to a failure adds load when there is least room for it. So a scheduler hedges at most a third of its streams on suspicion, and the rest after a second of
+silence. It ejects at most two pods in 10 s, and a fifth of a region. [The journal](why-the-promises-hold.md#how-failures-are-noticed-and-the-budgets-for-reacting) has every threshold.

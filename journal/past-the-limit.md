@@ -155,3 +155,40 @@ of the fleet, [in the journal](past-the-limit.md#traffic-that-broke-it), where w
    - Prompts of one length, to within a power of two, are not shed if they are being served less than 0.6 times as often as prompts in general.
 
 `--shed X` is the largest share of requests that may be shed, and 0 turns shedding off.
+
+## The rules of overload, in brief
+
+| What is short | Who notices | What a refused request gets |
+|---|---|---|
+| [Lanes or GPU memory](../docs/overload.md#a-fleet-that-is-short-of-gpus) | Pods decline offers | `429`, `overloaded` or `shed` |
+| [A scheduler's CPU](../docs/overload.md#a-scheduler-that-is-short-of-cpu) | Its queue of new requests | `429`, `overloaded`, from its headers |
+| [A pod's CPU](../docs/overload.md#a-scheduler-that-is-short-of-cpu) | Its agent's timers | `429`, `overloaded`, if no other pod has room |
+| Recorders and the store | A scheduler has saved nothing for 2 s, or has 100,000 facts unsaved | `503`, `ledger_unavailable`, from its headers |
+
+Queues are bounded, and a request that finds no room is offered to fewer pods while many others find none. Beyond that, the costliest requests are *shed* before any plan is made.
+
+- Shedding starts when requests have kept finding no room, which takes about four seconds at twice the load. It stops within seconds once lanes stand idle, and within a minute of any overload's end.
+- A request costs the lane time that it would take, given what is cached. So new conversations go before those under way.
+- The work comes off the tenants that ask most for their weight. One that is within [its share](../docs/tenants.md#across-the-fleet) loses nothing.
+- Prompts of one length, to within a power of two, are not shed if they are being served less than 0.6 times as often as prompts in general.
+
+`--shed X` is the largest share of requests that may be shed, and 0 turns shedding off. [The journal](past-the-limit.md) has the designs that lost.
+
+A scheduler first writes the tokens that are due, and serves resumes and probes. New requests wait in one queue, where the tenant that has lately used least CPU time for its weight goes first.
+
+- **With 100 streams or more, and over 70% of a core in use,** it gathers new requests for up to 30 ms, since a few together cost less CPU.
+- **A burst** of up to 1,024 requests waits, and is served whole unless more keep coming.
+- **An overload** begins when the queue is full, or still holds 32 after a second. Requests that would wait for over 0.25 s then get `429` from their headers, the heaviest tenant's first.
+- **Once it has lasted 2 s,** and while over a fifth of requests are refused, a `429` has `X-Should-Retry: false` beside its `Retry-After`. The stock SDKs then raise
+  the error at once, since their retries would triple the refusals.
+
+`--shed` has no bearing on any of this. The cure is more schedulers, or more CPU for each.
+
+A pod whose agent keeps running late declines new requests, but still takes streams that are failing over or migrating. `scheduler_declines{reason="cpu"}` counts those declines.
+
+- At ten times what its CPU can carry, refusals take a third to a half of a scheduler's time, so [it serves less](../docs/benchmarks.md#short-of-cpu).
+- A refusal on a new connection costs two and a half times as much, so pool connections in front of schedulers.
+- Give machines CPU to spare. Open streams are late if CPU is taken away after they began, and pods that are already full at the usual load serve a surge unevenly.
+- A cold start of long sessions at twice the load can leave the longest prompts at under half of the overall good share, for the first minute or so.
+- With `--shed 0` nothing protects the longest prompts, and they are the first to find no room.
+- A tenant with most of the traffic may not queue its long prefills while another tenant is active. So in an overload it is served about a tenth less than if it were alone.

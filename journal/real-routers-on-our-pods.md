@@ -137,3 +137,32 @@ means against the schedulers' own `/metrics`. The test has both command lines; s
 | guidellm, 10 requests/s of 4,000 tokens in and 100 out | 384, 382 | 23.8, 23.8 | 2,741, 2,738 |
 
 A client's clock starts before it has connected and sent its prompt, and ours when the first byte is read.
+
+## The scheduler alone, by run
+
+lanternfall peers --trials cost,turns --modes regular --contenders lanternfall,smg
+
+This measures only the router or scheduler, in front of four simulated pods, and leaves out our pod agents and store. In
+`cost`, 300 requests arrive a second, each with 6,000 tokens in and 300 out. In `turns`, 50 a second each add a little to a
+cached context of about 120,000 tokens. These are three runs at `fe3cbcba`, on one 32-core AMD machine.
+
+| | `cost`, CPU ms a request | Failed, of 8,700 | `turns`, CPU ms a turn |
+|---|---|---|---|
+| smg | 4.56, 3.93, 3.72 | 0, 0, 0 | 4.5, 4.2, 4.2 |
+| Our scheduler | 2.91, 2.77, 2.95 | 1,466, 8, 380 | 6.2, 7.7, 7.0 |
+
+In `cost` our scheduler is at the limit of its one core, where smg had twelve. Failed requests count too, which flatters us.
+
+## Setting the trials up
+
+make peers        # installs the routers under .peers/ (800 MB), then runs `lanternfall peers`: about two hours
+
+That also measures goodput, latency and survival of a killed pod or router, and runs Dynamo's frontend on its own mocker.
+[The journal](real-routers-on-our-pods.md#the-final-figures) has those results for 0.2.0.
+
+Other routers can drive simulated pods because of `pod_doors = true` in a fleet file. Each pod then also answers as a vLLM
+server at its URL in `cluster.json`, to any tenant's key, and queues for up to 20 s instead of refusing. A pod that reaches no scheduler answers `503`.
+
+Each program has an environment of its own: `make .peers/NAME`, for `routers`, `dynamo`, `vllm`, `aiperf` or `guidellm`. Dynamo
+is installed without `aisimulate`, which fetches a wheel from elsewhere, and vLLM without `torchvision`, which breaks its
+import. vLLM needs PyTorch 2.13.0's **CPU build**, so point pip at PyTorch's CPU index, or pass `TORCH=` the path of that wheel.

@@ -171,3 +171,30 @@ the scheduler 4 and `smg` 6, though those two loads had different prompts.
 - **Kept:** an engine that is making tokens is checked every 2 s and not twice a second, and only the metrics that are needed are read. By the table, that saves each agent about 7 ms a second, and each API server 12.
 - **`stream_interval`, rejected.** With the above it took agents from 30 ms a request to 24, and the above alone gave 24 to 26 at a higher rate. It raised the p99 gap from 200 to 300 ms, since an event then spans several prefill steps.
 - **Kept connections, not built.** A request makes four calls: to render, to generate, and a check after each that the engine was not replaced. Keeping connections would save about 3 ms of 37, and a kept one may lead to a replaced engine.
+
+## The race by seed
+
+Three CPU engines with [the plugin](../docs/vllm.md#the-plugin) run a two-layer model, on one core each, and the contenders take turns with the same requests. The runs
+were at `07b02300`, seed 2 a little earlier, on a busy 32-core machine.
+
+`agents` are tool loops with contexts of up to 15,000 tokens. Goodput is the rate at which 99% of requests are good, interpolated between steps.
+
+| Seed | Our goodput, requests/s | smg's | Ratio | Good at the top step, ours and smg's |
+|---|--:|--:|--:|--:|
+| 2 | 3.3 | 2.1 | 1.6 | 92% and 15% |
+| 3 | 2.7 | 2.0 | 1.35 | 92% and 73% |
+| 4 | 3.3 | 1.9 | 1.7 | 100% and 77%, a step lower |
+
+A step has only 40 to 100 requests, so one late request can decide it, and the ratios are rough. Our p99 gaps are mostly longer.
+[The journal](the-race-on-vllm.md) has the causes, and earlier races with chats and with vllm-router.
+
+`calls` have about 900 tokens in and 120 out. These are milliseconds for each request, idle time included, in three alternating runs of `--traffic calls --rates 12,12 --step-s 13`. Every request was good.
+
+| | Lanternfall | smg |
+|---|---|---|
+| Its own processes | 25, 30, 32 | 8.2, 8.2, 8.2 |
+| vLLM's API servers behind it | 32, 38, 38 | 47, 48, 48 |
+| **Together, over smg's** | **1.05, 1.23, 1.26** | |
+| TTFT p99, ms | 391, 271, 195 | 185, 145, 98 |
+
+On stock engines (`--no-plugin`), one run took 1.9 times smg's CPU, and only 40% of its requests were good. [The journal](the-door.md) says where the rest goes.

@@ -343,3 +343,36 @@ that says little about herding in a large fleet.
 | `spare-steps`, `fullest-first`, `always-lends` | Three ways to prefill on part-empty decode servers, none of which gained |
 | `whole-prompts`, `first-come` | A server prefills without chunks; in order of arrival |
 | `no-homes`, `quick-split`, `no-lending`, `no-warm-first` | Each leave out one of the rules for agents |
+
+## What the baselines are given, and the bound
+
+To show each rule at its best, all get things that few of the real systems have:
+
+- an exact index of every block at every scheduler;
+- a filter on busy pods, overflow to other regions, and our failover and shedding;
+- on servers, also a pod that refuses a prefill that would be late, KV cache sent by layer and returned after the reply,
+  a brief wait for the pod that holds a long context, and a lower priority for `flex` work.
+
+Each sets its own fixed split of prefill and decode pods. On racks, tuning chose no prefill pods, because a split holds
+each running context twice. On servers about three quarters prefill, as tuned for `peak`, so set `prefill_share` for
+other traffic. Any setting in `lab/lanternfall_lab/policies/baselines/rules.py` can follow the name, and
+[the journal](tuning-the-baselines.md) has the tuning.
+
+lanternfall compare --trace conversation.jsonl.gz                  # minutes
+    lanternfall compare lanternfall llm-d --workload peak --seed 11    # about an hour and a half of CPU
+    lanternfall compare --again lanternfall                            # after changing our policy
+
+It finds each policy's goodput in the simulator, to within 2%, on every `--workload`, `--fleet`, `--trace` and `--seed`
+given. It writes `report.html`, which needs no other file, `report.md` and `report.json` into `--out`.
+
+- `--shed` applies to every policy alike, and is 0 by default.
+- Every run is kept, so an interrupted comparison resumes. Kept runs do not notice changed code, traces or fleet files:
+  name the policy with `--again`, or use a new folder.
+- A trace is replayed whole, and the search is over its speed. `--events` are not sped up, so late ones may fall after its end.
+- The baselines were tuned on seeds 1 to 3, so report on others. The defaults are 11 to 13.
+- A baseline's exact index needs 3 to 5 GB a run at scale 0.05. For a larger fleet add `,every_block=0` to its name.
+- Hits are still rising after the default warm-up, so compare only figures with the same warm-up and length.
+
+The report's **bound** is the load at which all lanes would be full, with every decode lane packed to 50 ms, no fixed cost
+for a prefill, and the costliest 1% of requests refused. It is given for an infinite cache, and for the fleet's memory
+pooled and managed with knowledge of the future.

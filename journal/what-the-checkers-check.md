@@ -91,3 +91,12 @@ and looks for leaks only in a run of 600 s or more.
 | `python -m tools.audit.residency` | Every byte that crosses a link, for bound content, while one and then all regions inside are lost |
 | `python -m tools.audit.readers` | Clients that stall or reset their connections |
 | `python -m tools.audit.tenants` | Hostile callers beside an honest tenant, who must stay 99% good |
+
+## Running the campaign
+
+lanternfall campaign --seeds 10000             # the cores; about 0.4 CPU-seconds a seed
+    lanternfall campaign --seeds 1000 --api        # also the API and the records; about 2 CPU-seconds a seed
+    lanternfall campaign --seeds 400 --hostile     # forged messages too; only crashes and hangs count
+
+Each seed draws a small fleet, traffic and faults, runs them in virtual time, and checks [every promise](../docs/guarantees.md). A failure prints the command that replays it.
+`--seed` gives the first seed, which is 300,000,000 by default. With `--api`, seeds from 472,000,000 have images. Seeds from 700,000,000 have pools and moving prices. [The journal](what-the-checkers-check.md) says what other ranges draw, and what the checkers excuse.

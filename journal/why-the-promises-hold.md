@@ -139,3 +139,27 @@ While the store is away, nothing becomes final, and a look-up of a request that 
 (`ledger_unavailable`). That is any request that has ended or is resumable. If it began during the outage, the body can have
 `last_known` beside `error`, with its status and usage but no cache hit. A request that cannot be resumed has that once it has
 ended. A resumable one has it once it has completed, if no region is cut off.
+
+## Each argument in brief
+
+**Why.** A pod decodes only from KV cache that it holds, and uses a block that has moved only when all its layers have arrived and matched their
+checksums. So a stale prefix index can cost time, but causes no wrong token, failed request or false hit.
+
+**Why.** A scheduler releases a token only at exactly the stream's next position. A resume carries a signed digest of what the client has, and
+ends with `resume_mismatch` unless the reply matches it.
+
+**Why.** A timer turns any silence into [a failover](../docs/failures.md), and a stream keeps trying until [shortly before its deadline](../docs/api.md#heartbeats-and-deadlines).
+None of this needs the store, the controller or a gate, so both sides of a partition go on serving.
+
+**Why.** The `200` is sent only after each pod has reserved memory and time, and the gate has granted any transfer. New work
+leaves headroom that only recoveries may use, and recoveries go first.
+
+**Why.** Each has one owner, which checks and reserves in one step. Every reservation expires, so after faults an idle fleet holds nothing.
+
+**Why.** A request's regions travel with its content. The planner keeps to them, each pod checks them again, and the runtime withholds any message that would still leave.
+
+**Why.** Two [recorders](../docs/records.md) sync a request before its `200`, and a resume before its first token. Two of its region, and one of
+another, sync a completion before the client hears of it. Any other outcome waits until the recorders prove that no further resume was served.
+
+**Why.** A write is confirmed once a majority has synced it. No disk can prove that it has lost nothing, so a node that starts
+[does not vote](why-the-promises-hold.md#what-the-store-has-confirmed-is-kept) until its peers show that its vote cannot lose a write.
