@@ -2,12 +2,15 @@ import asyncio
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
+from itertools import permutations
 from unittest.mock import Mock
 
 import pytest
 import uvloop
 
-from lanternfall.runtime import store_connection
+from lanternfall.cluster.tenants.table import TENANTS_TABLE
+from lanternfall.runtime import store, store_connection
+from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection
 from tests.runtime.test_rpc import until
 
@@ -107,6 +110,7 @@ class FakeServer:
     def __init__(self, has_leader: bool) -> None:
         self.has_leader, self.probes = has_leader, 0
         self.on_probe = lambda: None
+        self.cut_off_from = b""  # One table whose leader it cannot reach.
         self.owed = []  # Each sends the answer to a write.
 
     async def serve(self, reader, writer):
@@ -120,7 +124,8 @@ class FakeServer:
                 elif words[0] == b"PUB":
                     self.probes += 1
                     self.on_probe()
-                    body = b'{"error": {"err_code": %d}}' % (NO_MESSAGE if self.has_leader else 10008)
+                    is_led = self.has_leader and words[1].rpartition(b".")[2] != self.cut_off_from
+                    body = b'{"error": {"err_code": %d}}' % (NO_MESSAGE if is_led else 10008)
                     writer.write(b"MSG %s 1 %d\r\n%s\r\n" % (words[2], len(body), body))
 
 
@@ -149,6 +154,17 @@ async def test_a_server_that_reaches_no_leader_is_left_but_only_for_one_that_doe
         assert connection.client.connected_url.port == ports[2]
         nearest.has_leader = True
         await until(lambda: connection.client.connected_url.port == ports[0])
+
+
+@pytest.mark.parametrize("tables", list(permutations([CONTROL_TABLE, MEMBERS_TABLE, TENANTS_TABLE], 2)))
+async def test_a_cut_link_between_two_servers_sends_clients_to_the_third(tables, monkeypatch):
+    """Each of the two leads a table, so the other's replica of that table is stale."""
+    *ends, third = servers = [FakeServer(has_leader=True) for _ in range(3)]
+    for end, table in zip(ends, tables, strict=True):
+        end.cut_off_from = table.encode()
+    async with probing(servers, monkeypatch) as (connection, ports):
+        await until(lambda: third.probes > 30)
+        assert connection.client.connected_url.port == ports[2] and connection.count <= 3
 
 
 async def test_an_election_that_ends_between_two_probes_moves_nobody(monkeypatch):
@@ -207,3 +223,25 @@ async def test_a_recent_write_to_a_stream_spares_its_readers_the_empty_commit(mo
     monkeypatch.setattr(store_connection, "_LEADS_FOR_S", 0)
     await connection.confirm_leader("log")
     assert subjects[2:] == ["PURGE.log"]
+
+
+def stream_info(*lags, since="monday", heard_s=0.1):
+    replicas = [{"current": not lag, "lag": lag, "active": heard_s * 10**9} for lag in lags]
+    cluster = {"leader": "a", "leader_since": since, "replicas": replicas}
+    return {"config": {"num_replicas": 3}, "cluster": cluster}
+
+
+@pytest.mark.parametrize(
+    ("before", "now", "is_proved"),
+    [
+        (stream_info(0, 9), stream_info(0, 0), True),
+        (stream_info(0, 9), stream_info(1, 8), True),
+        (stream_info(0, 9), stream_info(0, 9), False),
+        (stream_info(8, 9), stream_info(0, 10), False),
+        (stream_info(0, 9), stream_info(0, 8, since="tuesday"), False),  # Its log may be shorter.
+        (stream_info(0, 9, heard_s=5), stream_info(0, 9), False),
+        (stream_info(0, 9), stream_info(0), False),
+    ],
+)
+def test_a_new_stream_is_on_every_node_once_the_greatest_lag_is_none_or_has_fallen(before, now, is_proved):
+    assert store._is_on_every_node(before, now) == is_proved

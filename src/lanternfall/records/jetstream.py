@@ -30,6 +30,7 @@ from lanternfall.runtime.store import (
     open_stream,
     table_config,
 )
+from lanternfall.runtime.store_connection import HEARD_NS, NO_STREAM
 
 log = logging.getLogger(__name__)
 
@@ -41,8 +42,6 @@ SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly d
 _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
-_NO_STREAM = 10059
-_HEARD_NS = 2 * 10**9  # A follower that runs answers its leader every second.
 BURST_S = 0.1  # Writes may run ahead of their pace by this much.
 
 
@@ -116,9 +115,7 @@ class StoreLog:
             LogReader(connection, stream_name(each), read_bytes, in_bulk=in_bulk)
             for each in range(PARTITIONS)
         ]
-        self._sized_on = [
-            0
-        ] * PARTITIONS  # The number of the connection on which each one's size was checked.
+        self._sized_on = [0] * PARTITIONS  # On which connection each one's size was checked.
         self._last_refusal = ""
         self._unanswered: set[int] = set()  # Partitions.
         self._making = [asyncio.Lock() for _ in range(PARTITIONS)]
@@ -141,7 +138,7 @@ class StoreLog:
         if not (error := reply.get("error")):
             self._last_refusal = ""
             return int(reply["seq"])
-        if error.get("err_code") == _NO_STREAM:  # So it says of one that has no leader, too.
+        if error.get("err_code") == NO_STREAM:  # So it says of one that has no leader, too.
             if not (making := self._making[partition]).locked():
                 async with making:
                     await self._prepare(partition)
@@ -198,7 +195,7 @@ class StoreLog:
         crowded = [n for n, leader in enumerate(leaders) if leader in leaders[:n]]
         replicas = groups[partition].get("replicas", ())
         free = [
-            each["name"] for each in replicas if each["name"] not in leaders and each["active"] < _HEARD_NS
+            each["name"] for each in replicas if each["name"] not in leaders and each["active"] < HEARD_NS
         ]
         if all(leaders) and (name := dict(zip(crowded, sorted(free), strict=False)).get(partition)):
             log.info(

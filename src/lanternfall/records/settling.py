@@ -212,10 +212,8 @@ async def follow_own_share(
                 unchanged_s = 0.0
                 continue
             with suppress(StoreAway):
-                before, revision = (
-                    revision,
-                    (await table.get_from_nearest(checkpoint_key(partition))).revision,
-                )
+                before = revision
+                revision = (await table.get_from_nearest(checkpoint_key(partition))).revision
                 unchanged_s = unchanged_s + pace.idle_s / 2 if revision == before else 0.0
             turn = min(stand_ins.index(node.io.me.name), _LAST_TURN)
             if unchanged_s > pace.idle_s * (1 + turn / 2):

@@ -338,7 +338,7 @@ class LogReader:
                 return Batch(after)
             elif asked_s > advanced_s + TIMEOUT_S:
                 # The leader's answer came by the same route as its entries, so no slow link is to blame.
-                self._connection.note_replica_behind()
+                self._connection.replica_lags.set()
                 raise StoreAway
             else:
                 await rest(_BEHIND_S)

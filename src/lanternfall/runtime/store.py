@@ -5,6 +5,7 @@ nats-py's key-value layer, whose reads go to any replica and whose expired keys 
 """
 
 import base64
+import math
 import re
 import secrets
 import time
@@ -20,6 +21,7 @@ from lanternfall.protocol.node import StoreEntry
 from lanternfall.runtime.process import rest, stop_if_cancelled
 from lanternfall.runtime.store_connection import (
     FOUNDING_TABLE,
+    HEARD_NS,
     NO_MESSAGE,
     NO_STREAM,
     PROBE_S,
@@ -114,13 +116,13 @@ async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> No
         info = await call("CREATE", msgspec.json.encode(new))
         if copies == 1:
             return
-    elif info["config"]["subjects"] == closed and not _is_on_every_node(info):
-        raise StoreAway(_NEEDS_ALL)  # If every caller committed to it, some node would always lag.
+    elif info["config"]["subjects"] == closed and _greatest_lag(info) == math.inf:
+        raise StoreAway(_NEEDS_ALL)  # A crowd that polled for an absent node would swamp the store.
     if info["config"]["subjects"] != closed:
         return
     await call("PURGE", PURGE_NOTHING)
     give_up_at_s = time.monotonic() + TIMEOUT_S
-    while not _is_on_every_node(info := await call("INFO")):
+    while not _is_on_every_node(info, info := await call("INFO")):
         if time.monotonic() > give_up_at_s:
             raise StoreAway(_NEEDS_ALL)
         await rest(_RETRY_S / 10)
@@ -128,10 +130,22 @@ async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> No
         await call("UPDATE", msgspec.json.encode(info["config"] | {"subjects": config["subjects"]}))
 
 
-def _is_on_every_node(info: dict[str, Any]) -> bool:
+def _is_on_every_node(before: dict[str, Any], now: dict[str, Any]) -> bool:
+    """Waiting readers commit too, so a far replica may never be level. But an empty log's lag cannot fall."""
+    terms = {each.get("cluster", {}).get("leader_since") for each in (before, now)}
+    return not (lag := _greatest_lag(now)) or (len(terms) == 1 and lag < _greatest_lag(before) < math.inf)
+
+
+def _greatest_lag(info: dict[str, Any]) -> float:
+    """Returns infinity unless there is a leader, and it hears every other node."""
     cluster = info.get("cluster", {})
-    level = [each for each in cluster.get("replicas", ()) if each["current"] and not each.get("lag")]
-    return bool(cluster.get("leader")) and len(level) + 1 == info["config"]["num_replicas"]
+    lags = [
+        each.get("lag", 0)
+        for each in cluster.get("replicas", ())
+        if each["current"] or (each.get("lag") and 0 < each["active"] < HEARD_NS)
+    ]
+    is_whole = cluster.get("leader") and len(lags) + 1 == info["config"]["num_replicas"]
+    return max(lags, default=0) if is_whole else math.inf
 
 
 def store_id_in(founding_config: dict[str, Any]) -> str:

@@ -27,9 +27,11 @@ T = TypeVar("T")
 
 TIMEOUT_S = PROBE_S = 2.0
 FOUNDING_TABLE = "control"  # Every store has it. Its configuration holds the store's id.
+_FOLLOWED_TABLES = (FOUNDING_TABLE, "members", "tenants")  # In the nearest replica. The most urgent is first.
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
 NO_MESSAGE, NO_STREAM = 10037, 10059
+HEARD_NS = 2 * 10**9  # A follower that runs answers its leader every second.
 # NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
 # ensure that it deletes nothing.
 PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
@@ -64,8 +66,8 @@ class StoreConnection:
 
     nats-py's own reconnection would replay what was buffered meanwhile, and gives up on some errors.
 
-    A server that is cut off from its peers goes on answering pings, and reads from its stale replicas. So with
-    `probe_s`, the connection asks that often for the control table's leader, and moves to a server that reaches it.
+    A server that is cut off from a table's leader goes on answering pings, and reads from its stale replica. So
+    with `probe_s`, the connection asks that often for each leader in turn, and moves to a server that reaches it.
     """
 
     def __init__(
@@ -95,7 +97,7 @@ class StoreConnection:
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
-        self._behind_on = 0  # The number of the last connection whose server lagged.
+        self.replica_lags = asyncio.Event()  # A reader sets it, to move to another server for a while.
         self._commits: dict[str, _Commit] = {}  # By stream: the latest that has not failed.
         self.reached: dict[str, int] = {}  # By stream: the highest number that was confirmed or read.
 
@@ -169,10 +171,6 @@ class StoreConnection:
     def note_reached(self, stream: str, seq: int) -> None:
         self.reached[stream] = max(self.reached.get(stream, 0), seq)
 
-    def note_replica_behind(self) -> None:
-        """A server's own replicas answer its clients, so they move to another for a while if its disk lags."""
-        self._behind_on = self.count
-
     async def confirm_leader(self, stream: str) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
 
@@ -217,9 +215,8 @@ class StoreConnection:
 
     async def ask_admitted_at(self) -> tuple[int, ...]:
         """Of the node that this is connected to. Empty if it does not say."""
-        return tuple(
-            map(int, (await self._ask_about_server()).get("metadata", {}).get("admitted_at", "").split())
-        )
+        metadata = (await self._ask_about_server()).get("metadata", {})
+        return tuple(map(int, metadata.get("admitted_at", "").split()))
 
     async def ask_copies(self) -> int:
         """How many a stream must have: one on every node."""
@@ -260,21 +257,23 @@ class StoreConnection:
         nearest, is_probing = self._addresses[0], self._probe_s < math.inf
         try_at_s, probe_at_s = time.monotonic() + _RETRY_NEAREST_S, time.monotonic() + self._probe_s
         review_at_s = time.monotonic() + TIMEOUT_S  # A server opens just before its keeper answers.
+        tables = cycle(_FOLLOWED_TABLES)
         while self._client and self.is_up:
             if self._relays and self._relays.must_ask and time.monotonic() > review_at_s:
                 await self._review_relay(self._client)
                 review_at_s = time.monotonic() + _RETRY_NEAREST_S
             if time.monotonic() > probe_at_s:
-                if not await _reaches_leader(self._client):
-                    await self._seek_leader(self._client)
+                if not await _reaches_leader(self._client, table := next(tables)):
+                    await self._seek_leader(self._client, table)
                 probe_at_s = time.monotonic() + self._probe_s
-            if self._behind_on == self.count and self._address == nearest:
-                self._behind_on, try_at_s = 0, time.monotonic() + _RETRY_NEAREST_S
+            if self.replica_lags.is_set():
+                self.replica_lags.clear()
+                try_at_s = time.monotonic() + _RETRY_NEAREST_S
                 for address in self._addresses[1:]:
-                    if await self._move_to(address, _reaches_leader):
+                    if address != self._address and await self._move_to(address, _reaches_leaders):
                         break
             if self._address != nearest and time.monotonic() > try_at_s:
-                await self._move_to(nearest, _reaches_leader if is_probing else None)
+                await self._move_to(nearest, _reaches_leaders if is_probing else None)
                 try_at_s = time.monotonic() + _RETRY_NEAREST_S
             await self._close_former()
             await rest(_RETRY_S)
@@ -284,16 +283,19 @@ class StoreConnection:
             await _close(client)
             del self._former[client]
 
-    async def _seek_leader(self, current: Client) -> None:
-        """Moves to a server that reaches the leader. If none does, it stays where it is."""
+    async def _seek_leader(self, current: Client, lost_table: str) -> None:
+        """Moves to a server that reaches that leader or a more urgent one. If none does, it stays where it is."""
         has_recovered = False
 
         async def is_better(other: Client) -> bool:
             nonlocal has_recovered
-            if not await _reaches_leader(other):
-                return False
-            has_recovered = await _reaches_leader(current)  # An election may have ended since it was asked.
-            return not has_recovered
+            for table in _FOLLOWED_TABLES[: _FOLLOWED_TABLES.index(lost_table) + 1]:
+                if not await _reaches_leader(other, table):
+                    return False
+                if not await _reaches_leader(current, table):
+                    return True
+            has_recovered = True  # An election has ended since it was asked.
+            return False
 
         for address in [each for each in self._addresses if each != self._address]:
             if not self.is_up or await self._move_to(address, is_better) or has_recovered:
@@ -347,6 +349,7 @@ class StoreConnection:
         if self._relays:
             self._relays.closed.clear()
         self.reached.clear()  # It may be another store.
+        self.replica_lags.clear()
         log.info("connected to the store", extra={"address": relay or address})
 
     async def _dial(self, address: str, relay: str, only_if: _Check | None = None) -> NatsClient | None:
@@ -394,7 +397,7 @@ class RelayedConnection(StoreConnection):
     def __init__(self, main: StoreConnection, secret: bytes, tls: Tls | None) -> None:
         super().__init__((), secret, main.replicas, tls, relays=main._relays)
         self._main, self._calls_bytes_per_s = main, 0  # Records have a quota of their own.
-        self.reached = main.reached
+        self.reached, self.replica_lags = main.reached, main.replica_lags
         self._main_count = 0
 
     @property
@@ -403,9 +406,6 @@ class RelayedConnection(StoreConnection):
             self._main_count = self._main.count
             self.count += 1
         return super().client if self._main._relay else self._main.client
-
-    def note_replica_behind(self) -> None:
-        self._main.note_replica_behind()
 
     async def confirm_leader(self, stream: str) -> None:
         _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.
@@ -430,11 +430,15 @@ class RelayedConnection(StoreConnection):
             await asyncio.gather(*map(_close, (self._client, *self._former)))
 
 
-async def _reaches_leader(client: Client) -> bool:
+async def _reaches_leaders(client: Client) -> bool:
+    return all(await asyncio.gather(*(_reaches_leader(client, table) for table in _FOLLOWED_TABLES)))
+
+
+async def _reaches_leader(client: Client, table: str) -> bool:
     """Only a leader says that a key, or the table, is missing."""
-    query = msgspec.json.encode({"last_by_subj": f"{FOUNDING_TABLE}.nothing"})
+    query = msgspec.json.encode({"last_by_subj": f"{table}.nothing"})
     try:
-        reply = await client.request(f"$JS.API.STREAM.MSG.GET.{FOUNDING_TABLE}", query, TIMEOUT_S)
+        reply = await client.request(f"$JS.API.STREAM.MSG.GET.{table}", query, TIMEOUT_S)
     except (OSError, NatsError):
         return False
     finally:

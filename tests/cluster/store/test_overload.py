@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+import socket
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +15,7 @@ from lanternfall.records.jetstream import StoreLog
 from lanternfall.records.log import Kind
 from lanternfall.runtime.archive import LiveLog
 from lanternfall.runtime.node import CONTROL_TABLE
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table, open_stream, table_config
+from lanternfall.runtime.store import UNOPENED, StoreAway, StoreConnection, Table, open_stream, table_config
 from lanternfall.runtime.store_connection import until_answered
 from lanternfall_lab.emulation.events import SetLink
 from tests.cluster.live import small_fleet
@@ -52,6 +54,29 @@ async def test_a_stream_opens_though_a_crowd_asks_for_it(start_cluster, monkeypa
     assert calls["PURGE"] <= 2 * len(crowd)
 
 
+async def test_a_stream_opens_though_a_crowd_already_reads_it(start_cluster):
+    """Each read commits, as when nodes wait for the fleet file of a store whose last node was late."""
+
+    async def keep_reading(number, connection):
+        await asyncio.sleep(number / len(crowd))
+        while True:
+            with suppress(StoreAway):
+                await Table(connection, "wanted").get("key")
+            await asyncio.sleep(0.1)
+
+    crowd, config = connections(start_cluster(uneven_fleet()), 200), table_config("wanted")
+    unopened = msgspec.json.encode(config | {"subjects": [f"{UNOPENED}.wanted"], "num_replicas": 3})
+    async with AsyncExitStack() as stack:
+        for connection in crowd:
+            await stack.enter_async_context(connection.kept())
+        while "error" in await until_answered(crowd[0].ask, "$JS.API.STREAM.CREATE.wanted", unopened):
+            await asyncio.sleep(0.2)
+        for each in enumerate(crowd):
+            stack.callback(asyncio.create_task(keep_reading(*each)).cancel)
+        await asyncio.sleep(3)
+        await asyncio.wait_for(until_answered(open_stream, crowd[0], config), 120)
+
+
 def nats_logs(cluster):
     return "".join(path.read_text() for path in cluster.state.glob("logs/*.nats.log"))
 
@@ -87,19 +112,22 @@ async def test_reads_cross_no_link_and_a_queue_of_many_seconds_ends_no_route(sta
     assert "A round trip to store-" in nats_logs(cluster)
 
 
-async def test_clients_leave_a_node_whose_replica_lags(start_cluster, monkeypatch):
+@pytest.mark.parametrize("nodes_down", [0, 1])
+async def test_clients_leave_a_node_whose_replica_lags(nodes_down, start_cluster, monkeypatch):
     async def read(log, *query):
         return ([], 0) if connection.client.server_name == first else await real_read(log, *query)
 
     cluster, real_read = start_cluster(small_fleet(regions=1)), LiveLog.read
-    connection = StoreConnection(
-        read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes(), 3
-    )
+    down = socket.socket()
+    down.bind(("127.0.0.1", 0))
+    addresses = nodes_down * [f"127.0.0.1:{down.getsockname()[1]}"] + list(read_manifest(cluster.path).stores)
+    connection = StoreConnection(addresses, (cluster.state / "secret").read_bytes(), 3)
     monkeypatch.setattr(LiveLog, "read", read)
     async with connection.kept():
         await until_answered((log := StoreLog(connection)).append, Kind.FACTS, 400, b"\x90")
         first = connection.client.server_name
         history = await asyncio.wait_for(until_answered(log.read_page, Kind.FACTS, 400), 60)
+    down.close()
     assert history.entries[0].body == b"\x90"
 
 

@@ -24,6 +24,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store import backlog, disk, eras, leftovers, quota, tails
 from lanternfall.cluster.store.archive.service import ask_to_flush
+from lanternfall.cluster.store.pacer import say
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
@@ -169,7 +170,7 @@ class Keeper:
             with suppress(OSError):  # The server or the archiver may have removed a file that was being read.
                 kept = await asyncio.to_thread(leftovers.sweep, self._site.disk)
                 for folder, counts in kept.items():
-                    _say(leftovers.warning(self._site.disk / folder, counts))
+                    say(leftovers.warning(self._site.disk / folder, counts))
             await rest(wait_s)
             wait_s = min(2 * wait_s, _LAST_SWEEP_S)
 
@@ -198,7 +199,7 @@ class Keeper:
     async def _open_streams(self) -> None:
         """Makes the streams that the store lacks, and stamps the disk with the store's id."""
         await rest(self._site.rank * _LOOK_S)  # Any node may, but two at once only hinder each other.
-        await open_all(self._connection, lambda name: _say(f"The stream {name} takes no writes yet"))
+        await open_all(self._connection, lambda name: say(f"The stream {name} takes no writes yet"))
         while not disk.store_id(self._site.disk):
             await rest(_POLL_S)
         with suppress(OSError):
@@ -295,7 +296,7 @@ class Keeper:
             leaving = asyncio.create_task(self._leave_peers_after(_LONG_STALL_S))
             syncing.add_done_callback(leaving.cancel)
             while not (await asyncio.wait([syncing], timeout=_STALLED_S))[0]:
-                _say(f"This store node's disk has not synced for {_STALLED_S:.0f} s")
+                say(f"This store node's disk has not synced for {_STALLED_S:.0f} s")
                 steps = (step_down_if_mute(self._connection, name, self._site.name) for name in self._good)
                 await asyncio.gather(*steps, return_exceptions=True)
 
@@ -373,7 +374,7 @@ class Keeper:
             if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:
                 heard.append(report)
                 if (trip_s := time.monotonic() - int(reply.subject.rpartition(".")[2]) / 1000) > TIMEOUT_S:
-                    _say(f"A round trip to {report.name} took {trip_s:.1f} s, so calls time out")
+                    say(f"A round trip to {report.name} took {trip_s:.1f} s, so calls time out")
                 with suppress(OSError):
                     eras.add(self._site.disk, report.notes)
 
@@ -393,7 +394,7 @@ class Keeper:
             await rest(_POLL_S)
 
     def _end_server(self, why: str, act: str = "stops") -> None:
-        _say(f"This store node {act}, to start again and be compared with the others: {why}")
+        say(f"This store node {act}, to start again and be compared with the others: {why}")
         if os.getppid() == self._server_pid:
             os.kill(self._server_pid, signal.SIGKILL)
             os.kill(self._server_pid, signal.SIGTERM)  # A container's first process ignores SIGKILL.
@@ -404,9 +405,3 @@ def _sync(root: Path) -> None:
     with suppress(OSError), open(os.open(root / "synced", os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
         file.write(b"\n")
         os.fsync(file.fileno())
-
-
-def _say(line: str) -> None:
-    """Writes to the server's log."""
-    with suppress(OSError):
-        os.write(2, f"{time.strftime('%Y/%m/%d %H:%M:%S')} {line}\n".encode())

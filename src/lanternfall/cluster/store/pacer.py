@@ -18,6 +18,7 @@ import asyncio
 import hmac
 import json
 import math
+import os
 import signal
 import socket
 import ssl
@@ -213,7 +214,7 @@ class Pacer:
 
     def cut_off(self) -> None:
         if self._routes:
-            _say("This store node's disk is far behind, so it leaves its peers for a while")
+            say("This store node's disk is far behind, so it leaves its peers for a while")
         self._cut_off_until_s = time.monotonic() + _CUT_OFF_S
         for route in self._routes:
             route.close()
@@ -242,16 +243,14 @@ class Pacer:
     async def _watch_routes(self) -> None:
         while True:
             await asyncio.sleep(1)
-            for number, pace in enumerate(self._paces):
+            for peer, pace in enumerate(self._paces):
                 pace.full_s = 0 if pace.is_free else pace.full_s + 1
                 if pace.full_s % _SILENT_S == _SILENT_S - 1:
-                    _say(
-                        f"The quota towards peer {number} is full, at {pace.quota_bytes_per_s / 1e6:.1f} MB/s"
-                    )
+                    say(f"The quota towards peer {peer} is full, at {pace.quota_bytes_per_s / 1e6:.1f} MB/s")
             for route in self._routes:
                 route.silent_s += 1
                 if route.silent_s == _SILENT_S:
-                    _say(f"Nothing has come on a route for {_SILENT_S - 1} s, so it ends")
+                    say(f"Nothing has come on a route for {_SILENT_S - 1} s, so it ends")
                     route.close()
 
     async def _follow_published_quota(self) -> None:
@@ -307,7 +306,7 @@ class Pacer:
                             plain, outer, context, server_hostname=host, ssl_handshake_timeout=_CONNECT_S
                         )
                     except ssl.SSLError as error:
-                        _say(f"TLS with the store node at {host}:{port} failed: {error}")
+                        say(f"TLS with the store node at {host}:{port} failed: {error}")
                         raise
                     if not secured:  # The peer hung up as the handshake ended.
                         return
@@ -371,8 +370,10 @@ class Pacer:
         return context
 
 
-def _say(line: str) -> None:
-    print(time.strftime("%Y/%m/%d %H:%M:%S"), line, file=sys.stderr)
+def say(line: str) -> None:
+    """Writes to the server's log."""
+    with suppress(OSError):
+        os.write(2, f"{time.strftime('%Y/%m/%d %H:%M:%S')} {line}\n".encode())
 
 
 async def _accept(listener: socket.socket) -> socket.socket:

@@ -40,7 +40,8 @@ from lanternfall.config.errors import InputError
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.relays import PACER_KEY
-from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection, Table
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreConnection, Table
+from lanternfall.runtime.store_connection import until_answered
 from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
@@ -503,11 +504,8 @@ class WriteProbe:
         table = Table(self._connection, CONTROL_TABLE)
         with suppress(TimeoutError):
             async with asyncio.timeout(_PROBE_S):
-                while True:
-                    with suppress(StoreAway):
-                        if await table.put(f"health/{self._spec.name}", b""):
-                            return {}
-                    await rest(0.05)
+                await until_answered(table.put, f"health/{self._spec.name}", b"")
+                return {}
         if self.free_bytes() < MIN_FREE_BYTES:
             why = "its disk is full"
         else:

@@ -108,6 +108,14 @@ class Rig:
         return {each.seq: (each.subject, each.body) for each in batch.messages}
 
 
+async def make_room(archiver) -> None:
+    """One round of each loop of `keep_making_room`."""
+    try:
+        await archiver._upload()
+    finally:
+        await archiver._drop_released()
+
+
 async def until(condition) -> None:
     async with asyncio.timeout(30):
         while not condition():

@@ -14,6 +14,7 @@ from lanternfall.cluster.store.archive.shelf import Kind
 from lanternfall.cluster.store.disk import blocks_in, streams_in
 from lanternfall.runtime.archive import Batch, LiveLog, LogReader, Message, release, release_wanted_through
 from lanternfall.runtime.store import StoreAway, Table, table_config
+from tests.cluster.store.archive.conftest import make_room
 
 pytestmark = pytest.mark.live
 
@@ -208,23 +209,23 @@ async def test_an_archive_drops_only_what_was_released_and_says_so(rig):
         await rig.start(rank, max_bytes=1)
     await rig.overflow(8)
 
-    async def make_room():
+    async def make_room_everywhere():
         await rig.flush_all()
         for archiver in rig.archivers.values():
-            await archiver.make_room()
+            await make_room(archiver)
 
-    await make_room()
+    await make_room_everywhere()
     assert await rig.read() == rig.written
     oldest = [archive.shelf("log").files[0] for archive in rig.archives.values()]
     assert await release_wanted_through(rig.connection, "log") == max(span.last for span in oldest)
     await release(rig.connection, "log", 1100)
-    await make_room()
+    await make_room_everywhere()
     batch = await LogReader(rig.connection, "log").read_all()
     assert batch.dropped and not batch.lost and 1000 < batch.messages[0].seq <= 1100
     assert batch.dropped_through == batch.messages[0].seq - 1
     assert batch.kept_since_ms == batch.messages[0].at_ns // 10**6
     assert [each.seq for each in batch.messages] == [n for n in rig.written if n >= batch.messages[0].seq]
-    await make_room()  # What was dropped is not fetched again.
+    await make_room_everywhere()  # What was dropped is not fetched again.
     assert archived(rig, 0)[0].seq == batch.messages[0].seq
 
 

@@ -28,7 +28,7 @@ from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
 from lanternfall.runtime.store import Table, table_config
-from tests.cluster.store.archive.conftest import until
+from tests.cluster.store.archive.conftest import make_room, until
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
 
@@ -63,14 +63,14 @@ async def drop_at(rig, *ranks):
     for rank in ranks:
         await rig.stop(rank)
         await (await rig.start(rank, max_bytes=1)).flush()
-        await rig.archivers[rank].make_room()
+        await make_room(rig.archivers[rank])
         assert rig.archives[rank].shelf("log").spans[0].kind is Kind.DROPPED
 
 
 async def mirrored(rig, url, **options):
     await rig.stop(0)
     await (await rig.start(0, mirror=partial(Mirror, url=str(url)), **options)).flush()
-    await rig.archivers[0].make_room()
+    await make_room(rig.archivers[0])
     return rig.archivers[0]
 
 

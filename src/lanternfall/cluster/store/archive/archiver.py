@@ -204,13 +204,6 @@ class Archiver:
             pressing = [name for name, state in states.items() if self._is_pressing(name, state)]
             await _each(self._copy_log(name, is_due=False) for name in pressing)
 
-    async def make_room(self) -> None:
-        """Updates the mirror, and drops the oldest released files that it has while the archive is too large."""
-        try:
-            await self._upload()
-        finally:
-            await self._drop_released()
-
     async def _upload(self) -> None:
         if self._mirror and self._manifest:
             as_of_s = self._flushed_at_s
