@@ -663,3 +663,15 @@ A model that had written none of them read the changed tests of `8ac80e84`, `2f5
 | A warm reply may cause no scrape, where it could cause one for each health check | Stricter |
 | The swap of an engine comes at two times, where it came at one | Stricter |
 | `test_plugin.py` also takes an internal of the door away | Stricter |
+
+## The store's majority
+
+A model that had written none of them read the changed tests of `16f23a8b` and `6d1ef9b1`, and ran each against code with its fix taken out.
+
+| Change | Verdict |
+|---|---|
+| `test_reads_cross_no_link...` listens for other nodes' reads at one node, where it counted the links' bytes | As strict about where a direct read goes, and it fails without the routes' permission. It counts no bytes, but the old count included other traffic |
+| `test_store_visits.py` runs the campaign's check of a start | Stricter about the crowd: all four seeds fail if the staying pods double again. It **covers less** of `Membership.read_once`, which it stands in for. By hand, three real pods that could not stay found a scheduler of another name in 11 s |
+| The test of a starting scheduler in `test_far_clients.py` is no longer expected to fail, and its known issue is gone | Stricter, and it fails if only pods read from a replica. [The outage itself](the-stores-majority.md#what-a-second-tester-found) came back on `130ed6e0`, and not on this code |
+
+That model then moved `Archiver.make_room`, which only tests called, unchanged into their `conftest.py`. Nobody else has read that.

@@ -26,7 +26,8 @@ Every client begins with partition 0. We inferred this from those signs, since n
 | After an append gets no answer, only one empty commit goes to that partition until one is confirmed | Appends that timed out were still in the queue, and their copies joined it |
 | Checkpoints are read from the nearest replica | After a minute without the store, every node asked the leader for them |
 | A route has every other turn of its pace | It had one turn among all far clients |
-| A client joins in opening a stream only if no replica lags | Then the commits stop, and somebody sees the replicas level |
+| A client joins in opening a stream only if the leader hears every node. It opens once the greatest lag is none, or has fallen under one leader | An empty log's lag cannot fall |
+| A client's probe asks in turn for the leaders of `control`, `members` and `tenants` | Its node's replica of any of them may be cut off alone |
 
 ## Reproductions
 
@@ -41,6 +42,23 @@ Five clients meanwhile keep making small writes, as leases do. These are single 
 | Appends and questions a second at the end, where a calm store gets 290 and 350 | 917; 1,714 | 154; 290 |
 
 200 clients that ask three nodes for a new stream, with one node 250 ms away, had not opened it after 40 s and 141,800 calls. It now takes 550 calls. With links of 60 to 140 ms the old rule worked, which is why no test had met it.
+
+## What a second tester found
+
+**A replica that was cut off from one leader stayed stale, and was believed.** We cut only the link between two of three store nodes, or slowed it to 20 kbit/s, while the third node led `control`. The probe asked only for that leader, so clients stayed.
+Their reads of another table were 35 s old when an election happened to end it, and on the slow link 46 s old when we stopped. In `130ed6e0` they met other replicas, and were at most 5 s old. With the probe of each table they were at most 10 s old. These are single runs.
+A client moves only to a node that is better in the order of those three tables, or it would go back and forth between the two ends of the link. The probe still leaves out the record log, whose reads ask a leader and so fail rather than mislead.
+
+**Readers kept a stream from opening.** The first rule let a client commit only if no replica lagged. But every `get` commits too, and nodes wait for their fleet file with that call. With 100 or 200 such readers and one node 250 ms away, the lag stayed at 12 to 24 entries
+and a stream that was already made had not opened after 20 s. With the rule of the falling lag it opened in 0.3 to 1.5 s, in four runs.
+
+**A client left a lagging node only if that was its nearest.** With the nearest down, it stayed on the second for good.
+
+**The start on 60,000 tenants.** Eleven processes fetched a fleet of 5.6 MB at once from three store nodes with the quota of a 1 Gb/s link, while another wrote five times a second. In one run of `130ed6e0`, fetches took up to 18 s, 7 of 17 writes failed,
+the logs told of 6 ended routes, and 3 leaders changed. In one run of these rules, each fetch took 2 s, all 67 writes succeeded, and no route or leader changed.
+
+**A cold start waits for the slowest node's disk.** No node votes until every node has read its files, which took 2.8 s for 1.4 GB in 72,000 cached entries. When all nodes were killed at 1,440 servers, the store's disks wrote nothing for 135 s.
+Four machines were busy for the first 40 s, and the fifth's host withheld over 60% of its time. The run's logs were lost, so this is inferred from `vmstat`.
 
 ## What a client costs
 

@@ -10,6 +10,6 @@
 
 **Fix.** Every node reads the fleet from a replica, as pods did, and [such a read now stays on the reader's own store node](../the-stores-majority.md). A route that is only slow no longer ends.
 
-**Test.** The last in `tests/cluster/store/test_far_clients.py`, and `tests/cluster/store/test_overload.py`. The start on 60,000 tenants was not repeated.
+**Test.** The last in `tests/cluster/store/test_far_clients.py`, and `tests/cluster/store/test_overload.py`. [The start on 60,000 tenants](../the-stores-majority.md#what-a-second-tester-found) was repeated by hand.
 
 **Cost.** One more call to the leader as a node starts.

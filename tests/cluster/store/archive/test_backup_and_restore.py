@@ -22,6 +22,7 @@ from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import LogReader
 from lanternfall.runtime.store import StoreConnection, Table, ask_store_id, table_config
+from tests.cluster.store.archive.conftest import make_room
 
 pytestmark = pytest.mark.live
 
@@ -197,9 +198,9 @@ async def test_a_damaged_file_is_mended_before_it_is_mirrored(rig, tmp_path):
     files = rig.archives[0].shelf("log")
     files.path(files.files[0]).write_bytes(b"rot")
     with pytest.raises(OSError, match="damaged"):
-        await archiver.make_room()
+        await make_room(archiver)
     await archiver.flush()
-    await archiver.make_room()
+    await make_room(archiver)
     result, warnings = merge(tmp_path / "new", tmp_path / "mirror")
     assert result.count == 5 and not warnings
 
@@ -304,15 +305,15 @@ async def test_nodes_share_a_bucket_from_which_the_store_is_restored(rig, start_
             await rig.append(20)
             await Table(rig.connection, "control").put("settings", value)
             await rig.archivers[rank].flush()
-            await rig.archivers[rank].make_room()
+            await make_room(rig.archivers[rank])
     assert sum("/control/" in key for key in bucket.objects) == 2
     await rig.append(1)
     await rig.flush_all()
     bucket.is_refusing = True
     with pytest.raises(OSError):
-        await rig.archivers[0].make_room()
+        await make_room(rig.archivers[0])
     bucket.is_refusing = False
-    await rig.archivers[0].make_room()
+    await make_room(rig.archivers[0])
     new = await restored(start_rig, url)
     await check_log(new, rig.written)
     assert (await Table(new.connection, "control").get("settings")).value == b"third"

@@ -335,7 +335,7 @@ async def test_a_bucket_keeps_its_copy_of_a_file_that_the_node_has_set_aside(rig
     node = await mirrored(rig, tmp_path / "bucket")
     flip_a_bit((shelf := rig.archives[0].shelf("totals")).path(shelf.files[0]), at=-1)
     assert not rig.archives[0].check("totals", shelf.files[0])
-    await node.make_room()
+    await make_room(node)
     assert results(tmp_path, tmp_path / "bucket") == WHOLE
 
 
@@ -395,7 +395,7 @@ async def test_a_bucket_gets_again_what_it_has_lost_or_spoiled(rig, totals, tmp_
     for key in files[1::2]:
         bucket.objects[key] = bucket.objects[key][::-1]
     await node.audit_mirror()
-    await node.make_room()
+    await make_room(node)
     assert results(tmp_path, url) == WHOLE
 
 
@@ -423,7 +423,7 @@ async def test_a_node_that_starts_on_a_full_disk_uploads_its_files_and_so_makes_
     monkeypatch.setattr(archiver, "MIN_FREE_BYTES", 2**60)
     with pytest.raises(OSError, match="little room"):
         await node.flush()
-    await node.make_room()
+    await make_room(node)
     assert rig.archives[0].shelf("log").spans[0].kind is Kind.DROPPED
 
 
@@ -443,7 +443,7 @@ async def test_what_a_refusing_bucket_has_makes_room_and_the_rest_stays(rig, buc
     await release(rig.connection, "log", 2000)
     await rig.overflow()
     with pytest.raises(OSError):
-        await node.make_room()
+        await make_room(node)
     assert archived(rig, 0)[0].seq == 1040 < (await rig.live.state()).first
 
 
@@ -488,7 +488,7 @@ async def test_a_bucket_is_only_as_fresh_as_the_last_flush(rig, totals, tmp_path
     node = await mirrored(rig, tmp_path / "bucket")
     flushed_ns = (mark := rig.disk_of(0) / monitor.UPLOADED_MARK).stat().st_mtime_ns
     await rig.append(50)
-    await node.make_room()
+    await make_room(node)
     assert mark.stat().st_mtime_ns == flushed_ns
 
 

@@ -25,6 +25,7 @@ from lanternfall.cluster.store.backup import back_up
 from lanternfall.cluster.store.seed import Seed
 from lanternfall.runtime.archive import release
 from lanternfall.runtime.store import StoreAway, Table, table_config
+from tests.cluster.store.archive.conftest import make_room
 
 pytestmark = pytest.mark.live
 
@@ -60,7 +61,7 @@ class Trial:
     async def work(self, rank):
         """What a node does by itself in a minute."""
         archiver = self.rig.archivers[rank]
-        for job in (archiver.flush, archiver.make_room):
+        for job in (archiver.flush, partial(make_room, archiver)):
             with suppress(StoreAway, OSError, Unreadable):
                 await job()
 
