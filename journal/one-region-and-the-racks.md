@@ -25,3 +25,8 @@ and the load's bursts were steeper than in ten minutes. No slow machine was repl
 
 **The third question, written before the machines were started.** Most streams that fell behind were only about 20 ms late, so urgent tokens now leave sooner, and decoding prefers steady hosts.
 Does that mend the 3.2%? We repeat the second run. If the machines are sound, we then score ten minutes on them, and go through every phase, which no run of one region has done since the drill was repaired.
+
+## 480 racks at 25,000 requests/s
+
+**The question, written before the machines were started.** This load was last held at 0.2.0, and takes about 500 cores, so no single machine can show it. It has the target's rate of facts and its links, but one cell in each region, and so few summaries.
+Is it held, and does the store keep its majority when the links carry only facts and requests? We score two minutes, and then go through herding, a stale directory and a preemption in mid-transfer.
