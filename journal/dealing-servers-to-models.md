@@ -127,3 +127,9 @@ started with `LANTERNFALL_MODEL` set, so every change takes a boot. Engines that
 
 The pod counts minimise the sum of four costs (`controller/sharing.py`): missed work, which gives each model headroom of about the square root of its load; forwarding to other regions;
 the overhead of each pool, about two servers; and a price for each change, which stops thrashing and is higher in a fleet of over 300 pods.
+
+## Capacity inside a geography
+
+Schedulers report bound demand to the controller. The sizer rents its share of the fleet inside, whatever that costs, and each model
+that is asked for there is dealt a pod there, which it keeps for five minutes. Fair shares are of the whole fleet, so one tenant within its share can fill a small
+geography, which `max_streams` bounds. A full geography causes no shedding.

@@ -66,3 +66,54 @@ Every command has the same options. `make bench` was not timed as part of this c
 ## The old words
 
 The rest of the journal keeps the words and file names of its time. [Its first page](README.md) has a table of them.
+
+## One request, call by call
+
+```mermaid
+sequenceDiagram
+    participant C as Client
+    participant S as Scheduler
+    participant D as Decode pod
+    participant P as Prefill pod
+    C->>S: POST /v1/chat/completions
+    Note over S: 1. Tokenise, and hash the blocks<br/>2. Choose the cheapest plan
+    S->>D: 3. Offer
+    Note over D: Reserve memory
+    D->>P: Offer
+    Note over P: Pin the cached prefix,<br/>and reserve memory and time
+    P-->>D: Granted
+    D-->>S: Granted
+    S-->>C: 200 OK
+    Note over P: 4. Prefill, in chunks
+    P->>D: KV cache, whole or layer by layer
+    loop Until the reply ends
+        D-->>S: 5. Tokens, with their positions
+        S-->>C: 6. Server-sent events
+    end
+    D->>P: 7. The reply's KV cache, for the next turn
+    P-->>S: KV events
+```
+
+To follow that in the code, read these in order:
+
+| Step | File | Start at |
+|--:|---|---|
+| 1 | `api/http/connection.py` | `HttpConnection.on_headers_complete` |
+| | `api/http/admission.py` | `AdmissionQueue.route`, and then `AdmissionQueue.serve_next` |
+| | `api/server.py` | `ApiServer._route`, and then `ApiServer._complete` |
+| | `api/intake.py` | `Preprocessor.parse` |
+| | `api/reply/delivery.py` | `OutputProcessor.begin`, which submits to the core through `api/reply/limits.py` |
+| 2 | `scheduler/scheduler.py` | `Scheduler.submit` |
+| | `scheduler/admission/waiting.py` | `WaitingRoom.admit` |
+| | `scheduler/dispatcher.py` | `Dispatcher.place` |
+| | `scheduler/routing/offers.py` | `Offers.make` |
+| | `scheduler/routing/planner.py` | `JointPlanner.plan`, which ranks by price what `scheduler/routing/search.py` finds |
+| 3 | `pod/jobs.py` | `Jobs.on_offer`. `pod/agent.py` lists every message that a pod handles |
+| | `scheduler/dispatcher.py` | `Dispatcher.on_granted` |
+| 4 | `pod/prefill.py` | `PrefillScheduler.enqueue` |
+| | `pod/kv_transfer.py` | `KvSender.send_layer` |
+| 5 | `pod/decode.py` | `DecodeStreams.start`, and then `DecodeStreams._tick` |
+| 6 | `scheduler/streams/sequencer.py` | `FrameBatcher.add`, and then `TokenSequencer.release` |
+| | `api/reply/delivery.py` | `OutputProcessor.deliver`, where `native/events.py` writes plain text directly |
+| | `api/reply/stream.py` | `ResponseStream.take`, for everything else |
+| 7 | `api/reply/outcome.py` | `Outcome.complete`, which hands the record to `records/writer.py` |

@@ -54,3 +54,17 @@ and header names were identical. Passthrough replies are compared with an engine
 
 Scheduler CPU for each request, live, on `laptop` at 100 requests/s with 1,024-token prompts and 100-token replies, on four shared cores, in alternate runs: the last release took 7.8, 9.0 and 6.9 ms, and
 this one 6.2, 5.7 and 7.0 ms. The newer figures include the recorders inside the schedulers and every other change since, so they show only that the pipeline costs nothing that can be seen through the noise.
+
+## The two kinds of resume
+
+A real engine may make another reply each time, and an event id covers only the tokens up to its event. So there are two
+kinds of resume.
+
+| | Latest | Checked |
+|---|---|---|
+| When | It has `X-Is-Latest`, and its event is under 28 s old | Any other |
+| It must match | Its own event | All that any connection was sent |
+| It waits for | Its own record | Also the store, and two [recorders](../docs/records.md#recorders) of every trio |
+| If the pod has failed | It fails over as any stream does | The reply is made again if every other connection has ended, or the client sent `X-Is-Latest`. Otherwise it gets `resume_mismatch` |
+
+At `max_streams`, a resume first takes the place of any request that still waits for admission.

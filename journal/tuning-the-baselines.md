@@ -376,3 +376,7 @@ given. It writes `report.html`, which needs no other file, `report.md` and `repo
 The report's **bound** is the load at which all lanes would be full, with every decode lane packed to 50 ms, no fixed cost
 for a prefill, and the costliest 1% of requests refused. It is given for an infinite cache, and for the fleet's memory
 pooled and managed with knowledge of the future.
+
+## Where lane time goes
+
+`python -m lanternfall_lab.studies.lane_time` says where a run's lane time and memory went.

@@ -100,3 +100,15 @@ lanternfall campaign --seeds 10000             # the cores; about 0.4 CPU-second
 
 Each seed draws a small fleet, traffic and faults, runs them in virtual time, and checks [every promise](../docs/guarantees.md). A failure prints the command that replays it.
 `--seed` gives the first seed, which is 300,000,000 by default. With `--api`, seeds from 472,000,000 have images. Seeds from 700,000,000 have pools and moving prices. [The journal](what-the-checkers-check.md) says what other ranges draw, and what the checkers excuse.
+
+## The audits, by subject
+
+| Command | What it checks |
+|---|---|
+| `python -m tools.audit.store` | Every write and read, while store nodes and their disks fail |
+| `python -m tools.audit.sdks` | The stock SDK and the shipped client, directly and behind Envoy and nginx |
+| `python -m tools.audit.doors` | Tenants' privacy, every port's bounds, and secrets in logs and traces |
+| `python -m tools.audit.residency` | Every byte that crosses a link, for [bound content](../docs/residency.md) |
+| `python -m tools.audit.market` | Streams and `status`, while machines are taken back and prices rise or go wrong |
+| `python -m tools.audit.readers` | Clients that stall or reset their connections |
+| `python -m tools.audit.tenants` | Hostile callers beside an honest tenant |
