@@ -207,3 +207,7 @@ pods are heard, or after 15 minutes.
 A region with no believable quote keeps its last prices, and impossible reports are
 dropped. While any region's schedulers, or a quarter of its pods, are unheard, nothing shrinks. No decision goes below a
 minimum, above a quota, or more than doubles a region. Rejected inputs are logged, and kept with the last 40 decisions in the store's `controller.state`.
+
+## Leadership
+
+Replicas hold a 6 s lease in the store. The leader stores each order before it acts, so no pod leaks. One that cannot list its pods for 30 s gives up its lease, and fails `/health`.
