@@ -82,7 +82,7 @@ those above. It mostly uses the same connections.
 
 ## One region at three sizes
 
-lanternfall census 864 8640 34560 --regions 1       # 25 minutes and 26 GB
+    lanternfall census 864 8640 34560 --regions 1       # 25 minutes and 26 GB
 
 This simulates one region of `servers` at each size, under `peak` at load 0.6. Each figure is the mean of the busier half
 of a sample of nodes, from one run at about `2a4500c6` on a 2.1 GHz Xeon. CPU is that of a node's decisions alone: sockets,

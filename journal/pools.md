@@ -90,7 +90,7 @@ On seed 7328 neither the mix nor the small kind alone was held (worst minutes of
 
 ## Two kinds against one
 
-python -m lanternfall_lab.studies.sizing.pools out --seed 7321 --seeds 8    # simulated, at 6950530d
+    python -m lanternfall_lab.studies.sizing.pools out --seed 7321 --seeds 8    # simulated, at 6950530d
 
 Three regions each have four reserved servers, and [pools](../docs/controller.md#pools) of a large and a small spot server whose prices move apart. A day lasts 20 minutes, and nothing was tuned on these. The table gives the mean cost of `dpp` on both kinds,
 for a good request, as a multiple of each rival's. It leaves out the reserved servers.

@@ -140,7 +140,7 @@ A client's clock starts before it has connected and sent its prompt, and ours wh
 
 ## The scheduler alone, by run
 
-lanternfall peers --trials cost,turns --modes regular --contenders lanternfall,smg
+    lanternfall peers --trials cost,turns --modes regular --contenders lanternfall,smg
 
 This measures only the router or scheduler, in front of four simulated pods, and leaves out our pod agents and store. In
 `cost`, 300 requests arrive a second, each with 6,000 tokens in and 300 out. In `turns`, 50 a second each add a little to a
@@ -155,7 +155,7 @@ In `cost` our scheduler is at the limit of its one core, where smg had twelve. F
 
 ## Setting the trials up
 
-make peers        # installs the routers under .peers/ (800 MB), then runs `lanternfall peers`: about two hours
+    make peers        # installs the routers under .peers/ (800 MB), then runs `lanternfall peers`: about two hours
 
 That also measures goodput, latency and survival of a killed pod or router, and runs Dynamo's frontend on its own mocker.
 [The journal](real-routers-on-our-pods.md#the-final-figures) has those results for 0.2.0.

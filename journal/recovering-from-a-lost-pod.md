@@ -102,7 +102,7 @@ On seed 2 the chosen row went from 2,022 ms to 1,270. It changes no plan while n
 
 ## Three failures, live
 
-lanternfall bench --fleet servers-tiered --scale 0.025 --shed 0 --workload preemption --warmup 45 --seconds 60 --seed 4111
+    lanternfall bench --fleet servers-tiered --scale 0.025 --shed 0 --workload preemption --warmup 45 --seconds 60 --seed 4111
 
 These ran live on one 32-core machine, alternately, on seeds 4111 to 4113. The first two had 216 servers and about 500 requests/s;
 `stale-directory` had `--load 0.8 --warmup 60 --seconds 45`. Caches were still filling, so most misses were refusals. `herding`

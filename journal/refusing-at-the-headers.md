@@ -84,7 +84,7 @@ new requests whenever it is late, and says so in its reports, so schedulers plan
 
 ## Five shortages of CPU
 
-python -m lanternfall_lab.studies.overload schedulers 640 --schedulers 1 --tenants 10000 --seconds 15 --seed 4
+    python -m lanternfall_lab.studies.overload schedulers 640 --schedulers 1 --tenants 10000 --seconds 15 --seed 4
 
 This runs 20 racks live on four cores of a 2.1 GHz Xeon, two of which send the load. It offers `peak` at 70% of the
 capacity that you name, and surges to 2, 4 and 10 times that capacity. `shipped` clients follow the shipped client's

@@ -358,7 +358,7 @@ each running context twice. On servers about three quarters prefill, as tuned fo
 other traffic. Any setting in `lab/lanternfall_lab/policies/baselines/rules.py` can follow the name, and
 [the journal](tuning-the-baselines.md) has the tuning.
 
-lanternfall compare --trace conversation.jsonl.gz                  # minutes
+    lanternfall compare --trace conversation.jsonl.gz                  # minutes
     lanternfall compare lanternfall llm-d --workload peak --seed 11    # about an hour and a half of CPU
     lanternfall compare --again lanternfall                            # after changing our policy
 

@@ -94,7 +94,7 @@ and looks for leaks only in a run of 600 s or more.
 
 ## Running the campaign
 
-lanternfall campaign --seeds 10000             # the cores; about 0.4 CPU-seconds a seed
+    lanternfall campaign --seeds 10000             # the cores; about 0.4 CPU-seconds a seed
     lanternfall campaign --seeds 1000 --api        # also the API and the records; about 2 CPU-seconds a seed
     lanternfall campaign --seeds 400 --hostile     # forged messages too; only crashes and hangs count
 
