@@ -299,6 +299,22 @@ def test_it_does_if_its_scheduler_only_fell_silent(clients_send_no_text_back, la
     assert {client.outcome for client in clients} == {"length"} and rig.clients.seen["resumes"] >= 100
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_recovered_streams_leave_the_prefill_servers_while_others_still_wait(seed):
+    """One stream halves a server's prefill speed. They used to stay on all eleven."""
+    rig = Rig(decode=12, seed=seed, engine="server", lanes=1, prefill_b_ms=0.2)
+    for _ in range(150):
+        client = rig.ask(4000, 3000)
+        rig.run_for(0.15)
+    rig.run_for(2)
+    for _, pod in rig.world.pods():
+        pod.hardware.evict(1.0)
+    rig.cluster.kill(pod_of(client))
+    rig.run_for(6)
+    assert rig.schedulers()[0].pools[rig.cluster.config.fleet.default_model.name].waiting_recoveries > 20
+    assert sum(pod.prefills.streams_memory > 0 for _, pod in rig.world.pods()) <= 6
+
+
 def test_recoveries_that_must_wait_for_room_make_few_offers():
     rig = Rig(decode=12, **SLOW_SERVER)
     for _ in range(60):

@@ -232,10 +232,8 @@ class Admission:
 
     def _tokens_to_reserve(self, offer: Offer, reply: Reply) -> int:
         """All of the reply that is known to come. Beyond that it is a guess, which an empty pod can always meet."""
-        made_tokens, choices = (
-            len(reply.so_far) // TOKEN_BYTES,
-            reply.sampling.choices if reply.sampling else 1,
-        )
+        made_tokens = len(reply.so_far) // TOKEN_BYTES
+        choices = reply.sampling.choices if reply.sampling else 1
         room_tokens = room_tokens_in(memory_blocks(self.engine.profile), offer.urgency) - offer.context_tokens
         guess_tokens = min(max(reply.expected_tokens - made_tokens, OUTPUT_AHEAD_TOKENS), room_tokens)
         known_tokens = (
@@ -320,9 +318,10 @@ class Admission:
             share = prefills.nominal_fill(load_s) - prefills.nominal_fill(0.0)
             self._decode_claim.note(DECODE_LIMIT, job, round(share, 6), fits=has_room)
             return has_room
-        return (
-            has_room and prefills.stays_on_time(load_s) and prefills.keeps_promised_steps(load_s, job.tenant)
-        )
+        # Recoveries may fill the queue for long, and meanwhile this stream would halve another server's prefill.
+        may_delay = urgency is Urgency.MIGRATE and self._is_recovering(job.offered_s)
+        has_room = has_room and (may_delay or prefills.stays_on_time(load_s))
+        return has_room and prefills.keeps_promised_steps(load_s, job.tenant)
 
     def can_prefill(self, job: Job) -> bool:
         """Whether the job's prefill fits the queue. Also notes on the job when it would be ready."""
