@@ -675,3 +675,12 @@ A model that had written none of them read the changed tests of `16f23a8b` and `
 | The test of a starting scheduler in `test_far_clients.py` is no longer expected to fail, and its known issue is gone | Stricter, and it fails if only pods read from a replica. [The outage itself](the-stores-majority.md#what-a-second-tester-found) came back on `130ed6e0`, and not on this code |
 
 That model then moved `Archiver.make_room`, which only tests called, unchanged into their `conftest.py`. Nobody else has read that.
+
+## Early frames with a margin
+
+A model that had written neither read the changed tests of `b291b0a6` and `2838aa8d`, and ran each on seeds 1 to 6.
+
+| Change | Verdict |
+|---|---|
+| The test of shedding runs for 10 s, where it ran for 5 | **The product is no worse, and the old window was too short.** In 5 s, shedding refused 830 against 1,126 before `005c6c41`, and 841 against 1,122 after. In 10 s, it was 2,077 against 2,399, and then 2,071 against 2,406. In 5 s it sheds only 14 to 44 requests, and seed 1 had a margin of 8 where the others had 40 or more. In 10 s all twelve runs pass, by 19 or more, with the same assertions |
+| `test_rough_hosts.py` no longer demands that early frames halve the streams that fall behind | **Looser, but the old test was chance.** It compared counts of 0 to 10, and holds on three of the six seeds. Together they had 17 against 45, though as many requests were good either way. The study does not run on the older commit. Two tests of `test_early_frames.py` fail without the margin, so that is still covered |

@@ -84,4 +84,29 @@ Over three minutes, seed 9401 was 99.43% good too, but its surging model only 88
 The scheduler was already overloaded at 450, so its capacity may be higher than 362. Four surviving schedulers, and a region's loss, were not measured again.
 
 A live region at `b291b0a6` was 95.3% good for ten minutes, with a p99 gap of 257 ms, while its hosts withheld 15%. That run was longer than the others, so its caches were warmer.
-**Three of its phases were not traced:** a cold start left 16% good for 80 s, a preemption of a quarter of the decode servers left 70%, and twice the load was served at 2,882 good a second, against 3,495.
+**Three of its phases missed, and its logs are lost:** a cold start left 16% good for 80 s, a preemption of a quarter of the decode servers left 70%, and twice the load was served at 2,882 good a second, against 3,495.
+
+## The cold start and the preemption, simulated
+
+We ran `target` at load 1 on 144 tiered servers, with 12 models and 9 schedulers, and struck after 90 s. Each variant was forked from the same warm state, on seeds 11 to 14.
+A share is of the requests that were judged in that time, which include the interrupted streams. With no fault, two of the seeds were 96.8% good.
+
+**The simulator has the cold start too,** though its schedulers never lack CPU. Under 5% were good for 25 s, and 84 and 91% after 90 s. It has three causes.
+
+1. **Every running stream is computed again before any new request starts.** That is by design, and takes about 20 s of the whole fleet. Caches are then cold. The shedder is not to blame: it refused under 120 of about 8,500 in the first 25 s.
+2. **Nearly every prefill server kept one to four recovered streams, which halved its speed.** They were told to move them, but the decode pool declined about 95% of those migrations, because a new stream would have delayed its own queued recoveries. **This is fixed:** a server that is wanted by recoveries no longer declines a migration for the sake of its queue.
+3. **Schedulers make over 20 times their usual plans in the first 5 s, and still 10 times after 25 s.** At first those are for resumes, and later for new requests, each of which is planned about 12 times before it is refused.
+   A live scheduler has no such CPU to spare, which may be why the live region took much longer. That is inferred, and not fixed.
+
+| | Servers' worth of prefill, 5 to 10 s after a cold start | Good in the minute after it | Good in the 50 s after the preemption | Streams that stalled in those 50 s |
+|---|--:|--:|--:|--:|
+| Before | 67 to 69 | 24.4, 19.3, 21.4, 21.7% | 87.5, 81.7, 84.5, 91.2% | 45, 87, 58, 37 |
+| **Migrations pass queued recoveries** | 109 to 112 | 27.9, 24.8, 25.9, 29.4% | 87.2, 81.7, 85.7, 91.6% | 47, 122, 69, 43 |
+| A recovery never decodes on its prefill server if the pool can be asked | 105 | 28.8, 24.6% | Not run | |
+| Both | 113 to 114 | 30.3, 25.0% | 85.8, 78.8% | 175, 459 |
+| The third row's rule, only on servers that already mix a recovery with streams | 72 to 73 | 27.8, 24.1% | Not run | |
+
+So the fix brings recovery about 5 s forward, and no more. It leaves the preemption as good as it was, with a few more stalls.
+
+**The preemption cannot be 98% good at this load.** It takes 11 of the 144 servers from a fleet that already refuses 2.5%. Its worst 5 s were 52 to 74% good, with about five times the usual plans.
+The live region's worst 5 s were 21% good, and the simulator does not explain that difference.
