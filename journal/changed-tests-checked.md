@@ -684,3 +684,8 @@ A model that had written neither read the changed tests of `b291b0a6` and `2838a
 |---|---|
 | The test of shedding runs for 10 s, where it ran for 5 | **The product is no worse, and the old window was too short.** In 5 s, shedding refused 830 against 1,126 before `005c6c41`, and 841 against 1,122 after. In 10 s, it was 2,077 against 2,399, and then 2,071 against 2,406. In 5 s it sheds only 14 to 44 requests, and seed 1 had a margin of 8 where the others had 40 or more. In 10 s all twelve runs pass, by 19 or more, with the same assertions |
 | `test_rough_hosts.py` no longer demands that early frames halve the streams that fall behind | **Looser, but the old test was chance.** It compared counts of 0 to 10, and holds on three of the six seeds. Together they had 17 against 45, though as many requests were good either way. The study does not run on the older commit. Two tests of `test_early_frames.py` fail without the margin, so that is still covered |
+
+**`test_bound_models_take_turns_during_faults_and_stay_inside_their_geography` has failed since `9ebf700f`, and we left it as it is.** Its first seed serves 4 of 20 bound requests, where it served 14, and breaks no promise.
+Of the 20 seeds from 21000000, 18 serve exactly as many on that commit as on `019d712c`, just before it. But 8 of the 20 already missed the test's bound of a half, and two served none.
+In this seed the controller's deals differ from 48 s on, and later faults then pick other pods. A turn takes about two minutes of a run of four, so few models get one. With the faults' events left out, it serves 12.
+**Wrong guess:** that one preemption, which now hits the home region, was the cause. Without preemptions it serves 3. A replacement should count turns in a run that is long enough for all of them.
