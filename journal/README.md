@@ -148,6 +148,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [what a wake-up costs](what-a-wake-up-costs.md): a chunk's layers in one message, pods that wake less often, and why timers in C gained nothing.
 - [what sleeping costs](what-sleeping-costs.md): timers with slack, one connection for both directions, and why compilers and huge pages gain little.
 - [watchers-and-tables-of-pods](watchers-and-tables-of-pods.md): one scheduler hears a cell's pods, digests carry only changes, and pods are ranked on demand.
+- [gossip-at-full-size](gossip-at-full-size.md): late summaries made every scheduler ask for its own, which filled the links.
 - [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from lanternfall.protocol.control import Follow, Holder, KeyChanges, PodTable, Summary, Unshown
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.pod_rows import ROW_BYTES, unpack_row
+from lanternfall.scheduler.cells.relay import Relay
 from lanternfall.scheduler.cells.siblings import PodEvents, by_model, extent_of
 from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Subscription
 from lanternfall.scheduler.cells.tables import TableReader, TableWriter, whole_table
@@ -36,8 +37,9 @@ class _Remote:
 class RemoteRegions:
     """Follows one scheduler of each other region."""
 
-    def __init__(self, node: Node, fleet_state: FleetState, events: PodEvents) -> None:
+    def __init__(self, node: Node, fleet_state: FleetState, events: PodEvents, relay: Relay) -> None:
         self._node = node
+        self._relay = relay
         self._fleet_state = fleet_state
         self._events = events
         self._remotes = {
@@ -55,6 +57,8 @@ class RemoteRegions:
 
     def follow(self, region: str, schedulers: dict[int, list[str]], listed_pods: int, turn: int) -> None:
         remote = self._remotes[region]
+        if self._relay.has_watcher() and remote.subscription.relies_on_watcher():
+            return
         fleet = self._fleet_state.fleet
         group = [name for names in schedulers.values() for name in names]
         counterpart = self._node.io.me.cell % fleet.cells_in(region)

@@ -23,6 +23,7 @@ from lanternfall.scheduler.state.pods import PodState
 _MIN_CELL_SHARE = 1 / 9  # Of `cell_pods`. Fewer pods send too few statuses to be worth delaying.
 _RELAY_S, _RESTING_RELAY_S = 0.04, 0.25  # How long a status is held. It must arrive before `PodHealth` asks.
 _TAKE_OVER_S = 1.5  # Longer than the gap between two batches of an idle cell.
+_WATCHER_SILENT_S = 0.9  # Soon enough to ask other regions for summaries before the last ones are too old.
 _DOUBT_S = 5.0
 _ANSWER_S = 0.1
 
@@ -82,6 +83,9 @@ class Relay:
             self._io.broadcast(self._followers, reports)
 
     # As a follower.
+
+    def has_watcher(self) -> bool:
+        return self._io.now_s() < self._pod_health.relayed_s + _WATCHER_SILENT_S
 
     def on_statuses(self, watcher: str, statuses: list[tuple[float, Status]]) -> None:
         health = self._pod_health

@@ -1,7 +1,7 @@
 """Follows one scheduler of another cell or region."""
 
 from collections.abc import Sequence
-from math import inf
+from math import ceil, inf
 
 from lanternfall.protocol.control import Follow, PodTable
 from lanternfall.protocol.node import NodeIO
@@ -11,6 +11,8 @@ FOLLOW_INTERVAL_S = 0.5
 SILENT_S = 2.0  # Beyond the round trip. No new work is then planned on the pods that it spoke for.
 _TRY_ANOTHER_S = 0.9
 _RENEW_S = 0.75  # So at every other chance, while all is well.
+_WAIT_FOR_WATCHER_S = 4.0  # Then a follower asks once for itself, in case only the watcher is cut off.
+_NEARLY_ALL = 0.9  # Publishers never quite agree on how many pods are up.
 _MAX_REORDERED = 5
 # Among so many pods one is always coming or going, and each change of publisher costs a whole table.
 _PODS_PER_TURN_SKIPPED = 48
@@ -42,12 +44,19 @@ class Subscription:
     def has_answered(self) -> bool:
         return self.heard_s >= self._chosen_s
 
+    def relies_on_watcher(self) -> bool:
+        """A late summary is late for the whole cell, and asking for more of them only lengthens the queue."""
+        now_s = self._io.now_s()
+        if now_s - self.heard_s > SILENT_S and now_s - self._passed_on_s > FOLLOW_INTERVAL_S:
+            return now_s - max(self._passed_on_s, self._renewed_s) < _WAIT_FOR_WATCHER_S
+        is_passed_on = now_s - self._passed_on_s < _WAIT_FOR_WATCHER_S
+        return is_passed_on and self._watchers_choice == self.followed and not self._has_gap
+
     def renew(self, group: Sequence[str], preferred: Sequence[str], *, is_broken: bool = False) -> None:
         """Asks for more news. The first choice is one of `preferred`, which spreads followers evenly."""
         now_s = self._io.now_s()
         is_well = now_s - self.heard_s < FOLLOW_INTERVAL_S and not (is_broken or self._has_gap)
-        is_passed_on = now_s - self._passed_on_s < FOLLOW_INTERVAL_S
-        if is_well and (now_s - self._renewed_s < _RENEW_S or (is_passed_on and self._shares_choice)):
+        if is_well and now_s - self._renewed_s < _RENEW_S:
             return
         # If it has not been asked since it was last heard, it may be this scheduler that stood still.
         is_quiet = now_s - max(self._chosen_s, self.heard_s) > _TRY_ANOTHER_S + self._rtt_s
@@ -59,12 +68,12 @@ class Subscription:
             self._chosen_s = now_s
         self._renewed_s = now_s
         self._ask(self.followed)
-        if is_passed_on and not self._shares_choice:
-            self._ask(self._watchers_choice, (self.extent[0], self.extent[1] - 1))  # If it sees as much.
+        if now_s - self._passed_on_s < FOLLOW_INTERVAL_S and self._watchers_choice != self.followed:
+            self._ask(self._watchers_choice, self._too_little())
 
-    @property
-    def _shares_choice(self) -> bool:
-        return self._watchers_choice == self.followed
+    def _too_little(self) -> Extent:
+        """The watcher's choice is followed if it sees more than this."""
+        return ceil(self.extent[0] * _NEARLY_ALL), ceil(self.extent[1] * _NEARLY_ALL) - 1
 
     def _ask(self, name: str, if_over: Extent | None = None) -> None:
         missed_s = 0.0 if if_over else min(self._io.now_s() - self.heard_s, 1e6)
@@ -82,11 +91,14 @@ class Subscription:
         self._watchers_choice, self._passed_on_s = sender, self._io.now_s()
 
     def accepts(self, sender: str, number: int, extent: Extent, table: PodTable) -> bool:
-        """Takes a message's table if it is news. It turns to another sender only if that is a better one."""
+        """Takes a message's table if it is news. It turns to another sender only if that is a better one.
+
+        While its choice has not answered, any that was asked before will do: on a slow link, every answer is late.
+        """
         now_s = self._io.now_s()
         is_shared = sender == self._watchers_choice and now_s - self._passed_on_s < FOLLOW_INTERVAL_S
-        is_better = extent > self.extent or (is_shared and extent == self.extent)
-        if sender != self.followed and not (self.followed and is_better):
+        will_do = (is_shared or not self.has_answered) and extent > self._too_little()
+        if sender != self.followed and not (self.followed and (will_do or extent > self.extent)):
             return False
         # A far lower number means that the sender restarted.
         if sender == self._last_sender and 0 <= self._last_number - number < _MAX_REORDERED:

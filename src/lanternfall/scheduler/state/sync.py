@@ -66,7 +66,7 @@ class StateSync:
         self.relay = Relay(node, fleet_state, pod_health, self._take_status, self._take_own_keys)
         self._working_set = WorkingSet(fleet_state, self.siblings, io.me.cell, io.rng)
         self._digests = DigestPublisher(io, fleet_state.fleet.cells_in(io.me.region), self.own_pods)
-        self._remotes = RemoteRegions(node, fleet_state, events)
+        self._remotes = RemoteRegions(node, fleet_state, events, self.relay)
         self._summaries = SummaryPublisher(node, fleet_state, self._working_set, self.own_pods, self._extent)
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
         self._direct_s: dict[str, float] = {}  # When each of those last did, if it is in another region.
