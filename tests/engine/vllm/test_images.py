@@ -94,6 +94,7 @@ async def test_a_tools_result_may_have_an_image(rig):
 
 
 async def test_prompts_share_blocks_only_as_far_as_their_images_agree(rig):
+    del rig.engines[1:]  # With two, a repeat may go to the other, if it is quicker or a report is late.
     site, hashes = await rig.start(**SEES), []
     submit = site.core.submit
     site.core.submit = lambda request: (hashes.append(request.hashes), submit(request))[1]
@@ -104,7 +105,9 @@ async def test_prompts_share_blocks_only_as_far_as_their_images_agree(rig):
     cat, dog, again, both = ({each[at : at + 8] for at in range(0, len(each), 8)} for each in hashes)
     assert (len(cat), len(cat & dog), len(cat & both)) == (3, 1, 3)
     assert (cat, hits[0], hits[2]) == (again, 0, 384)
-    assert hits[1] <= 128
+    assert hits[1] == 128
+    index = site.core.pool.cluster_state.prefix_index
+    await eventually(lambda: list(index.holders(hashes[0]).values()) == [3])  # By which repeats are routed.
 
 
 async def test_tenants_share_no_image_in_an_engine_and_a_client_cannot_name_one(rig):
