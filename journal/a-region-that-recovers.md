@@ -78,3 +78,44 @@ while the median was 99.1%. A drill's clients run on the machine that they load,
 - **That a lower load would hold.** Run 5 had 30% less load than run 4 and did worse. With 80 schedulers, most of a machine's work does not depend on the load.
 - **Priority for schedulers,** given 250 s into run 2, did not help the worst machine. Its schedulers still waited for a core 40% of the time.
 - **That 5 s is enough for a store node to restart.** With 3 GB on its disk it takes about 20 s, so run 2's rolling restart took all five down. The drill now waits until each takes a write.
+
+## The runs in brief
+
+This is how the manual gave the runs up to `88526b63`.
+
+These are single [drills](../docs/drills.md) of `target`, with 12 models, 10,000 tenants and default shedding. The machines were virtual, and their hosts withheld up to two thirds of the CPU time of
+some. Those machines' clients have the worst scores. The journal has the commits and machines of [the first three rows](../journal/where-the-time-goes.md), and of [the rest](../journal/a-region-that-recovers.md).
+
+**No run was held,** which takes 99% good and a p99 gap of at most 250 ms. None had a wrong or lost reply, or a node over a limit, but the first row's run did not finish.
+
+| Servers | Requests/s | Scored | Good | p99 gap | At twice the load, good/s | Exported usage |
+|---|--:|--:|--:|--:|--:|---|
+| 8,640 in six regions | 21,270 | 80 s | 53.0% | Not known | Not known | Not checked. The store lost its majority, and [some streams did not end](../docs/known-issues.md#seen-in-past-runs-and-not-yet-shown-by-a-test) |
+| The same, before the repairs | 21,895 | 120 s | 47.1% | 468 ms | 7,934 | It never advanced |
+| 2,592 in six regions | 6,719 | 80 s | 70.4% | 356 ms | Not run | At most 22 s behind. Requests and tokens matched, but the cache hits of 2 accounts in 27,267 did not |
+| 8,640 in six regions | 7,319 | 600 s | 99.14% | 257 ms | 13,973 | **2.0 million of about 7.1 million requests,** two minutes after the end |
+| 864 in six regions | 1,742 | 50 s | 98.83% | 238 ms | 2,382 | Exact, for 609,912 requests |
+| 1,440 in one region | 1,215 | 600 s | 99.28% | 264 ms | Not run | Exact, for 803,793 |
+| The same | 3,092 | 600 s | 96.94% | 257 ms | 3,838 | Exact, for 3,261,170, after a flood, a store node's restart, a cell's loss and a kill of every node |
+| The same, on smaller machines | 3,749 | 180 s | 85.94% | 301 ms | 3,849 | Not complete, for a cause that has been fixed |
+
+The settlers have [changed since](../docs/benchmarks.md#recording-and-settling). After every node was killed under load, new requests were 42% good after one minute, and 84% after two.
+
+The earlier six-region runs' other phases were this good. The flood's figures leave out the flooder and the dark region.
+
+| Servers | A quarter of a region's decode servers preempted | A flood and a dark region | Twice the load | The time after it | A rolling restart's start |
+|---|--:|--:|--:|--:|--:|
+| 8,640 | The event had no effect | 98.1% for 120 s | 91.2% | 98.9% | 99.3%, but many of its events had no effect |
+| 864 | 98.8% | 98.4% for 50 s | 66.0% | 95.0% | 98.2% |
+
+At 8,640 servers and 7,319 requests/s, the most that any node of a role used in the scored time was:
+
+| | Scheduler | Pod | Gate | Controller | Store node |
+|---|--:|--:|--:|--:|--:|
+| Cores | 0.76 | 0.09 | 0.35 | 0.61 | 2.34 |
+| MB, shared pages included | 444 | 809 | 1,082 | 1,186 | 5,887 |
+
+### Racks at a tenth
+
+At `5c7880cf`, 48 racks of `lanternfall-tiered` served `peak` live at 2,457 requests/s (`--load 0.992 --ramp`), on 70 cores, for 60 s after 150 s. That run was 98.6% good, and so **not held.**
+[The journal](../journal/racks-at-a-tenth.md#the-runs-in-brief) has three smaller runs, of which one was only 81.5% good.

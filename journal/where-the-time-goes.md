@@ -148,3 +148,46 @@ The last tenth are by good share here, and were again those whose hosts withheld
 **The question, written before the machines were started.** The logs showed [why the store lost its majority](the-stores-majority.md), and that the streams which never ended were resumes that no recorder would save.
 Those causes are mended on one machine, where the played clients starve before they reach the target's number. [One region](one-region-and-the-racks.md) is now close to held. Only the full size has 500 real clients of the store,
 real links between its nodes, and 22,000 requests/s of facts. Does the store keep its majority there, does usage keep up, and how far is the rest from one region? We score two minutes, with the machines and schedulers of six such regions.
+
+One drill of `ebcf4e7b`, seed 7601: 540 schedulers on 180 machines of 8 cores, and 20 for the links and the store. No slow machine was replaced.
+
+**It was not held: 61.3% of 21,871 requests a second were good,** and 86% at the start of the ramp, at half of that load. No reply was wrong. **88 requests counted as lost,** and 3,590 as errors, all in one region.
+One machine there ended its replies 130 s after the load, and its logs could not be fetched. A drill counts a stream as lost if it is open 120 s after the load, which is before its deadline. We do not know whether these would have ended.
+
+| | The first run | This run | One region | The limit |
+|---|--:|--:|--:|--:|
+| Good | 47.1% | 61.3% | 94.0% | 100% |
+| Fell behind, refused, late first token | 22%, 22%, 8% | 8%, 20%, 10% | 3%, 2%, 1% | |
+| First token, ms: typical, and the slowest 1% | 631; 7,127 | 634; 8,128 | 563; 4,764 | |
+| Gap, ms: the same | 196; 468 | 159; 385 | Not noted; 227 | 250 |
+| Speed of the processors | 87 | 64 | About 55 | |
+| CPU ms a request: schedulers, pods, the network, in all | 12.5; 8.6; 15.4; 39.7 | 16.0; 7.3; 13.0; 41.3 | 12.7; 7.7; not noted; 34.7 | 9.0 in all |
+| Starting the nodes, s: half of the machines, 90%, the last | 43, 43, 44 | 62, 63, 63 | | |
+| Ending the last replies, s | 21, 30, 81 | 22, 35, 130 | | 10 |
+| The first 90%: computing, kernel, disk, withheld, idle | 36, 28, 0, 6, 30% | 35, 23, 0, 9, 33% | | |
+| The last 10%: the same | 32, 25, 0, 25, 18% | 33, 22, 0, 28, 17% | | |
+| Usage behind | The whole run | 102 s, and mostly unknown | 13 s | 60 s |
+
+The last tenth were again the machines whose hosts withheld most. The runs differ in machines and schedulers, so the 14 points are not a measured gain.
+
+**The log opened this time, and the store still lost its majority,** with 270 such lines in its logs. One link's host withheld half of its time. Usage was not counted through the load within 60 s of its end, so it was never compared.
+
+What stands in the way now:
+
+1. **Summaries filled the links:** 21 MB/s on the one that we sampled first, against 4.5 before. [Lateness made followers ask for their own](gossip-at-full-size.md). That is mended in simulation only.
+2. **Digests** take 6.9 MB/s on each serving machine, ten times its tokens, and grow with cells times schedulers.
+3. **The store's links are too slow for the facts,** even [with few summaries](one-region-and-the-racks.md#480-racks-at-25000-requestss).
+4. **Two models, presumably those that rose, were 26 and 34% good,** while 29% of lanes idled. We infer that the controller, without its store, moved too few pods.
+
+## `make bench` again
+
+Three alternating runs of `130ed6e0` and `ebcf4e7b`, on 32 cores. The host was busy during the first three runs, in that order. No reply was wrong or lost.
+
+| | `130ed6e0` | `ebcf4e7b` | Ratio of the medians |
+|---|---|---|--:|
+| A scheduler's CPU a request, ms | 6.77, 6.40, 5.99 | 5.65, 4.64, 5.09 | 0.80 |
+| The cluster's cores | 12.64, 11.68, 11.10 | 9.00, 7.44, 8.12 | 0.70 |
+| The median first token, ms | 235, 206, 196 | 206, 201, 202 | |
+| The p99 gap, ms | 273, 239, 211 | 223, 212, 212 | |
+
+The last pair was the only quiet one, and gives 0.85 and 0.73. So the ratios are no better than at `33fe3b04`, but the median first token is no longer 24 ms worse. The first run of `130ed6e0` was not held.
