@@ -73,4 +73,4 @@ One drill of `c747dd1f`, seed 7703, with `--shed 0`: 360 schedulers on 120 machi
 What stands in the way, by the store's logs, profiles and packets:
 
 - **The store's links.** Round trips between its nodes took 2 to 17 s, and the quota between the first two was full, at 21.8 MB/s. The two settlers that we sampled spent under a third of their time settling, so they were not the limit.
-- **Questions about members.** Four links that we looked at carried 2,000 to 4,100 `AskMembers` a second, and as many answers. These machines pay by the packet.
+- **Questions about members.** Four links that we looked at carried 2,000 to 4,100 `AskMembers` a second, and as many answers. These machines pay by the packet. By the code, a fleet counts as large only above 500 pods, so each of these 360 schedulers asks every other one every 2 to 4 s. `Scope.is_large` should count schedulers too, which we have not tried.
