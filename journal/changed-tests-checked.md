@@ -685,7 +685,28 @@ A model that had written neither read the changed tests of `b291b0a6` and `2838a
 | The test of shedding runs for 10 s, where it ran for 5 | **The product is no worse, and the old window was too short.** In 5 s, shedding refused 830 against 1,126 before `005c6c41`, and 841 against 1,122 after. In 10 s, it was 2,077 against 2,399, and then 2,071 against 2,406. In 5 s it sheds only 14 to 44 requests, and seed 1 had a margin of 8 where the others had 40 or more. In 10 s all twelve runs pass, by 19 or more, with the same assertions |
 | `test_rough_hosts.py` no longer demands that early frames halve the streams that fall behind | **Looser, but the old test was chance.** It compared counts of 0 to 10, and holds on three of the six seeds. Together they had 17 against 45, though as many requests were good either way. The study does not run on the older commit. Two tests of `test_early_frames.py` fail without the margin, so that is still covered |
 
-**`test_bound_models_take_turns_during_faults_and_stay_inside_their_geography` has failed since `9ebf700f`, and we left it as it is.** Its first seed serves 4 of 20 bound requests, where it served 14, and breaks no promise.
+**`test_bound_models_take_turns_during_faults_and_stay_inside_their_geography` failed from `9ebf700f` until [it was split](#the-last-changes-since-88526b63).** Its first seed serves 4 of 20 bound requests, where it served 14, and breaks no promise.
 Of the 20 seeds from 21000000, 18 serve exactly as many on that commit as on `019d712c`, just before it. But 8 of the 20 already missed the test's bound of a half, and two served none.
 In this seed the controller's deals differ from 48 s on, and later faults then pick other pods. A turn takes about two minutes of a run of four, so few models get one. With the faults' events left out, it serves 12.
 **Wrong guess:** that one preemption, which now hits the home region, was the cause. Without preemptions it serves 3. A replacement should count turns in a run that is long enough for all of them.
+
+## The last changes, since 88526b63
+
+A model that had written none of them read `af58c543`, `c6bb766f`, `7d11fac5` and `1a791090`. It ran their changed tests once, except the audit's, and planted no bugs. The counts of requests are the author's.
+
+| Change | Verdict |
+|---|---|
+| The test of an image's blocks has one engine, where it had two | Stricter about blocks: another image must hit exactly 128 tokens, and the prefix index must learn all three blocks. It **covers less,** since it no longer shows that a repeat is routed to the engine that has its image. The old test failed once, with a hit of 128 for 384. That the other engine got the repeat is inferred, and was not reproduced |
+| The test of bound models demands a turn and one served request on each seed. Its bound of a half is now an expected failure | **Looser.** No passing test bounds the share that is served. The expected failure stops at the first seed (3 of 20, earlier 14), so the second is unbounded too. The promises are checked as before, and the demand for a turn is new. Over 24 consecutive seeds, 222 of 457 were served at `88526b63`, and 223 now, so the old pass owed much to its seeds. But 226 are served without turns, which the old test also passed: **these seeds show no gain from turns** |
+| Two tests and the seeds from 310000000 demand service before the log works, where they allowed `503` | Stricter about admission, and the ending must now come within 1 s of the deadline. **Looser about resumes:** an accepted stream had to complete, and may now end with `resume_timed_out`. That follows the product, which gave up the guarantee. The planted bug is now a refusal, so no test shows that the check catches a late resume |
+| The market audit ignores zombies at the end of a notice | Looser only in name, since a zombie runs nothing. Any other process of the group still fails the audit at the same time, and a test checks both kinds |
+| A drill judges the streams that are still open 120 s after its last phase | As strict or stricter. It used to wait without end. An accepted stream now counts as lost, even if its deadline is still to come, and any other as refused or an error. None can count as good |
+
+It also skimmed the removed lines of all other tests and checkers since `88526b63`, and found no weakened assertion that lacked an entry. These changes had none:
+
+| Change | Verdict |
+|---|---|
+| The tests' kube-scheduler looks again at an unschedulable pod after 10 s | **A kinder rig** than a cluster with the default, where a missed binding can outlast Helm's wait. No assertion changed |
+| The campaign allows no continuation from any token for a reply about an image, and judges an offer's pieces as a whole | Stricter |
+| The test of when a Kubernetes notice began is no longer expected to fail | Stricter |
+| `test_leaks.py` no longer exempts the records' stores in memory, and `tests/providers/metadata.py` is gone | As strict. Both moved to the lab |
