@@ -58,3 +58,15 @@ That run came before [an unanswered append held back the next](the-stores-majori
 
 Two more runs had 2,000 requests/s on the same cores, and both ended with exact totals. After 120 s without the store, with that change, usage was 6 s behind 45 s after the thaw, and a recorder took 450 MB at most.
 After a kill of every settler, usage was at most 17 s behind. Neither shows what happens at 25,000.
+
+## At 50,000 requests/s
+
+Three alternating runs of `88526b63` and `ebcf4e7b` on 32 cores, with `settling_afar --rate 50000 --seconds 60 --live-gib 4 --patience 75`. **Neither commit carried the load, and no run became exact.** The host was busy during the first pair.
+
+| 75 s after the load | `88526b63` | `ebcf4e7b` |
+|---|---|---|
+| Billed, of about 2,984,000 | 17,544; 235,294; 323,351 | 393; 312,027; 237,583 |
+| The fullest recorder, MB | 841; 419; 0 | 1,513; 1,360; 1,439 |
+
+The played writers and the recorders filled the machine, and the settlers were mostly idle, so this does not measure the cheaper settler. **The newer commit looks worse before the settlers:** in the quiet pairs, its writers and recorders
+used 17 and 20 cores at 30 s, against 13, and its recorders were still filling. Each commit captures and plays its own facts, so the difference may be the study's. We have not traced it. One run of the study also crashed on a stream with no leader.
