@@ -1,5 +1,5 @@
 # One image for every role, the store included. From the repository's root:
-#     docker build -f deploy/Dockerfile -t lanternfall:0.3.0 .
+#     docker build -f deploy/Dockerfile -t lanternfall:0.4.0 .
 # Python 3.14 takes less CPU than 3.11, and these images' builds of it are optimised by profile and at link time.
 # The full image has the C compiler that the native modules need; the final one does without.
 FROM python:3.14-bookworm AS build

@@ -5,7 +5,7 @@ resources:
   - ../base
   - publish.yaml # In one region only.
 images:
-  - { name: lanternfall, newName: registry.example/lanternfall, newTag: 0.3.0 }
+  - { name: lanternfall, newName: registry.example/lanternfall, newTag: 0.4.0 }
 configMapGenerator:
   - name: region
     options: { disableNameSuffixHash: true } # Rented pods outlive a rollout, and go on naming it.

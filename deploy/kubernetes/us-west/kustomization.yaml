@@ -4,7 +4,7 @@ namespace: lanternfall
 resources:
   - ../base
 images:
-  - { name: lanternfall, newName: registry.example/lanternfall, newTag: 0.3.0 }
+  - { name: lanternfall, newName: registry.example/lanternfall, newTag: 0.4.0 }
 configMapGenerator:
   - name: region
     options: { disableNameSuffixHash: true } # Rented pods outlive a rollout, and go on naming it.
