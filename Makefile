@@ -64,7 +64,7 @@ test-kubernetes: setup .tools/vllm-plugin .peers/vllm .peers/kubernetes
 .peers/kubernetes:
 	micromamba create --quiet -y -p $(CURDIR)/$@ -c conda-forge kubernetes-server kubernetes-client kubernetes-helm etcd
 
-# Their sizes, and why some need more than a plain install, are in docs/peers.md.
+# vLLM and GuideLLM need PyTorch's CPU build first, as docs/peers.md says. No test needs the excluded packages.
 TORCH ?= torch==2.13.0
 PEER_routers := vllm-router==0.2.0 smg==1.13.0
 PEER_dynamo := ai-dynamo==1.6.1 --excludes .peers/excludes.txt

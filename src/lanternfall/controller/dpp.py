@@ -1,4 +1,4 @@
-"""The `dpp` sizer, which chooses pod counts by Lyapunov drift plus penalty. docs/controller.md derives the rule.
+"""The `dpp` sizer, which chooses pod counts by Lyapunov drift plus penalty. journal/sizing-rule.md derives it.
 
 Each slot updates a work queue for every region and one latency debt, and then minimises the same objective
 twice. First for the moment at which a pod ordered now would serve, counting those that are booting: that

@@ -1,9 +1,9 @@
 """The objective by which a fleet's pods are shared among its models. `moves.py` searches for its least value.
 
 It is the sizer's drift plus penalty, with the rent already committed. Each model has its own demand and latency
-debt, and the penalty is the price of changing pods' models. docs/controller.md explains the terms. Arrays have a
-row for each model and a column for each region, and every cost is in units of what one more pod is worth to the
-fleet.
+debt, and the penalty is the price of changing pods' models. journal/sizing-rule.md explains the terms. Arrays
+have a row for each model and a column for each region, and every cost is in units of what one more pod is worth
+to the fleet.
 """
 
 import math

@@ -3,7 +3,7 @@
 A *cell* is a part of a region: about `cell_pods` pods, and the few schedulers that they report to. The fleet file
 fixes how many cells a region has, and a node's name picks one. So no node changes cell while it runs, however many
 pods come and go. A node states its cell in its `Member`, and others believe that, so nodes that started under
-different fleet files still agree. See docs/cells.md.
+different fleet files still agree. See journal/cells.md.
 """
 
 from collections.abc import Iterable

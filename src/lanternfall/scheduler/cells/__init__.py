@@ -1,4 +1,4 @@
-"""How a scheduler learns of the pods that do not report to it. See docs/cells.md.
+"""How a scheduler learns of the pods that do not report to it. See journal/cells.md.
 
 - `relay` lets one scheduler of a cell hear its pods for the others.
 - `subscription` follows one scheduler of a group, and turns to another when that one fails.
