@@ -123,7 +123,7 @@ static_resources:
                               num_retries: 3
                               host_selection_retry_max_attempts: 10
                               retry_host_predicate: *another_host
-      per_connection_buffer_limit_bytes: 16842752  # The largest request, so that any can be retried.
+      per_connection_buffer_limit_bytes: 33619968  # The largest body, with images. The Lua filter must hold it all.
   clusters:
     - name: schedulers
       type: STRICT_DNS
