@@ -3,7 +3,7 @@
 ## The problem
 
 Twelve models of uneven and shifting popularity share one fleet. The aims were to hold 90% of the load that one model holds, and to cost 25% less than a pool for each model.
-[The manual](../docs/controller.md#the-rule-for-models) has the rule. **The figures of the trials that chose its first weights were lost,** so this entry starts from those weights.
+[Its last sections](#what-the-dealer-does-in-each-case) have the rule. **The figures of the trials that chose its first weights were lost,** so this entry starts from those weights.
 
 All runs are simulated, one each: `target` on 216 tiered servers, with `+noise` and no shedding, for 300 s after 150 s. That covers one model's climb from 2% to 20%, but is half as long
 as a headline figure should be. Streams still running 30 s after the last request were judged on their tokens so far. A run takes a quarter of an hour, so we stopped most once they had failed.
