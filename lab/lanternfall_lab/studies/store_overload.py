@@ -2,10 +2,12 @@
 
     python -m lanternfall_lab.studies.store_overload --resumed 0.07
     python -m lanternfall_lab.studies.store_overload --link-mbps 5
+    python -m lanternfall_lab.studies.store_overload --quota-mbps 5
 
 The fleet is that of `settling_afar`, with a connection for each node. By default it has a seventh of the target's
 requests, and its links have a seventh of the store's quota. `--resumed` of the requests are looked up by another
 scheduler, as a resume does. The links are narrow for `--seconds`, and the load then goes on for `--after`.
+With `--quota-mbps` the store's quota is narrow instead, so that its queues are in its own nodes.
 """
 
 import argparse
@@ -29,12 +31,13 @@ from nats.aio.client import Client
 
 from lanternfall.cluster.local.layout import read_secret
 from lanternfall.cluster.manifest import StoreAccess, read_manifest
+from lanternfall.cluster.store.quota import PUBLISHED_FILE
 from lanternfall.protocol.node import ClusterConfig, Member, Node, store_regions
 from lanternfall.records.facts import RequestRef, Resumes
 from lanternfall.records.live import live_records
 from lanternfall.records.service import Records
 from lanternfall.runtime.node import CONTROL_TABLE
-from lanternfall.runtime.process import allow_many_files
+from lanternfall.runtime.process import allow_many_files, write_atomically
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import SetLink
@@ -143,6 +146,11 @@ def _troubles(cluster: Cluster) -> Counter[str]:
     return Counter({name: len(re.findall(line, text)) for name, line in _TROUBLES.items()})
 
 
+def _set_quotas(cluster: Cluster, mbps: float) -> None:
+    for disk in cluster.state.glob("disks/store-*"):
+        write_atomically(disk / PUBLISHED_FILE, b"%d" % (mbps * 1e6 / 8))
+
+
 def _set_links(cluster: Cluster, mbps: float) -> None:
     for link in FULL_SIZE.links:
         cluster.apply(SetLink(source=link.source, target=link.target, gbps=mbps / 1000))
@@ -172,13 +180,14 @@ async def watch(cluster: Cluster, crowd: Crowd, options: argparse.Namespace) -> 
         for connection in stores:
             await stack.enter_async_context(connection.kept())
         probes = [group.create_task(_keep_writing(each, delays_s)) for each in stores]
-        changes = {_CALM_S: options.link_mbps, _CALM_S + options.seconds: 10_000}
+        narrow = _set_quotas if options.quota_mbps else _set_links
+        changes = {_CALM_S: options.quota_mbps or options.link_mbps, _CALM_S + options.seconds: 10_000}
         counts, at_s, calm = crowd.counts(), 0.0, Counter[str]()
         while at_s < _CALM_S + options.seconds + options.after:
             if at_s == _CALM_S:
                 calm = _troubles(cluster)
             if at_s in changes:
-                await asyncio.to_thread(_set_links, cluster, changes[at_s])
+                await asyncio.to_thread(narrow, cluster, changes[at_s])
             await asyncio.sleep(crowd.began_s.value + (at_s := at_s + _REPORT_S) - time.monotonic())
             before, counts = counts, crowd.counts()
             print(
@@ -203,6 +212,7 @@ def main() -> None:
     parser.add_argument("--schedulers", type=int, default=10, help="In each region.")
     parser.add_argument("--resumed", type=float, default=0)
     parser.add_argument("--link-mbps", type=float, default=40)
+    parser.add_argument("--quota-mbps", type=float, default=0)
     parser.add_argument("--seconds", type=int, default=60, help="A multiple of 10.")
     parser.add_argument("--after", type=int, default=30)
     parser.add_argument("--state", type=Path, help="Keeps the cluster's disks and logs there.")
