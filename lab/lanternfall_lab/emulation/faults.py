@@ -169,10 +169,26 @@ class LiveFaults:
 
     async def _drain_in_turn(self, victims: list[NodeEntry]) -> None:
         for victim in victims:
+            while victim.role == "store" and not await self._has_store_to_spare(victim.name):
+                await asyncio.sleep(_RETRY_S)
             if old := self.nodes.by_name().get(victim.name):
                 self.deliver(self._setup.supervisor_urls[old.machine], "fault", Fault("drain", [old.name], 0))
                 while (new := self.nodes.by_name().get(old.name)) and not await self._is_back(new, old):
                     await asyncio.sleep(_RETRY_S)
+
+    async def _has_store_to_spare(self, name: str) -> bool:
+        """As in `roll`, every other store node must take writes and have caught up."""
+
+        async def is_well(node: NodeEntry) -> bool:
+            with suppress(Unreachable):
+                is_behind = await self._client.call(node.url, "is_behind", takes_s=_BUSY_S)
+                return not is_behind and await self._client.is_healthy(node.url)
+            return False
+
+        others = (
+            each for each in self.nodes.by_name().values() if each.role == "store" and each.name != name
+        )
+        return all(await asyncio.gather(*map(is_well, others)))
 
     async def _is_back(self, new: NodeEntry, old: NodeEntry) -> bool:
         """Whether a new process has taken the old one's place, and listens, which it does once it has joined."""

@@ -57,7 +57,7 @@ async def roll(poller: Poller, force: bool) -> AsyncIterator[Step]:
                 continue
             if node.role == "store" and (unwell := await _unwritable_store(poller, besides=name)):
                 unrolled = (
-                    f"{unwell} takes no writes, so the other store nodes were not all restarted; roll again"
+                    f"{unwell} takes no writes or is behind, so not all store nodes restarted; roll again"
                 )
                 continue
             if not await renew():
@@ -183,12 +183,16 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
 
 
 async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
-    """It greets clients only once it has caught up. Until then its `/health` may repeat the last process's."""
+    """And has caught up. Until it greets clients, its `/health` may repeat the last process's."""
     address = poller.manifest.stores[int(store.name.rpartition("-")[2])]
-    with suppress(aiohttp.ClientError, OSError):
+    try:
         if (status := await ask_status(address, _GREETING_S)) and status.server_name:
             async with poller.session.get(f"{store.url}/health") as response:
-                return response.ok
+                return response.ok and not await poller.admin.call(store.url, "is_behind", takes_s=_STORES_S)
+    except Unreachable as error:
+        return not error.may_have_acted  # The supervisor of 0.3.1 refuses that question.
+    except (aiohttp.ClientError, OSError):
+        pass
     return False
 
 

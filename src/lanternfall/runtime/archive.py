@@ -206,6 +206,12 @@ class LiveLog:
             raise StoreAway
         return messages, int(headers.get("Nats-Num-Pending", 0))
 
+    async def stands_still(self, after: int) -> bool:
+        """Whether the replica gains no message in a second."""
+        before = await self.read(after, None, 1)
+        await rest(TIMEOUT_S / 2)
+        return before == await self.read(after, None, 1)
+
     async def from_leader(self, seq: int, *, or_later: bool = False) -> Message | None:
         await self._connection.confirm_leader(self._stream)
         query = msgspec.json.encode({"seq": seq} | ({"next_by_subj": ">"} if or_later else {}))
@@ -337,8 +343,10 @@ class LogReader:
             elif (await self._refresh()).whole_from > after + 1:
                 return Batch(after)
             elif asked_s > advanced_s + TIMEOUT_S:
-                # The leader's answer came by the same route as its entries, so no slow link is to blame.
-                self._connection.replica_lags.set()
+                if await self._live.stands_still(
+                    through
+                ):  # To leave one behind a slow link would load others.
+                    self._connection.replica_lags.set()
                 raise StoreAway
             else:
                 await rest(_BEHIND_S)

@@ -11,7 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.records.jetstream import StoreLog
+from lanternfall.cluster.store.quota import towards_each
+from lanternfall.records.jetstream import StoreLog, UsageTable
 from lanternfall.records.log import Kind
 from lanternfall.runtime.archive import LiveLog
 from lanternfall.runtime.node import CONTROL_TABLE
@@ -151,3 +152,31 @@ async def test_after_an_append_has_no_answer_only_one_empty_commit_is_sent_until
     assert sent == {False: 20, True: 3}
     is_jammed = False
     assert await ship() == [1] * 20
+
+
+async def test_a_node_behind_a_full_route_still_has_its_calls_answered(start_cluster):
+    """The leader commits with its other peer, so nothing slows the writes that queue for this one."""
+
+    async def lead(stream):
+        wish = msgspec.json.encode({"placement": {"preferred": "store-0"}})
+        while (await near.ask(f"$JS.API.STREAM.INFO.{stream}", b""))["cluster"].get("leader") != "store-0":
+            await near.ask(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream}", wish)
+            await asyncio.sleep(1)
+
+    fleet = small_fleet()
+    narrow = {fleet.regions[0].name, fleet.regions[2].name}
+    links = [replace(x, reserved_gbps=0.15) if {x.source, x.target} == narrow else x for x in fleet.links]
+    cluster = start_cluster(fleet := replace(fleet, links=tuple(links)))
+    near, _, far = connections(cluster, 3)
+    async with near.kept(), far.kept():
+        for stream in ("control", "usage"):
+            await until_answered(lead, stream)
+        quota_bytes_per_s = towards_each(fleet, fleet.regions[0].name)[2]
+        for _ in range(int(60 * quota_bytes_per_s / 200_000)):
+            last = await until_answered(UsageTable(near).put, "filler", os.urandom(200_000))
+        await until_answered(Table(far, CONTROL_TABLE).put, "lease", b"")
+        await until_answered(UsageTable(far).put, "small", b"")
+        assert not await UsageTable(far).get_newer("filler", last - 1)  # Both answers have overtaken it.
+    async with aclosing(AdminClient(read_manifest(cluster.path))) as admin:
+        urls = [each.url for each in cluster.nodes("store")]
+        assert [await admin.call(url, "is_behind") for url in urls] == [False, False, True]

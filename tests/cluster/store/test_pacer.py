@@ -29,6 +29,11 @@ from tests.runtime.test_rpc import on_uvloop, until
 
 NARROW = two_regions(20, 0.15, 40)
 QUOTA_BYTES_PER_S = 400_000
+PING = b"PING\r\n"
+
+
+def message(body, subject=b"any"):
+    return b"RMSG $G %b reply %d\r\n%b\r\n" % (subject, len(body), body)
 
 
 def on_link(fleet, link):
@@ -57,7 +62,7 @@ def test_a_node_that_is_given_the_fleet_keeps_to_the_narrowest_link(tmp_path, mo
     serve.store("127.0.0.1:4222", "store", secret, tmp_path / "disk", fleet=str(file))
     least = min(on_link(NARROW, link) for link in NARROW.links)
     assert sites[0].quotas_bytes_per_s[0] <= least
-    assert 0.9 * least < sites[0].catch_up_bytes / 0.04 <= least
+    assert 0.9 * least < sites[0].catch_up_bytes / 0.08 <= least
 
 
 @asynccontextmanager
@@ -100,8 +105,8 @@ async def test_a_small_message_that_need_not_wait_wakes_no_task(tmp_path, monkey
     async with pair(tmp_path, 1e9, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(200):
-            writer.write(b"PING")
-            assert await reader.readexactly(4) == b"PING"
+            writer.write(PING)
+            assert await reader.readexactly(len(PING)) == PING
         writer.close()
     assert waits.await_count <= 2  # Those that came while the relays were connecting.
 
@@ -120,8 +125,8 @@ async def test_it_halts_to_gather_only_small_messages_that_cross_a_link(
     async with pair(tmp_path, quota_bytes_per_s, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(20):
-            writer.write(bytes(message_bytes))
-            await reader.readexactly(message_bytes)
+            writer.write(sent := message(bytes(message_bytes)))
+            await reader.readexactly(len(sent))
             await asyncio.sleep(0.002)
         writer.close()
     assert (clock.sleep.call_count >= 10) == halts
@@ -131,7 +136,7 @@ async def test_it_halts_to_gather_only_small_messages_that_cross_a_link(
 @on_uvloop
 async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, has_tls):
     folder, rng = has_tls and tls_from(tmp_path / "tls", ["127.0.0.1"]).directory, Random(1)
-    pieces = [rng.randbytes(rng.choice([1, 50, 3000, 300_000])) for _ in range(60)]
+    pieces = [message(rng.randbytes(rng.choice([1, 50, 3000, 300_000]))) for _ in range(60)]
     async with pair(tmp_path, 20e6, echo, [folder, folder]) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for piece in pieces:
@@ -147,12 +152,62 @@ async def test_a_route_ends_only_once_nothing_comes_on_it(tmp_path, monkeypatch)
     async with pair(tmp_path, math.inf, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(40):
-            writer.write(b".")
-            assert await reader.read(1) == b"."
+            writer.write(PING)
+            assert await reader.readexactly(len(PING)) == PING
             await asyncio.sleep(0.1)
         with suppress(ConnectionError):
             assert await asyncio.wait_for(reader.read(), 60) == b""
         writer.close()
+
+
+@on_uvloop
+async def test_under_tls_the_last_bytes_before_a_close_arrive(tmp_path, monkeypatch):
+    async def answer(_, writer):
+        writer.write(content)
+        writer.close()
+
+    async def join(inner, outer):
+        """The kernel takes little at a time, as on a slow link."""
+        outer.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        await real_join(inner, outer)
+
+    folder, content = tls_from(tmp_path / "tls", ["127.0.0.1"]).directory, message(bytes(60_000))
+    real_join = pacer._join
+    monkeypatch.setattr(pacer, "_join", join)
+    async with pair(tmp_path, math.inf, answer, [folder, folder]) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        assert len(await asyncio.wait_for(reader.read(), 60)) == len(content)
+        writer.close()
+
+
+def entry(group, subject, size_bytes):
+    return message(bytes(66) + subject + bytes(size_bytes), b"$NRG.AE." + group)
+
+
+def drained(queue):
+    return b"".join(iter(lambda: queue.take(777), b""))
+
+
+def test_nothing_waits_behind_facts_and_each_flow_keeps_its_order():
+    facts = [entry(b"A", b"records-0.f.1", 50_000), entry(b"A", b"", 50_000), entry(b"A", b"", 0)]
+    forwarded = [
+        message(bytes(200_000), b"records-1.f.2"),
+        message(b"", b"$JS.API.STREAM.PURGE.records-1"),
+    ]
+    rest = [entry(b"B", b"control.lease", 500), message(b"RMSG a b 1\r\n", b"_INBOX.1"), entry(b"C", b"", 0)]
+    sent, queue = b"".join([*facts, *forwarded, *rest, b"RS+ $G inbox\r\n"]), pacer.FairQueue()
+    for start in range(0, len(sent), 7):
+        queue.append(sent[start : start + 7])
+    assert drained(queue) == b"".join([b"RS+ $G inbox\r\n", *rest, *facts, *forwarded])
+
+
+def test_a_full_flow_loses_whole_messages_and_the_others_lose_none(monkeypatch):
+    monkeypatch.setattr(pacer, "_MAX_FLOW_BYTES", 10_500)
+    large, small, queue = entry(b"A", b"records-0.f.1", 1000), message(b"ack"), pacer.FairQueue()
+    queue.append(100 * large + small)
+    assert drained(queue) == small + 10 * large
+    with pytest.raises(ConnectionError):
+        queue.append(bytes(100_000))
 
 
 async def test_a_route_has_every_other_turn_however_many_clients_wait():
@@ -177,8 +232,8 @@ async def echo(reader, writer):
 async def is_relayed(port):
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     try:
-        writer.write(b"PING")
-        return await asyncio.wait_for(reader.read(4), 20) == b"PING"
+        writer.write(PING)
+        return await asyncio.wait_for(reader.read(len(PING)), 20) == PING
     except ConnectionError:
         return False
     finally:
@@ -191,7 +246,7 @@ async def is_relayed(port):
 async def test_no_second_holds_more_than_the_quota_over_all_connections(
     tmp_path, monkeypatch, sender, told_by
 ):
-    content, sent, real_charge = bytes(range(256)) * 1500, {}, pacer.Pace.charge
+    content, sent, real_charge = message(bytes(range(256)) * 1500), {}, pacer.Pace.charge
 
     def charge(pace, size_bytes):
         real_charge(pace, size_bytes)

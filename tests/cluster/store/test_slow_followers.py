@@ -20,6 +20,7 @@ LARGE = backlog.MAX_SERVER_BYTES + 1
 LOOKS = {
     "a small server": (1, [5000, 5000], 0),
     "one that is large for another reason": (LARGE, [3, 50, 0], 0),
+    "a burst at such a server": (LARGE, [3, 5000, 300, 0], 0),
     "a backlog, until all of it is written": (LARGE, [5000, 300, 1, 0, 3], 3),
 }
 

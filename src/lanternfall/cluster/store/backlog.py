@@ -17,6 +17,7 @@ from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
 MAX_SERVER_BYTES = 3 * 2**29  # With its helpers, that is about half of the chart's limit.
+_BURST_BYTES = 2**29  # A server that is large for another reason, such as its caches, may grow by this much.
 _MANY_ENTRIES = 200
 _LOOK_S = 1.0
 
@@ -24,13 +25,17 @@ _LOOK_S = 1.0
 async def keep_bounded(site: StoreSite, server_pid: int) -> NoReturn:
     server = psutil.Process(server_pid)
     connection = site.local_connection(site.own_address, KEEPER_USER)
-    is_cut_off = False
+    is_cut_off, limit_bytes = False, MAX_SERVER_BYTES
     async with connection.kept():
         while True:
             await rest(_LOOK_S)
-            if is_cut_off or server.memory_info().rss > MAX_SERVER_BYTES:
+            size_bytes = server.memory_info().rss
+            if is_cut_off or size_bytes > MAX_SERVER_BYTES - _BURST_BYTES:
                 with suppress(StoreAway):
-                    is_cut_off = await _unwritten_entries(connection) > (0 if is_cut_off else _MANY_ENTRIES)
+                    if await _unwritten_entries(connection) > (0 if is_cut_off else _MANY_ENTRIES):
+                        is_cut_off |= size_bytes > limit_bytes
+                    else:
+                        is_cut_off, limit_bytes = False, max(MAX_SERVER_BYTES, size_bytes + _BURST_BYTES)
             if is_cut_off:
                 os.kill(site.pacer_pid, signal.SIGUSR1)
 

@@ -5,7 +5,7 @@ peer through one pace, whichever side dialled. It also guards the route port: a 
 only a few that have yet to do so may stay. TLS starts after that key, and ends here.
 
 A route ends only when nothing comes on it. To end one that is merely slow would lose what is queued on it, which
-must then be sent again, and would cost elections meanwhile.
+must then be sent again, and would cost elections meanwhile. What waits on a slow route waits here, in a `FairQueue`.
 
 A client in another region calls at that port too. Its answers take the pace of the peer in its region, which is
 idle while clients must go so far, or every pace if its region is not known. Its TLS passes through to the server.
@@ -15,10 +15,12 @@ Like `watchdog`, this runs as a script, in an interpreter of its own that import
 """
 
 import asyncio
+import heapq
 import hmac
 import json
 import math
 import os
+import re
 import signal
 import socket
 import ssl
@@ -27,6 +29,7 @@ import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import closing, nullcontext, suppress
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -46,6 +49,14 @@ _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's P
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
 _GATHER_S = 0.005
 _ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
+_MAX_FLOW_BYTES = 64 * 2**20  # Ten seconds of a partition, at 22,000 requests/s.
+
+# A line of NATS's route protocol. That of a message has its subject, and the size of the body that follows.
+_LINE = re.compile(rb"[RH]MSG \S+ (\S+) (?:.* )?(\d{1,8})\r\n|.*\n")
+# The subjects of calls to the records' streams, and of what a replica is sent to catch up.
+_BULK_SUBJECT = re.compile(rb"(?:\$JS\.API\.STREAM\.PURGE\.)?(records-\d|usage|\$JSC\.R|\$NRG\.CR)\b")
+_BULK_ENTRY = re.compile(rb"(records-\d|usage)\.")
+_ENTRY_SUBJECT_AT = 66  # Where a Raft message has the subject of its first entry.
 
 _BROKEN = OSError, RuntimeError  # uvloop raises the second for any use of a transport that has closed.
 _BUFFER = memoryview(bytearray(_CHUNK_BYTES))  # Every read goes here, and is copied out at once.
@@ -122,6 +133,74 @@ class Coalescer:
             time.sleep(_GATHER_S)
 
 
+class PlainQueue(deque[bytes]):
+    """A client's bytes, which are never read further ahead than one chunk."""
+
+    def take(self, size_bytes: int) -> bytes:
+        return self.popleft()
+
+
+class FairQueue:
+    """A route's messages, in self-clocked fair queueing. See journal/the-stores-routes.md.
+
+    Each of the records' streams is a flow, and so is catching up. All else is one more flow, which keeps its order:
+    Raft's votes and acknowledgements, the small tables, and answers to clients. So none of that waits behind facts.
+    Subscriptions go first, or a call could be answered before its inbox is known.
+
+    A leader waits only for a majority, so its queue to a slower peer could grow for ever. A flow that is full loses
+    messages instead, as when a route breaks, and that peer catches up.
+    """
+
+    def __init__(self) -> None:
+        self._unparsed, self._leaving = bytearray(), bytearray()
+        self._heap: list[tuple[int, int, bytearray]] = []
+        self._arrivals, self._clock = count(), 0
+        self._ends: dict[bytes, int] = {}  # By flow: the time on that clock when its last message has left.
+        self._groups: dict[bytes, bytes] = {}  # The flows of Raft groups, by the subject of their entries.
+
+    def __bool__(self) -> bool:
+        return bool(self._heap or self._leaving)
+
+    def append(self, chunk: bytes) -> None:
+        unparsed, start = self._unparsed, 0
+        unparsed += chunk
+        while line := _LINE.match(unparsed, start, start + _CHUNK_BYTES):
+            end = line.end() + (int(line[2]) + 2 if line[2] else 0)
+            if end > len(unparsed):
+                break
+            if not line[2]:
+                heapq.heappush(self._heap, (0, next(self._arrivals), unparsed[start:end]))
+            else:
+                flow = self._flow_of(bytes(line[1]), line.end(), end)
+                if (begins := max(self._ends.get(flow, 0), self._clock)) < self._clock + _MAX_FLOW_BYTES:
+                    self._ends[flow] = ends = begins + end - start
+                    heapq.heappush(self._heap, (ends, next(self._arrivals), unparsed[start:end]))
+            start = end
+        del unparsed[:start]
+        if not line and len(unparsed) > _CHUNK_BYTES:
+            raise ConnectionAbortedError("the caller is no server")
+
+    def take(self, size_bytes: int) -> bytes:
+        while self._heap and len(self._leaving) < size_bytes:
+            ends, _, message = heapq.heappop(self._heap)
+            self._clock = max(self._clock, ends)
+            self._leaving += message
+        chunk = bytes(self._leaving[:size_bytes])
+        del self._leaving[:size_bytes]
+        return chunk
+
+    def _flow_of(self, subject: bytes, body_start: int, end: int) -> bytes:
+        """A Raft group's name is random, so its entries must tell whose it is."""
+        if not subject.startswith(b"$NRG.AE."):
+            return bulk[1] if (bulk := _BULK_SUBJECT.match(subject)) else b""
+        if subject not in self._groups and (
+            bulk := _BULK_ENTRY.match(self._unparsed, body_start + _ENTRY_SUBJECT_AT, end)
+        ):
+            self._groups[subject] = flow = bytes(bulk[1])
+            self._ends[flow] = max(self._ends.get(flow, 0), self._ends.get(b"", 0))  # After its earlier ones.
+        return self._groups.get(subject, b"")
+
+
 class RelayEnd(asyncio.BufferedProtocol):
     """One of the two connections of a relay. What it reads takes `paces` on its way to the other.
 
@@ -130,34 +209,39 @@ class RelayEnd(asyncio.BufferedProtocol):
     """
 
     transport: asyncio.Transport
-    is_route = False
     silent_s = 0  # It is counted in ticks, so that a pacer which was frozen ends nothing as it wakes.
 
-    def __init__(self, coalescer: Coalescer, paces: Sequence[Pace] = ()) -> None:
-        self._coalescer, self._paces = coalescer, paces
+    def __init__(self, coalescer: Coalescer, paces: Sequence[Pace] = (), is_route: bool = False) -> None:
+        """`is_route` is for the end that reads what this node's server sends to a peer."""
+        self._coalescer, self._paces, self._is_route = coalescer, paces, is_route
         self._sink: RelayEnd | None = None  # Set only while no earlier chunk waits.
-        self._chunks = deque[bytes]()
+        self._queue = FairQueue() if is_route else PlainQueue()
         self._has_ended = False
         self._has_news, self._is_drained = asyncio.Event(), asyncio.Event()
         self._is_drained.set()
+        self._is_lost = asyncio.Event()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _BUFFER[: min([pace.chunk_bytes for pace in self._paces])] if self._paces else _BUFFER
+        return _BUFFER if self._is_route else _BUFFER[: self._chunk_bytes()]
+
+    def _chunk_bytes(self) -> int:
+        return min([pace.chunk_bytes for pace in self._paces], default=_CHUNK_BYTES)
 
     def buffer_updated(self, nbytes: int) -> None:
-        chunk, sink, self.silent_s = bytes(_BUFFER[:nbytes]), self._sink, 0
-        if sink and sink._takes_more() and all(pace.is_free for pace in self._paces):
+        queue, sink, self.silent_s = self._queue, self._sink, 0
+        queue.append(bytes(_BUFFER[:nbytes]))
+        while queue and sink and sink._takes_more() and all(pace.is_free for pace in self._paces):
+            chunk = queue.take(self._chunk_bytes())
             for pace in self._paces:
-                pace.charge(nbytes)
+                pace.charge(len(chunk))
             sink.transport.write(chunk)
-        else:
+        if queue:
             self._sink = None
-            self._chunks.append(chunk)
             self._has_news.set()
-        self._coalescer.note(is_bulk=nbytes == _CHUNK_BYTES or bool(self._chunks))
+        self._coalescer.note(is_bulk=nbytes == _CHUNK_BYTES or bool(queue))
 
     def eof_received(self) -> bool:
         self._has_ended = True
@@ -168,6 +252,7 @@ class RelayEnd(asyncio.BufferedProtocol):
         self._has_ended = True
         self._has_news.set()
         self._is_drained.set()
+        self._is_lost.set()
 
     def pause_writing(self) -> None:
         self._is_drained.clear()
@@ -181,20 +266,27 @@ class RelayEnd(asyncio.BufferedProtocol):
     def close(self) -> None:
         self.transport.abort()
 
+    async def flush_and_close(self) -> None:
+        """Under TLS, a transport that is drained may still hold bytes in the one beneath it."""
+        self.transport.close()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._is_lost.wait(), _CONNECT_S)
+
     async def copy_to(self, sink: "RelayEnd") -> None:
         """Returns once all is written and this connection has ended, or the other has failed or stalled."""
         with suppress(*_BROKEN):
             while True:
-                if not self.transport.is_closing():
+                if not (self._is_route or self.transport.is_closing()):
                     self.transport.pause_reading()
                 async with asyncio.timeout(_STALLED_S):
                     await sink._is_drained.wait()
-                if sink.transport.is_closing() or (self._has_ended and not self._chunks):
+                if sink.transport.is_closing() or (self._has_ended and not self._queue):
                     return
-                if self._chunks:
+                if self._queue:
+                    chunk = self._queue.take(self._chunk_bytes())
                     for pace in self._paces:
-                        await pace.wait_to_send(len(self._chunks[0]), is_route=self.is_route)
-                    sink.transport.write(self._chunks.popleft())
+                        await pace.wait_to_send(len(chunk), is_route=self._is_route)
+                    sink.transport.write(chunk)
                 else:
                     self._sink = sink
                     self._has_news.clear()
@@ -220,7 +312,6 @@ class Pacer:
             route.close()
 
     async def _carry_route(self, inner: RelayEnd, outer: RelayEnd) -> None:
-        inner.is_route = True
         self._routes.add(outer)
         try:
             await _join(inner, outer)
@@ -312,7 +403,7 @@ class Pacer:
                         return
                     outer.transport = secured
                 _, inner = await loop.create_connection(
-                    lambda: RelayEnd(self._coalescer, [self._paces[rank]]), sock=own
+                    lambda: RelayEnd(self._coalescer, [self._paces[rank]], is_route=True), sock=own
                 )
                 await self._carry_route(inner, outer)
 
@@ -330,7 +421,7 @@ class Pacer:
             host, _, port = address.rpartition(":")
             loop = asyncio.get_running_loop()
             _, inner = await loop.create_connection(
-                lambda: RelayEnd(self._coalescer, self._paces_of(rank)), host, int(port)
+                lambda: RelayEnd(self._coalescer, self._paces_of(rank), not is_client), host, int(port)
             )
             with closing(inner):
                 outer = RelayEnd(self._coalescer)  # Under TLS, uvloop would return its own protocol.
@@ -394,6 +485,7 @@ async def _join(inner: RelayEnd, outer: RelayEnd) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
             outer.transport.set_write_buffer_limits(1)
         await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.gather(inner.flush_and_close(), outer.flush_and_close())
     finally:
         for copy in copies:
             copy.cancel()

@@ -45,18 +45,18 @@ def least_in(fleet: Fleet) -> float:
 
 
 def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
-    """Returns how much NATS may have in flight to peers that copy from it: one round trip's worth of the quota.
+    """Returns how much NATS may have in flight to peers that copy from it: enough to fill the longest link's quota.
 
-    Raft's heartbeats wait behind that in the pacer, so more would only delay them.
+    It is one window for all streams and peers, and NATS waits for acknowledgements in batches, so it is doubled.
     """
     if fleet is None:
         return CATCH_UP_BYTES
     windows = [
-        _on_link(fleet, link) * max(link.rtt_ms, 5) / 1000
+        2 * _on_link(fleet, link) * max(link.rtt_ms, 5) / 1000
         for link in fleet.links
         if region is None or (link.source == region and link.target in store_regions(fleet))
     ]
-    return int(min(windows, default=CATCH_UP_BYTES))
+    return int(max(windows, default=CATCH_UP_BYTES))
 
 
 def relay_notice(fleet: Fleet, port: int) -> RelayNotice:

@@ -37,10 +37,14 @@ from lanternfall.cluster.store.disk import leftovers, terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.config.errors import InputError
+from lanternfall.records.jetstream import stream_name
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.tasks import map_concurrently
+from lanternfall.runtime.archive import LiveLog
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.relays import PACER_KEY
-from lanternfall.runtime.store import MIN_FREE_BYTES, StoreConnection, Table
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection, Table
 from lanternfall.runtime.store_connection import until_answered
 from lanternfall.runtime.tls import Tls, key_for
 
@@ -470,7 +474,9 @@ def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer
     up.set_function(probe.is_connected)
     age = Gauge(monitor.UPLOAD_AGE_METRIC, monitor.UPLOAD_AGE_HELP, registry=registry)
     age.set_function(lambda: monitor.upload_age_s(setup.directory("disks", spec.name)))
-    return AdminServer(setup, probe.health, registry)
+    admin = AdminServer(setup, probe.health, registry)
+    admin.offer("is_behind", probe.is_behind)
+    return admin
 
 
 class WriteProbe:
@@ -497,6 +503,20 @@ class WriteProbe:
             if monotonic() > self._answered_s + _REUSE_S:
                 self._answer, self._answered_s = await self._probe(), monotonic()
         return self._answer
+
+    async def is_behind(self) -> bool:
+        """Whether its copy of the record log fails to reach soon what is confirmed now. Its writes need not wait."""
+
+        async def until_current(partition: int) -> None:
+            log = LiveLog(self._connection, stream_name(partition))
+            state = await log.unconfirmed_state()
+            while state.size_bytes and not (await log.read(state.last - 1, None, 1))[0]:
+                await rest(_POLL_S)
+
+        with suppress(TimeoutError, StoreAway):
+            await asyncio.wait_for(map_concurrently(until_current, range(PARTITIONS)), _PROBE_S)
+            return False
+        return True
 
     async def _probe(self) -> dict[str, str]:
         if not self.is_connected() and (status := await ask_status(self._address)) and not status.server_name:
