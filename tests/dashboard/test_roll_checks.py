@@ -3,10 +3,11 @@
 import asyncio
 from contextlib import nullcontext
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local import reload
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError, NotDone
@@ -64,3 +65,13 @@ async def test_a_roll_is_refused_unless_the_one_before_it_has_stopped(stores, mo
     with nullcontext() if is_killed else pytest.raises(NotDone, match="under way"):
         await stores.roll()
     assert stores.restarted == STORES * is_killed
+
+
+@pytest.mark.parametrize(
+    ("answer", "is_well"),
+    [(False, True), (True, False), (Unreachable(True), False), (Unreachable(False), True)],
+)
+async def test_a_store_node_that_takes_writes_must_also_have_caught_up(answer, is_well, monkeypatch):
+    monkeypatch.setattr(roll, "ask_status", AsyncMock())
+    poller = MagicMock(admin=AsyncMock(call=AsyncMock(side_effect=[answer])))
+    assert await roll._takes_writes(poller, NodeEntry("store-0", "store", "here", 0, "")) == is_well

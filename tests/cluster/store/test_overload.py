@@ -4,14 +4,18 @@ import asyncio
 import os
 import socket
 from collections import Counter
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, aclosing, suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster.admin import AdminClient
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.cluster.store.quota import towards_each
+from lanternfall.cluster.store.server import WriteProbe
 from lanternfall.records.jetstream import StoreLog, UsageTable
 from lanternfall.records.log import Kind
 from lanternfall.runtime.archive import LiveLog
@@ -177,6 +181,15 @@ async def test_a_node_behind_a_full_route_still_has_its_calls_answered(start_clu
         await until_answered(Table(far, CONTROL_TABLE).put, "lease", b"")
         await until_answered(UsageTable(far).put, "small", b"")
         assert not await UsageTable(far).get_newer("filler", last - 1)  # Both answers have overtaken it.
-    async with aclosing(AdminClient(read_manifest(cluster.path))) as admin:
-        urls = [each.url for each in cluster.nodes("store")]
-        assert [await admin.call(url, "is_behind") for url in urls] == [False, False, True]
+
+
+async def test_a_node_that_takes_writes_but_lacks_records_is_behind(start_cluster, monkeypatch):
+    (connection,) = connections(cluster := start_cluster(small_fleet(regions=1)), 1)
+    access = SimpleNamespace(operator_key=read_manifest(cluster.path).operator_key, tls=None)
+    async with connection.kept(), aclosing(AdminClient(access)) as admin, asyncio.timeout(120):
+        for node in cluster.nodes("store"):
+            while await admin.call(node.url, "is_behind", takes_s=30):
+                await asyncio.sleep(0.2)
+        await until_answered(StoreLog(connection).append, Kind.FACTS, 400, b"\x90")
+        monkeypatch.setattr(LiveLog, "read", AsyncMock(return_value=([], 0)))
+        assert await WriteProbe.is_behind(SimpleNamespace(_connection=connection))

@@ -161,23 +161,28 @@ async def test_a_route_ends_only_once_nothing_comes_on_it(tmp_path, monkeypatch)
 
 
 @on_uvloop
-async def test_under_tls_the_last_bytes_before_a_close_arrive(tmp_path, monkeypatch):
+async def test_under_tls_the_last_bytes_before_a_close_reach_a_slow_reader(tmp_path, monkeypatch):
     async def answer(_, writer):
         writer.write(content)
         writer.close()
 
     async def join(inner, outer):
-        """The kernel takes little at a time, as on a slow link."""
         outer.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
         await real_join(inner, outer)
 
-    folder, content = tls_from(tmp_path / "tls", ["127.0.0.1"]).directory, message(bytes(60_000))
-    real_join = pacer._join
+    def read_late(port):
+        with socket.socket() as plain:
+            plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            plain.connect(("127.0.0.1", port))
+            plain.sendall(b"key\0")
+            with tls.dialling.wrap_socket(plain, server_hostname="127.0.0.1") as secured:
+                time.sleep(0.3)
+                return b"".join(iter(secured.recv, b""))
+
+    tls, content, real_join = tls_from(tmp_path / "tls", ["127.0.0.1"]), message(bytes(60_000)), pacer._join
     monkeypatch.setattr(pacer, "_join", join)
-    async with pair(tmp_path, math.inf, answer, [folder, folder]) as (port, _):
-        reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        assert len(await asyncio.wait_for(reader.read(), 60)) == len(content)
-        writer.close()
+    async with pair(tmp_path, math.inf, answer, 2 * [tls.directory]) as (_, route_port):
+        assert len(await asyncio.to_thread(read_late, route_port)) == len(content)
 
 
 def entry(group, subject, size_bytes):
@@ -196,8 +201,8 @@ def test_nothing_waits_behind_facts_and_each_flow_keeps_its_order():
     ]
     rest = [entry(b"B", b"control.lease", 500), message(b"RMSG a b 1\r\n", b"_INBOX.1"), entry(b"C", b"", 0)]
     sent, queue = b"".join([*facts, *forwarded, *rest, b"RS+ $G inbox\r\n"]), pacer.FairQueue()
-    for start in range(0, len(sent), 7):
-        queue.append(sent[start : start + 7])
+    for at in range(0, len(sent), 7):
+        queue.append(sent[at : at + 7])
     assert drained(queue) == b"".join([b"RS+ $G inbox\r\n", *rest, *facts, *forwarded])
 
 

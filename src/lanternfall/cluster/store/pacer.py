@@ -5,7 +5,7 @@ peer through one pace, whichever side dialled. It also guards the route port: a 
 only a few that have yet to do so may stay. TLS starts after that key, and ends here.
 
 A route ends only when nothing comes on it. To end one that is merely slow would lose what is queued on it, which
-must then be sent again, and would cost elections meanwhile. What waits on a slow route waits here, in a `FairQueue`.
+must then be sent again, and would cost elections meanwhile. Its backlog waits here, in a `FairQueue`.
 
 A client in another region calls at that port too. Its answers take the pace of the peer in its region, which is
 idle while clients must go so far, or every pace if its region is not known. Its TLS passes through to the server.

@@ -505,7 +505,7 @@ class WriteProbe:
         return self._answer
 
     async def is_behind(self) -> bool:
-        """Whether its copy of the record log fails to reach soon what is confirmed now. Its writes need not wait."""
+        """Whether its copy of the record log fails to reach soon what is confirmed now."""
 
         async def until_current(partition: int) -> None:
             log = LiveLog(self._connection, stream_name(partition))
