@@ -179,6 +179,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [the-stores-majority](the-stores-majority.md): why the store failed at 8,640 servers, and the rules that leave it only slow.
+- [the-stores-routes](the-stores-routes.md): why round trips between store nodes took many seconds, and the fair queue that lets leases and answers pass facts.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
 - [how-members-are-listed](how-members-are-listed.md): registrars, who knows whom, when a silent node is dropped, and the storm of lists when schedulers are slow.
