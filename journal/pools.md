@@ -103,3 +103,10 @@ for a good request, as a multiple of each rival's. It leaves out the reserved se
 
 **A second kind insures against choosing the wrong one, and eight days are too few to prove the 5%.** The mix failed to hold one day, with a minute that was 93.6% good, as did the small kind alone.
 A tuned threshold is about as cheap as `dpp`: see [the journal](pools.md).
+
+## What 3,400 more seeds found
+
+Twenty of about 3,400 seeds from 706,000,000 failed. The few hundred that ran when pools were built had shown neither fault.
+
+- **Nineteen refused or starved requests beside an idle decode pod.** A prefill pod whose kind has no decoder in its region gets no work, so it was always among the region's lightest pods, and the planner drew no other. Such pods are now left out of that list.
+- **One told a reserved pod to leave.** For one slot the pod seemed to have changed its model already, while the change was still among the controller's intents. Its drain then named neither a role nor a model, which a pod reads as a retirement. That could happen without pools too. No such drain is sent now.

@@ -191,3 +191,16 @@ Three alternating runs of `130ed6e0` and `ebcf4e7b`, on 32 cores. The host was b
 | The p99 gap, ms | 273, 239, 211 | 223, 212, 212 | |
 
 The last pair was the only quiet one, and gives 0.85 and 0.73. So the ratios are no better than at `33fe3b04`, but the median first token is no longer 24 ms worse. The first run of `130ed6e0` was not held.
+
+## Against the first version
+
+Three alternating runs of `make bench` at `7c00cd5` and `be52114d`, on 32 quiet cores. All six held their load, and no reply was wrong or lost.
+
+| | `7c00cd5` | `be52114d` | Ratio of the medians |
+|---|---|---|--:|
+| A scheduler's CPU a request, ms | 3.63, 4.02, 3.54 | 4.71, 5.11, 4.94 | 1.36 |
+| The cluster's cores | 5.79, 6.41, 5.63 | 7.54, 8.17, 7.92 | 1.37 |
+| The median first token, ms | 235, 235, 234 | 202, 203, 204 | 0.86 |
+| The p99 gap, ms | 213, 213, 214 | 213, 215, 212 | 1.00 |
+
+So 0.3.1 took twice the cores of the first version, and we take 1.37 times as many. The aim would have been about 1.1.

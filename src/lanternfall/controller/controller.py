@@ -248,8 +248,9 @@ class Leader:
         for name, pod in self._inventory.unsettled.items():
             drained_s = now_s - since_s.get(name, now_s)
             model = pod.model if pod.is_changing_model else ""
-            if name in since_s and (scheduler := self._scheduler_of(now_s, name)):
-                role = None if pod.phase == "leaving" else intents.turn.get(name)
+            role = None if pod.phase == "leaving" else intents.turn.get(name)
+            has_order = pod.phase == "leaving" or role or model  # A drain with neither retires its pod.
+            if name in since_s and has_order and (scheduler := self._scheduler_of(now_s, name)):
                 drains[scheduler][name] = Drain(term, max(DRAIN_S - drained_s, 0.0), role, model)
             if name in notices and (scheduler := self._scheduler_of(now_s, name)):
                 drains[scheduler][name] = Drain(0, notices[name])

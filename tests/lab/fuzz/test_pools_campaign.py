@@ -24,6 +24,15 @@ def test_every_promise_holds_with_pools(seed):
     assert run_seed(seed).breaches == []
 
 
+@pytest.mark.parametrize("seed", [706_000_861, 706_001_280, 706_002_350])
+def test_idle_prefill_pods_with_no_decoder_of_their_kind_do_not_hide_the_pods_that_can_serve(seed):
+    assert run_seed(seed).breaches == []
+
+
+def test_a_pod_that_seems_to_have_changed_its_model_already_is_not_told_to_leave():
+    assert run_seed(706_002_336).breaches == []
+
+
 @pytest.mark.parametrize("seed", SEEDS[5:8])
 def test_every_promise_holds_with_pools_of_real_engines(seed):
     assert run_api_seed(seed).breaches == []

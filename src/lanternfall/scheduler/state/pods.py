@@ -432,6 +432,9 @@ class ClusterState:
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
         region.next_decoders = both + [pod for pod in servers if pod.current_role is CurrentRole.STANDBY]
         prefillers = [pod for pod in region.pods if pod.current_role is not CurrentRole.DECODE]
+        if region.spec.pools and (kinds := {pod.kv_kind for pod in region.decoders}):
+            # A pod with no decoder of its kind stays idle, and so would always be among the lightest.
+            prefillers = [pod for pod in prefillers if pod.kv_kind in kinds]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
         region.prefill_idle += weight * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
         too_few = 1 if region.split.is_bound_by_memory else _MIN_PREFILL_SERVERS
