@@ -248,3 +248,13 @@ def test_a_pod_of_a_large_fleet_that_moves_after_a_long_silence_reads_the_list_a
     pod.wake()
     large.run(15)
     assert "b-link-7" in pod.member_list.members
+
+
+def test_many_schedulers_with_few_pods_do_not_all_keep_asking_each_other():
+    pair = two_regions(10, schedulers=60)
+    cluster = CountedRegistry(pair)
+    cluster.run(10)
+    cluster.reset_counts()
+    cluster.run(30)
+    assert not cluster.misinformed()
+    assert cluster.messages["AskMembers"] / 30 / 120 < 7  # A second, by each. It was 40.

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from lanternfall.protocol.cells import CellDigest
-from lanternfall.protocol.control import Follow, Load, PassedOnSummary, Summary
+from lanternfall.protocol.control import Follow, KeyChanges, Load, PassedOnSummary, Summary
 from lanternfall.protocol.pod_rows import ROW_BYTES, pack_row, unpack_row
 from lanternfall.scheduler.cells.subscription import Subscription
 from lanternfall.scheduler.cells.tables import TableWriter
@@ -118,3 +118,27 @@ def test_a_restarted_publishers_changes_are_not_applied_to_its_last_runs_table()
         table = second.write(pods[::-1], tells_ages=False)
         follower.accepts(io.me.name, second.number, (6, 6), table)
     assert [load.pod for load in follower.table.loads] == second.whole.names
+
+
+def test_digests_take_keys_for_another_region_only_to_the_schedulers_that_pass_them_on():
+    rig = regions()
+    publishers = {sender for sender, _, each in messages(rig, 1) if type(each) is Summary}
+    for node in rig.schedulers():
+        node.state_sync._digests.note_keys(
+            [KeyChanges("r0-pod-0", to, b"8 bytes.", b"") for to in ("r0", "r1")]
+        )
+    told = {
+        to: {change.subscribers for change in each.changes}
+        for _, to, each in messages(rig, 1)
+        if type(each) is CellDigest and each.changes and to.startswith("r0")
+    }
+    assert told == {name: {"r0", "r1"} if name in publishers else {"r0"} for name in told}
+    assert len(told) == 6 and len(told.keys() & publishers) == 2
+
+
+def test_a_lost_pod_hurries_only_the_summaries_that_show_it():
+    rig = Rig(decode=48, schedulers=4, cell_pods=24, regions=2, **SERVER)
+    rig.run_for(5)
+    rig.faults.strike("r0-pod-0", Kill())
+    sent = Counter(sender for sender, _, each in messages(rig, 4) if type(each) is Summary)
+    assert sorted(count for name, count in sent.items() if name.startswith("r0")) == [10, 11]

@@ -46,6 +46,7 @@ from lanternfall_lab.fuzz.models import (
 )
 from lanternfall_lab.fuzz.peaks import PeaksFaultSchedule, draw_peaks_fleet, draw_peaks_traffic, has_peaks
 from lanternfall_lab.fuzz.pools import FIRST_POOLS_SEED, PoolsWitness, draw_pools_fleet, move_the_market
+from lanternfall_lab.fuzz.slow_links import breaches_on_a_slow_link
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.starts import breaches_at_start
 from lanternfall_lab.fuzz.traffic import (
@@ -62,6 +63,7 @@ from lanternfall_lab.sim.host import Host
 _READY_S = 1.5
 _STALLS_EVERY = 3  # Seeds.
 _STARTS_EVERY = 50
+_SLOW_LINKS_EVERY = 100
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
 _SERVES_WITHIN_S = 30.0
 HUNG_CPU_S = 60.0
@@ -160,6 +162,8 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
                 report.breaches += pools.breaches
                 if seed % _STARTS_EVERY == 0:
                     report.breaches += breaches_at_start(Random(f"start {seed}"))
+                if seed % _SLOW_LINKS_EVERY == _SLOW_LINKS_EVERY - 1:
+                    report.breaches += breaches_on_a_slow_link(Random(f"slow link {seed}"))
     except Exception:
         report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
     report.seen = (

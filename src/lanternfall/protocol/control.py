@@ -104,10 +104,13 @@ class Follow(Message, tag="Follow"):
     """Asks another cell for digests, another region for summaries, or a pod for statuses, for a few seconds."""
 
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
-    missed_s: Quantity = 0.0  # Since it last heard from that cell.
+    missed_s: Quantity = 0.0  # Since the last message that it has from there was sent.
     incarnation: Id = 0
     reads_tables: bool = False
     wants_whole: bool = False  # It cannot build on the last `PodTable`.
+    # The regions whose key changes it wants in digests: its own, and those that it sends summaries to. Or all.
+    keys_for: tuple[str, ...] | None = None
+    asked_s: float | None = None  # By its own clock.
 
 
 class PodTable(Struct, frozen=True, array_like=True, gc=False):
@@ -144,6 +147,8 @@ class Summary(Message, tag="Summary"):
     # Every pod that reports to the sender, and a few more of models that its cell lacks.
     table: PodTable | None = None
     decoders: Amount = 0  # In that.
+    # By the follower's clock: its last `asked_s`, and the time since that came. So it was sent no earlier than this.
+    sent_s: float | None = None
 
 
 class PassedOnSummary(Message, tag="PassedOnSummary"):
@@ -151,6 +156,7 @@ class PassedOnSummary(Message, tag="PassedOnSummary"):
 
     sender: str
     summary: Summary
+    age_s: Quantity = 0.0  # In place of its `sent_s`, which is by the watcher's clock.
 
 
 class Ping(Message, tag="Ping"):

@@ -7,7 +7,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
 
-_MANY_PODS = 500
+_MANY_PODS, _MANY_SCHEDULERS = 500, 100
 
 
 class Distance(IntEnum):
@@ -35,7 +35,8 @@ class Scope:
             each.pods / (1 if each.name == me.region else fleet.cells_in(each.name)) for each in fleet.regions
         )
         # Lists are then long and many nodes copy them, so news is gathered, and pods are slower to move.
-        self.is_large = sum(watched) > _MANY_PODS
+        schedulers = sum(each.schedulers for each in fleet.regions)
+        self.is_large = sum(watched) > _MANY_PODS or schedulers > _MANY_SCHEDULERS
 
     def watches(self, member: Member) -> bool:
         return member.role not in POD_ROLES or self.watches_cell_of(member)

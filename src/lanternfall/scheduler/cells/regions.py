@@ -57,7 +57,9 @@ class RemoteRegions:
 
     def follow(self, region: str, schedulers: dict[int, list[str]], listed_pods: int, turn: int) -> None:
         remote = self._remotes[region]
-        if self._relay.has_watcher() and remote.subscription.relies_on_watcher():
+        if remote.subscription.holds_back() or (
+            self._relay.has_watcher() and remote.subscription.relies_on_watcher()
+        ):
             return
         fleet = self._fleet_state.fleet
         group = [name for names in schedulers.values() for name in names]
@@ -83,7 +85,9 @@ class RemoteRegions:
         if remote := self._remotes.get(region):
             remote.subscription.note_passed_on(sender)
 
-    def on_summary(self, sender: str, region: str, summary: Summary, reporting: list[PodState]) -> bool:
+    def on_summary(
+        self, sender: str, region: str, summary: Summary, age_s: float, reporting: list[PodState]
+    ) -> bool:
         """`reporting` are its pods that report here, since none of their own schedulers answers them.
 
         Returns whether it was news.
@@ -95,7 +99,7 @@ class RemoteRegions:
         decoders = summary.decoders if summary.table else sum([load.decodes for load in summary.loads])
         extent = unshown.extent if unshown else (decoders, len(table.rows) // ROW_BYTES)
         remote = self._remotes.get(region)
-        if not (remote and remote.subscription.accepts(sender, summary.number, extent, table)):
+        if not (remote and remote.subscription.accepts(sender, summary.number, extent, table, age_s)):
             return False
         pods = self._read(region, remote.subscription.table, now_s)
         pods += [pod for pod in reporting if pod.up and pod.heard_s != now_s]
@@ -127,7 +131,8 @@ class RemoteRegions:
                 pod.heard_s = now_s
             else:
                 pod = self._fleet_state.report(region, unpack_row(*unread)[0], now_s)
-                pod.knowledge, pod.region.has_news = by_summary, True
+                pod.region.has_news |= pod.knowledge is not by_summary
+                pod.knowledge = by_summary
                 if pod.load.ejected and pod.load.streams:
                     self._events.on_ejected(pod)
             pods.append(pod)
@@ -164,20 +169,26 @@ class SummaryPublisher:
         self._lost_s: dict[PodState, float] = {}
         self._shown: set[PodState] = set()
 
+    def following_regions(self) -> set[str]:
+        return {self._node.region_of(name) for name in self._table.followers.current()}
+
     def on_follow(self, sender: str, follow: Follow) -> None:
+        """One that has heard nothing for long is sent a single summary, and no more until it shows that they arrive."""
         if follow.if_over is not None and (self._extent() or extent_of(self._own_pods())) <= follow.if_over:
             return
         if not self._table.followers.current():
             self._write()
-        if self._table.add_follower(sender, follow) or follow.wants_whole:
+        if self._table.add_follower(sender, follow, lasts=follow.missed_s <= SILENT_S) or follow.wants_whole:
             self._send([sender], self._table.whole, {})
 
     def forward(self, changes: KeyChanges) -> None:
         if changes.subscribers in self._fleet_state.regions:
             self._to_forward[changes.subscribers].append(changes)
 
-    def note_lost(self, pod: PodState) -> None:
+    def note_lost(self, pod: PodState) -> bool:
+        """Returns whether the news is urgent. Followers plan work only on the pods that they are shown."""
         self._lost_s[pod] = self._io.now_s()
+        return pod in self._shown
 
     def publish(self) -> None:
         now_s = self._io.now_s()
@@ -198,15 +209,16 @@ class SummaryPublisher:
     def _send(self, followers: list[str], table: PodTable, keys: dict[str, list[KeyChanges]]) -> None:
         number, loads, extent = self._table.number, self._table.whole.loads, self._extent()
         links, decoders = list(self._fleet_state.local.links.values()), sum([load.decodes for load in loads])
-        for names, read_tables in self._table.by_release(followers):
-            for name in names:
-                if member := self._node.members.get(name):
-                    changes = _that_fit(keys.get(member.region, []))
-                    unshown = self._unshown(extent, self._shown, changes) if extent else None
-                    if read_tables:
-                        self._io.send(name, Summary(number, [], changes, links, unshown, table, decoders))
-                    else:
-                        self._io.send(name, Summary(number, loads, changes, links, unshown))
+        for name in followers:
+            if member := self._node.members.get(name):
+                follow, came_s = self._table.asked[name]
+                changes = _that_fit(keys.get(member.region, []))
+                unshown = self._unshown(extent, self._shown, changes) if extent else None
+                sent_s = None if follow.asked_s is None else follow.asked_s + self._io.now_s() - came_s
+                if follow.reads_tables:
+                    self._io.send(name, Summary(number, [], changes, links, unshown, table, decoders, sent_s))
+                else:
+                    self._io.send(name, Summary(number, loads, changes, links, unshown))
 
     def _top_up(self, own: list[PodState], borrowed: list[PodState]) -> list[PodState]:
         """Adds pods for each model of which this cell has few. Each cell starts at a different one."""

@@ -71,9 +71,9 @@ class Relay:
         if pod in self._cell_pods and self._io.now_s() > self._pod_health.relayed_s + _TAKE_OVER_S:
             self._usages[pod] = usage
 
-    def pass_on_summary(self, sender: str, summary: Summary) -> None:
+    def pass_on_summary(self, sender: str, summary: Summary, age_s: float) -> None:
         if self._followers and self._io.now_s() > self._pod_health.relayed_s + _TAKE_OVER_S:
-            self._io.broadcast(self._followers, PassedOnSummary(sender, summary))
+            self._io.broadcast(self._followers, PassedOnSummary(sender, summary, age_s))
 
     def _send(self, due_s: float) -> None:
         if due_s == self._due_s:

@@ -76,8 +76,10 @@ class Siblings:
     def extents(self) -> list[Extent]:
         return [cell.subscription.extent for cell in self.cells.values() if cell.pods]
 
-    def follow(self, schedulers: dict[int, list[str]], turn: int) -> None:
+    def follow(self, schedulers: dict[int, list[str]], turn: int, other_regions: Iterable[str]) -> None:
+        """It asks for the key changes that are for `other_regions` too, to pass them on."""
         me = self._io.me
+        keys_for = me.region, *sorted(other_regions)
         own = schedulers.get(me.cell, [])
         place = own.index(me.name) if me.name in own else 0
         for number, group in schedulers.items():
@@ -86,6 +88,7 @@ class Siblings:
             if number not in self.cells:
                 self.cells[number] = Sibling(Subscription(self._io, 0.0))
             cell = self.cells[number]
+            cell.subscription.keys_for = keys_for
             cell.subscription.renew(group, [group[place % len(group)]])
             cell.unanswered += 1
             if cell.lacks_pods:
@@ -284,8 +287,14 @@ class DigestPublisher:
         return table
 
     def _send(self, followers: list[str], digest: CellDigest) -> None:
-        for names, read_tables in self._table.by_release(followers):
-            self._io.broadcast(names, digest if read_tables else _without_table(digest, self._table.whole))
+        alike = defaultdict(list)
+        for name in followers:
+            follow, _ = self._table.asked[name]
+            alike[follow.reads_tables, follow.keys_for].append(name)
+        for (reads_tables, regions), names in alike.items():
+            changes = [each for each in digest.changes if regions is None or each.subscribers in regions]
+            theirs = replace(digest, changes=changes)
+            self._io.broadcast(names, theirs if reads_tables else _without_table(theirs, self._table.whole))
 
 
 def _without_table(digest: CellDigest, whole: PodTable) -> CellDigest:

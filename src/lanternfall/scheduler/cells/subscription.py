@@ -5,13 +5,15 @@ from math import ceil, inf
 
 from lanternfall.protocol.control import Follow, PodTable
 from lanternfall.protocol.node import NodeIO
-from lanternfall.scheduler.cells.tables import TableReader
+from lanternfall.scheduler.cells.tables import RUN_SHIFT, TableReader
 
 FOLLOW_INTERVAL_S = 0.5
 SILENT_S = 2.0  # Beyond the round trip. No new work is then planned on the pods that it spoke for.
 _TRY_ANOTHER_S = 0.9
 _RENEW_S = 0.75  # So at every other chance, while all is well.
 _WAIT_FOR_WATCHER_S = 4.0  # Then a follower asks once for itself, in case only the watcher is cut off.
+_MAX_WAIT_FOR_WATCHER_S = 30.0
+_MAX_BACKOFF_S, _MAX_ROUND_TRIP_S = 2.0, 8.0
 _NEARLY_ALL = 0.9  # Publishers never quite agree on how many pods are up.
 _MAX_REORDERED = 5
 # Among so many pods one is always coming or going, and each change of publisher costs a whole table.
@@ -31,11 +33,14 @@ class Subscription:
         self.extent: Extent = (0, 0)
         self.heard_s = -inf
         self.table = TableReader()
+        self.keys_for: tuple[str, ...] | None = None  # As in `Follow`.
         self._io = io
         self._rtt_s = rtt_s
+        self._taken_s = io.now_s()  # Like `heard_s`, which its owner may set back.
         self._chosen_s = self._renewed_s = -inf
         self._last_sender = ""
         self._last_number = 0
+        self._last_age_s = 0.0  # How long the last message had been on its way, at most.
         self._has_gap = False
         self._watchers_choice = ""
         self._passed_on_s = -inf  # When the cell's watcher last passed on a message of that one.
@@ -48,9 +53,24 @@ class Subscription:
         """A late summary is late for the whole cell, and asking for more of them only lengthens the queue."""
         now_s = self._io.now_s()
         if now_s - self.heard_s > SILENT_S and now_s - self._passed_on_s > FOLLOW_INTERVAL_S:
-            return now_s - max(self._passed_on_s, self._renewed_s) < _WAIT_FOR_WATCHER_S
+            wait_s = max((now_s - self._taken_s) / 2, _WAIT_FOR_WATCHER_S * max(self._last_age_s, 1.0))
+            return now_s - max(self._passed_on_s, self._renewed_s) < min(wait_s, _MAX_WAIT_FOR_WATCHER_S)
         is_passed_on = now_s - self._passed_on_s < _WAIT_FOR_WATCHER_S
         return is_passed_on and self._watchers_choice == self.followed and not self._has_gap
+
+    def _late_s(self) -> float:
+        return max(self._last_age_s - self._rtt_s, 0.0)
+
+    def holds_back(self) -> bool:
+        """Flow control, for a link that is too slow: a queue of late summaries must run out before it asks again.
+
+        It then asks twice in each round trip, as it last measured that, and less often the longer nothing comes.
+        """
+        now_s = self._io.now_s()
+        silent_s, unasked_s = now_s - self._taken_s, now_s - self._renewed_s
+        if self._late_s() > SILENT_S:
+            return silent_s < _TRY_ANOTHER_S or unasked_s < min(self._last_age_s, _MAX_ROUND_TRIP_S) / 2
+        return silent_s > SILENT_S and unasked_s < min(silent_s / 2, _MAX_BACKOFF_S) - FOLLOW_INTERVAL_S / 2
 
     def renew(self, group: Sequence[str], preferred: Sequence[str], *, is_broken: bool = False) -> None:
         """Asks for more news. The first choice is one of `preferred`, which spreads followers evenly."""
@@ -76,9 +96,10 @@ class Subscription:
         return ceil(self.extent[0] * _NEARLY_ALL), ceil(self.extent[1] * _NEARLY_ALL) - 1
 
     def _ask(self, name: str, if_over: Extent | None = None) -> None:
-        missed_s = 0.0 if if_over else min(self._io.now_s() - self.heard_s, 1e6)
+        now_s, incarnation = self._io.now_s(), self._io.me.incarnation
+        missed_s = 0.0 if if_over else min(now_s - self.heard_s + self._late_s(), 1e6)
         wants_whole = self._has_gap or name != self._last_sender
-        self._io.send(name, Follow(if_over, missed_s, self._io.me.incarnation, True, wants_whole))
+        self._io.send(name, Follow(if_over, missed_s, incarnation, True, wants_whole, self.keys_for, now_s))
 
     def seek_more(self, group: Sequence[str], turn: int) -> None:
         turn, skipped = divmod(turn, 1 + self.extent[1] // _PODS_PER_TURN_SKIPPED)
@@ -90,18 +111,18 @@ class Subscription:
         """If it follows the same scheduler as its cell's watcher, it need not ask for messages of its own."""
         self._watchers_choice, self._passed_on_s = sender, self._io.now_s()
 
-    def accepts(self, sender: str, number: int, extent: Extent, table: PodTable) -> bool:
+    def accepts(self, sender: str, number: int, extent: Extent, table: PodTable, age_s: float = 0.0) -> bool:
         """Takes a message's table if it is news. It turns to another sender only if that is a better one.
 
         While its choice has not answered, any that was asked before will do: on a slow link, every answer is late.
         """
         now_s = self._io.now_s()
         is_shared = sender == self._watchers_choice and now_s - self._passed_on_s < FOLLOW_INTERVAL_S
-        will_do = (is_shared or not self.has_answered) and extent > self._too_little()
+        is_quicker = age_s < self._last_age_s - SILENT_S
+        will_do = (is_shared or is_quicker or not self.has_answered) and extent > self._too_little()
         if sender != self.followed and not (self.followed and (will_do or extent > self.extent)):
             return False
-        # A far lower number means that the sender restarted.
-        if sender == self._last_sender and 0 <= self._last_number - number < _MAX_REORDERED:
+        if self._is_stale(sender, number, now_s - age_s):
             return False
         if not self.table.take(
             table, follows_on=(sender, number) == (self._last_sender, self._last_number + 1)
@@ -112,5 +133,13 @@ class Subscription:
             self.followed, self._chosen_s = sender, now_s
         self._last_sender, self._last_number, self._has_gap = sender, number, False
         self.extent = extent
-        self.heard_s = now_s
+        self.heard_s, self._taken_s, self._last_age_s = now_s, now_s, age_s
         return True
+
+    def _is_stale(self, sender: str, number: int, sent_s: float) -> bool:
+        """Numbers put one run's messages in order. Between senders, what was sent at nearly the same time will do."""
+        run = number >> RUN_SHIFT
+        if (sender, run) == (self._last_sender, self._last_number >> RUN_SHIFT):
+            # Each run of release 0.3.1 counts from 0, so there a far lower number means a restart.
+            return 0 <= self._last_number - number < (inf if run else _MAX_REORDERED)
+        return bool(self._last_sender) and sent_s < self._taken_s - self._last_age_s - FOLLOW_INTERVAL_S

@@ -14,6 +14,8 @@ from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.pod_rows import NO_ROW, ROW_BYTES, pack_row, steady_part_of
 from lanternfall.scheduler.state.pods import PodState
 
+RUN_SHIFT = 32  # The higher bits of a message's number tell its sender's runs apart.
+
 
 def whole_table(entries: Sequence[tuple[Load, float, int]]) -> PodTable:
     """Takes each pod's load, age and role."""
@@ -24,25 +26,22 @@ def whole_table(entries: Sequence[tuple[Load, float, int]]) -> PodTable:
 class TableWriter:
     def __init__(self, io: NodeIO) -> None:
         # Far from its last run's numbers, or a follower could take its changes for those of that run's table.
-        self.number = io.me.incarnation % 2**20 << 32
+        self.number = io.me.incarnation % 2**20 << RUN_SHIFT
         self.whole = PodTable([], [], b"")  # As it was last written.
         self.followers = Followers(io)
         self._io = io
-        self._old_followers: set[str] = set()
+        self.asked: dict[
+            str, tuple[Follow, float]
+        ] = {}  # By scheduler: its last question, and when that came.
         self._steady: dict[str, tuple[tuple[object, ...], bool]] = {}
 
-    def add_follower(self, name: str, follow: Follow) -> bool:
+    def add_follower(self, name: str, follow: Follow, *, lasts: bool = True) -> bool:
         """Returns whether it is new."""
         is_new = name not in self.followers.current()
-        self.followers.add(name)
-        (self._old_followers.discard if follow.reads_tables else self._old_followers.add)(name)
+        if lasts:
+            self.followers.add(name)
+        self.asked[name] = follow, self._io.now_s()
         return is_new
-
-    def by_release(self, names: list[str]) -> Iterator[tuple[list[str], bool]]:
-        """Divides followers by whether they read tables."""
-        for is_old in (False, True):
-            if group := [name for name in names if (name in self._old_followers) is is_old]:
-                yield group, not is_old
 
     def write(self, pods: list[PodState], *, tells_ages: bool) -> PodTable:
         """Returns what has changed. An ejected pod is news each time, until its streams have left."""

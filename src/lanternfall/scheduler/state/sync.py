@@ -76,7 +76,7 @@ class StateSync:
         self._follows = 0
         self._has_bad_news = False
         self._bad_news_s = float("-inf")
-        self._has_lost_own_pod = False
+        self._has_lost_own_pod = self._has_lost_shown_pod = False
         self._checked_s = io.now_s()
 
     def start(self) -> None:
@@ -106,7 +106,7 @@ class StateSync:
         pod.up = False
         self._on_pod_lost(pod.name, is_certain)
         if pod.region.is_local:  # Other cells and regions have streams there too.
-            self._summaries.note_lost(pod)
+            self._has_lost_shown_pod |= self._summaries.note_lost(pod)
             self._has_lost_own_pod |= pod.knowledge is Knowledge.REPORTS
             if not self._has_bad_news:
                 self._has_bad_news = True
@@ -118,7 +118,9 @@ class StateSync:
         if self._has_lost_own_pod:
             self._has_lost_own_pod = False
             self._digests.publish()
-        self._summaries.publish()
+        if self._has_lost_shown_pod:
+            self._has_lost_shown_pod = False
+            self._summaries.publish()
 
     def forget_summary(self, region: str) -> None:
         """Plans no more work in a remote region, until its next summary."""
@@ -218,17 +220,24 @@ class StateSync:
             self.siblings.on_digest(sender, digest)
 
     def on_summary(self, sender: str, summary: Summary) -> None:
+        """A follower leaves a slow link to its watcher, or each would go on to a publisher of its own."""
+        age_s = 0.0 if summary.sent_s is None else max(0.0, self._io.now_s() - summary.sent_s)
+        region = self._fleet_state.regions.get(self._node.region_of(sender))
+        if region and not (age_s > SILENT_S + region.rtt_s and self.relay.has_watcher()):
+            self._take_summary(sender, summary, min(age_s, _FORGET_POD_S))
+
+    def _take_summary(self, sender: str, summary: Summary, age_s: float) -> None:
         if (member := self._node.members.get(sender)) and member.region != self._io.me.region:
             since_s = self._io.now_s() - _POD_SILENT_S
             reporting = [
                 pod for name, pod in self._direct[member.region].items() if self._direct_s[name] > since_s
             ]
-            if self._remotes.on_summary(sender, member.region, summary, reporting):
-                self.relay.pass_on_summary(sender, summary)
+            if self._remotes.on_summary(sender, member.region, summary, age_s, reporting):
+                self.relay.pass_on_summary(sender, summary, age_s)
 
     def on_passed_on_summary(self, _: str, passed_on: PassedOnSummary) -> None:
         self._remotes.note_passed_on(passed_on.sender, self._node.region_of(passed_on.sender))
-        self.on_summary(passed_on.sender, passed_on.summary)
+        self._take_summary(passed_on.sender, passed_on.summary, passed_on.age_s)
 
     # Timers.
 
@@ -270,7 +279,7 @@ class StateSync:
         self._follows += 1
         for name, schedulers in self._schedulers.items():
             if name == self._io.me.region:
-                self.siblings.follow(schedulers, self._follows)
+                self.siblings.follow(schedulers, self._follows, self._summaries.following_regions())
                 self.siblings.follow_unheard_pods(self._node.members.values())
             else:
                 self._remotes.follow(name, schedulers, self._listed_pods[name], self._follows)
