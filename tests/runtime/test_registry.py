@@ -258,3 +258,15 @@ def test_many_schedulers_with_few_pods_do_not_all_keep_asking_each_other():
     cluster.run(30)
     assert not cluster.misinformed()
     assert cluster.messages["AskMembers"] / 30 / 120 < 7  # A second, by each. It was 40.
+
+
+def test_a_large_fleets_schedulers_hear_of_each_new_pod_within_a_second(large, monkeypatch):
+    monkeypatch.setattr(registrar, "_NEWS_PER_TICK", 1)
+    lists = [large.hosts[f"a-scheduler-{number}"].member_list for number in range(6)]
+    pods = []
+    for number in range(12, 60, 3):
+        pods.append(large.start(f"a-pod-{number}", "decode", "a"))
+        registered = [pod.me.name for pod in pods if pod.registry.registrar]
+        large.run(1)
+        assert all(each.sources_of(name) for each in lists for name in registered)
+    assert len(registered) > 10

@@ -147,7 +147,7 @@ class Summary(Message, tag="Summary"):
     # Every pod that reports to the sender, and a few more of models that its cell lacks.
     table: PodTable | None = None
     decoders: Amount = 0  # In that.
-    # By the follower's clock: its last `asked_s`, and the time since that came. So it was sent no earlier than this.
+    # By the follower's clock: its last `asked_s`, plus the time since that came. It was sent no earlier.
     sent_s: float | None = None
 
 

@@ -2,7 +2,10 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from lanternfall.pod.agent import Pod
+from lanternfall.protocol.control import Summary
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.admission.policy import Admission
@@ -33,6 +36,9 @@ def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
             region.backpressure = _NoBackpressure()
     # Keeping away from pods that do not answer in time is backing off too.
     scheduler.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
+    # So is asking for fewer summaries while they come late.
+    sync = scheduler.state_sync
+    scheduler.handlers[Summary] = lambda sender, each: sync.on_summary(sender, replace(each, sent_s=None))
     return scheduler
 
 

@@ -134,6 +134,8 @@ class Registrar(Watcher):
         io = self._io
         self._renewed_at[pod.name] = self._ticks
         if self._registered.members.get(pod.name) != pod:
+            if not self._for_pods.has_had(pod):  # It is new. News of one that has only moved can wait.
+                self._quiet_until[self._registered] = 0
             self._registered.note(pod, "joined")
             io.member_list.joined(pod, io.now_s(), io.me.name)
 

@@ -38,6 +38,9 @@ class Roster:
             self._changes = {name: each for name, each in self._changes.items() if name in self.members}
             self._epoch = self._rng.getrandbits(62) + 1  # A copy that missed a departure must begin again.
 
+    def has_had(self, member: Member) -> bool:
+        return member.name in self._changes and self._changes[member.name][1].member == member
+
     def replace(self, members: Mapping[str, Member]) -> None:
         for name in self.members.keys() - members.keys():
             self.note(self.members[name], "expired")

@@ -35,8 +35,9 @@ class Scope:
             each.pods / (1 if each.name == me.region else fleet.cells_in(each.name)) for each in fleet.regions
         )
         # Lists are then long and many nodes copy them, so news is gathered, and pods are slower to move.
-        schedulers = sum(each.schedulers for each in fleet.regions)
-        self.is_large = sum(watched) > _MANY_PODS or schedulers > _MANY_SCHEDULERS
+        self.is_large = sum(watched) > _MANY_PODS
+        # Schedulers are then asked for their lists less often. They still send each change as it happens.
+        self.asks_seldom = self.is_large or sum(each.schedulers for each in fleet.regions) > _MANY_SCHEDULERS
 
     def watches(self, member: Member) -> bool:
         return member.role not in POD_ROLES or self.watches_cell_of(member)

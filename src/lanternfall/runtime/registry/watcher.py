@@ -62,7 +62,7 @@ class Watcher:
 
     @property
     def _ask_every_s(self) -> float:
-        return max(_ASK_EVERY_S, self._io.scope.is_large * len(self._watches) / _ASKS_PER_S)
+        return max(_ASK_EVERY_S, self._io.scope.asks_seldom * len(self._watches) / _ASKS_PER_S)
 
     def _tick(self) -> None:
         io = self._io
@@ -84,7 +84,7 @@ class Watcher:
         }
         for name in self._watches.keys() - wanted.keys():
             # In a large fleet it may have run for long after its last answer.
-            ran_until_s = self._watches.pop(name).answered_s + io.scope.is_large * self._ask_every_s
+            ran_until_s = self._watches.pop(name).answered_s + io.scope.asks_seldom * self._ask_every_s
             io.member_list.listed((), min(ran_until_s, io.now_s()), name)
         for name, member in wanted.items():
             if name not in self._watches or self._watches[name].scheduler != member:

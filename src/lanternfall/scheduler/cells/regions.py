@@ -173,7 +173,7 @@ class SummaryPublisher:
         return {self._node.region_of(name) for name in self._table.followers.current()}
 
     def on_follow(self, sender: str, follow: Follow) -> None:
-        """One that has heard nothing for long is sent a single summary, and no more until it shows that they arrive."""
+        """One whose news is old is sent a single summary, and no more until it shows that they arrive."""
         if follow.if_over is not None and (self._extent() or extent_of(self._own_pods())) <= follow.if_over:
             return
         if not self._table.followers.current():

@@ -137,7 +137,7 @@ class Subscription:
         return True
 
     def _is_stale(self, sender: str, number: int, sent_s: float) -> bool:
-        """Numbers put one run's messages in order. Between senders, what was sent at nearly the same time will do."""
+        """Numbers put one run's messages in order. Between senders, one that is nearly as new will do."""
         run = number >> RUN_SHIFT
         if (sender, run) == (self._last_sender, self._last_number >> RUN_SHIFT):
             # Each run of release 0.3.1 counts from 0, so there a far lower number means a restart.
