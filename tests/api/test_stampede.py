@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from concurrent.futures import Future
 from contextlib import ExitStack
 from random import Random
 
@@ -13,7 +14,7 @@ import uvloop
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
-from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints
+from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints, Search
 from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.state import ClientState
 from lanternfall.runtime.tls import listen
@@ -169,6 +170,17 @@ async def test_a_stream_has_the_patience_that_its_scheduler_asks_for_unless_its_
     call.takes(httpx2.Response(200, headers=headers))
     began_s = call.tries.began_s
     assert call.leaves_s(call.silence_s, began_s) - began_s == pytest.approx(borne_s)
+
+
+@pytest.mark.parametrize(("turn_s", "left_s", "probes"), [(0.06, 600, 511), (1.5, 600, 9), (0.5, 6, 540)])
+def test_a_client_that_is_short_of_cpu_probes_one_scheduler_at_a_time_until_it_must_hurry(
+    turn_s, left_s, probes
+):
+    endpoints = Endpoints.of({"r": [f"http://{n}" for n in range(540)]}, Random(0))
+    search = Search(endpoints, ClientTimeouts(), lambda _: Future(), left_s)
+    for turn in range(9):
+        search.advance(turn * turn_s)
+    assert len(search.pending) == probes
 
 
 def test_one_timeout_does_not_eject_a_scheduler_whose_other_streams_are_flowing():

@@ -402,16 +402,24 @@ class Search(Generic[ProbeT]):
                 if done.result() and self._wanted(endpoint):
                     self._consider(endpoint, now_s)
             elif self._waves and (now_s >= self._next_wave_s or not self.pending):
-                wave = self._waves.pop(0)
+                wave = self._take_wave(now_s)
                 self.found = next((e for e in wave if self._wanted(e) and not e.needs_probe(now_s)), None)
                 self.pending |= {self._probe(endpoint): endpoint for endpoint in wave if not self.found}
-                self._next_wave_s = now_s + self._timeouts.wave_gap_s(self._deadline_s - now_s)
             elif self.pending:
                 return min(left_s, self._next_wave_s - now_s) if self._waves else min(left_s, PROBE_TIMEOUT_S)
             else:
                 break
         self.found = self.found or self._last_resort
         return None
+
+    def _take_wave(self, now_s: float) -> list[Endpoint]:
+        """A client that is short of CPU probes just one. Wider waves would keep it too busy to read any answer."""
+        gap_s, late_s = self._timeouts.wave_gap_s(self._deadline_s - now_s), now_s - self._next_wave_s
+        if gap_s and late_s > _MIN_PAUSE_S and len(self._waves[0]) > 1:
+            self._next_wave_s = now_s + min(4 * late_s, PROBE_TIMEOUT_S, self._deadline_s - now_s - _HURRY_S)
+            return [self._waves[0].pop(0)]
+        self._next_wave_s = now_s + gap_s
+        return self._waves.pop(0)
 
     def _consider(self, endpoint: Endpoint, now_s: float) -> None:
         if endpoint.can_serve:
