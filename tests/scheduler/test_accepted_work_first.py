@@ -143,7 +143,12 @@ def test_a_tenants_share_goes_to_its_resumes_first():
     assert urgencies and Urgency.BEST_EFFORT not in urgencies
 
 
-def test_while_a_resume_is_held_back_its_tenants_new_requests_are_refused_everywhere():
+@pytest.mark.parametrize(("others_agree", "outcome"), [(True, "busy"), (False, "length")])
+def test_a_resume_that_is_held_back_stops_its_tenant_wherever_the_fleet_looks_full(
+    monkeypatch, others_agree, outcome
+):
+    if others_agree:
+        monkeypatch.setattr("lanternfall.scheduler.admission.fair_share._NEARLY_SCARCE", 0)
     rig, client, fair_share = dominant_tenant()
     status = fair_share.quota_status
     fair_share.quota_status = lambda *_, **__: QuotaStatus.FULL
@@ -154,7 +159,7 @@ def test_while_a_resume_is_held_back_its_tenants_new_requests_are_refused_everyw
     rig.run_for(6)
     later = rig.ask(100, region="r1")
     rig.finish()
-    assert [each.outcome for each in (own, other, later, client)] == ["busy", "length", "length", "length"]
+    assert [each.outcome for each in (own, other, later, client)] == [outcome, "length", "length", "length"]
 
 
 def test_a_resume_that_waits_for_room_holds_back_only_requests_for_the_same_pods():

@@ -28,6 +28,7 @@ _CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
 # more than it must.
 _TOLERANCE = 1.4
 _SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
+_NEARLY_SCARCE = 0.6
 _MOST_KEPT = 0.2  # Of a region's servers, from one tenant of several. Other pods keep room by themselves.
 
 
@@ -245,7 +246,8 @@ class FairShareLimiter:
         self._weightiest = max(rivals, key=rivals.__getitem__, default="")
         self._first_weight = rivals.pop(self._weightiest, 0.0)
         self._second_weight = max(rivals.values(), default=0.0)
-        self.held_resumes.review(others)
+        are_lanes_scarce = self._granted[EVERYONE].decode >= _NEARLY_SCARCE * self._lanes
+        self.held_resumes.review(others, are_lanes_scarce=are_lanes_scarce)
         self._claimed_pods = {
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }

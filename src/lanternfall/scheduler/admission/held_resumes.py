@@ -38,11 +38,14 @@ class HeldResumes:
         self._short_of_room.clear()
         return report
 
-    def review(self, others: Usage) -> None:
-        """Called each second, with the sum of the other schedulers' reports."""
+    def review(self, others: Usage, *, are_lanes_scarce: bool) -> None:
+        """Called each second, with the sum of the other schedulers' reports.
+
+        One that sees few of the pods takes the fleet for full, so its word counts only if this one nearly agrees.
+        """
         neighbours = [tenant for tenant, pod in others.waiting_near if pod in self._nearest_pods()]
         self._held_s = {tenant: at_s for tenant, at_s in self._held_s.items() if self.go_before(tenant)}
-        self._held_s |= dict.fromkeys([*others.held_back, *neighbours], self._now_s())
+        self._held_s |= dict.fromkeys(neighbours + others.held_back * are_lanes_scarce, self._now_s())
 
     def _nearest_pods(self) -> list[str]:
         """Returns the pods among which this scheduler looks first. They are usually those of its own cell."""
