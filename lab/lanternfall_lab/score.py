@@ -60,6 +60,26 @@ class Tally(Struct, gc=False):
         return self.good / self.offered if self.offered else None
 
 
+class Failure(Struct, kw_only=True):
+    """A drill's request that was wrong, lost or an error, as its client last saw it."""
+
+    verdict: str
+    at_s: float
+    region: str
+    model: str
+    age_s: float
+    left_s: float  # Until its deadline.
+    tries: int
+    tokens: int
+    request_id: str | None
+    last_event_id: str | None
+    silent_s: float | None  # Since its last token.
+    # These three are of its last try.
+    url: str | None
+    status: int | None
+    error: str | None
+
+
 class ScoreCounters(Struct):
     measure_from_s: float
     # All but `verdicts`, `resumes`, `given_up` and `false_hits` leave out the warm-up.
@@ -92,11 +112,12 @@ class ScoreCounters(Struct):
     tokens: Tally = field(default_factory=Tally)  # Of prompts, and of the replies that they should get.
     turn_log: TurnLog = field(default_factory=TurnLog)
     measure_until_s: float | None = None  # Later requests are left out as the warm-up is.
-    # These four cover a whole drill, and are empty in any other run. `loadgen.ledger` has their keys.
+    # These five cover a whole drill, and are empty in any other run. `loadgen.ledger` has their keys.
     timeline: dict[str, int] = {}
     receipts: dict[str, int] = {}
     ttft_ms_by_phase: dict[int, Histogram] = {}
     gap_ms_by_phase: dict[int, Histogram] = {}
+    failures: list[Failure] = []  # Only each generator's first few of each verdict.
 
     def measures(self, at_s: float) -> bool:
         return at_s >= self.measure_from_s and not self.is_over(at_s)
@@ -178,6 +199,15 @@ class ScoreCounters(Struct):
     def count_shed(self, at_s: float) -> None:
         self.shed += self.measures(at_s)
 
+    def take_progress(self) -> "ScoreCounters":
+        """Moves out what a drill reports while it runs, which is all that scores its phases."""
+        taken = ScoreCounters(0)
+        for name in ("timeline", "ttft_ms_by_phase", "gap_ms_by_phase", "failures"):
+            empty = getattr(taken, name)
+            setattr(taken, name, getattr(self, name))
+            setattr(self, name, empty)
+        return taken
+
     def add(self, other: "ScoreCounters") -> None:
         tables = ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts")
         for name in (*tables, "flex_cells", "flex_ttft_ms", "flex_starts", "timeline", "receipts"):
@@ -185,6 +215,7 @@ class ScoreCounters(Struct):
         for name in ("ttft_ms_by_phase", "gap_ms_by_phase"):
             for phase, histogram in getattr(other, name).items():
                 add_counts(getattr(self, name).setdefault(phase, {}), histogram.items())
+        self.failures += other.failures
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
         self.gone_hits += other.gone_hits

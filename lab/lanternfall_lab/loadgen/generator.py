@@ -8,7 +8,6 @@ would measure itself and not the cluster, so it reports how late it is, and the 
 import asyncio
 import contextlib
 import gc
-import math
 import os
 import signal
 import ssl
@@ -38,7 +37,6 @@ from lanternfall_lab.workloads.scenario import Shard
 _AHEAD_S = 10.0  # Requests are composed this long before they are due, in the pauses between sends.
 _JUDGING_S = 0.005  # At a time. Judging thousands of replies that end together would stall all the others.
 _COMPOSING_S = 0.001  # At a time, and then twice that off, so that the process is never flat out.
-_AWAIT_ENDINGS_S = 120.0  # After a drill's last phase. Its replies are cut so that they need far less.
 
 
 class Brief(Struct, kw_only=True):
@@ -59,6 +57,7 @@ class Report(Struct):
     verdicts: dict[str, int] = {}
     final: tuple[ScoreCounters, Effort] | None = None
     lag_s: float = 0.0  # The mean of the requests that it sent since its last report.
+    progress: ScoreCounters | None = None  # A drill's, since its last report.
 
 
 class Generator:
@@ -69,7 +68,6 @@ class Generator:
         history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
         all_down = partial(may_all_be_down, scenario.events, scenario.fleet)
         phases = phases_of(brief.options) if brief.options.phases else []
-        self._give_up_at_s = phases[-1].until_s + _AWAIT_ENDINGS_S if phases else math.inf
         self._judge = Judge(
             self._speech, brief.options.measure_from_s, history, all_down, scenario.scored_until_s, phases
         )
@@ -97,13 +95,10 @@ class Generator:
                 clients.send(call, self._speech.body(call), due_s)
                 lags_s.append(monotonic() - due_s)
                 record(judge.effort.lag_ms, lags_s[-1])
-            if monotonic() > start_s + self._give_up_at_s and not self._ready:
-                for client in (*ended, *clients.open):  # An accepted request with no ending counts as lost.
-                    judge.judge(client)
-                break
             if monotonic() >= tell_at_s:
                 tell_at_s = monotonic() + 1
-                tell(Report(judge.counters.verdicts, lag_s=sum(lags_s) / max(len(lags_s), 1)))
+                progress = judge.counters.take_progress() if brief.options.phases else None
+                tell(Report(judge.counters.verdicts, None, sum(lags_s) / max(len(lags_s), 1), progress))
                 lags_s.clear()
             stop_s = monotonic() + _JUDGING_S
             while ended and monotonic() < stop_s:

@@ -85,6 +85,7 @@ class Judge:
             self._turns.note(profile, prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s)
         if self.counters.measure_until_s is not None:
             ledger.note(self.counters, client, verdict, model)
+            ledger.note_failure(self.counters, client, verdict, model)
             ledger.note_timing(self.counters, client, deliveries, self._phases, self._speech.fleet)
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))

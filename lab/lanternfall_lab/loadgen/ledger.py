@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
+from time import monotonic
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -11,7 +12,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.records.usage import Row
 from lanternfall_lab.loadgen.clients import Client
 from lanternfall_lab.loadgen.tenants import PREFIX
-from lanternfall_lab.score import COMPLETED, ScoreCounters, Verdict, add_counts, record
+from lanternfall_lab.score import COMPLETED, Failure, ScoreCounters, Verdict, add_counts, record
 from lanternfall_lab.workloads.drill import STEP_S, Phase
 from lanternfall_lab.workloads.scenario import Arrival
 from lanternfall_lab.workloads.target_traffic import FLOODER
@@ -20,6 +21,7 @@ _COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
 # A request that was accepted and did not complete, or was never answered, may be billed for part of its reply.
 _RECEIVED, _UNFINISHED = "received", "unfinished"
 _NAMED_ACCOUNTS = 20
+_FAILURES_KEPT = 10
 
 
 class Entry(NamedTuple):
@@ -28,7 +30,7 @@ class Entry(NamedTuple):
     at_s: int
     region: str
     is_flood: bool
-    verdict: str  # With a refusal's code.
+    verdict: str  # With the code of a refusal or an error.
     model: str
     requests: int
 
@@ -64,8 +66,8 @@ def note_timing(
 def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) -> None:
     call, arrival = client.call, client.call.arrival
     attempts = client.transcript.attempts
-    fate = f"refused ({attempts[-1].error or 'no answer'})" if verdict == "refused" and attempts else verdict
-    note_fate(counters, arrival, fate, model)
+    code = (attempts and attempts[-1].error) or "no answer"
+    note_fate(counters, arrival, f"{verdict} ({code})" if verdict in ("refused", "error") else verdict, model)
     tokens, has_failed = (
         len(call.reply),
         len(attempts) == 1 and attempts[0].status == 200 and attempts[0].error,
@@ -90,6 +92,31 @@ def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) 
     if has_failed or (kind == _RECEIVED and is_hit_unknown):
         key = f"{_UNFINISHED}/cached_tokens/{PREFIX}{arrival.tenant}/{model}"
         add_counts(counters.receipts, [(key, call.prompt_tokens)])
+
+
+def note_failure(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) -> None:
+    if verdict not in ("wrong", "lost", "error") or counters.verdicts[verdict] > _FAILURES_KEPT:
+        return
+    now_s, arrival, attempts = monotonic(), client.call.arrival, client.transcript.attempts
+    heard_s = [at_s for attempt in attempts for at_s, _ in attempt.deliveries]
+    last, event_id = attempts[-1] if attempts else None, client.transcript.last_event_id
+    failure = Failure(
+        verdict=verdict,
+        at_s=round(arrival.at_s, 1),
+        region=arrival.region,
+        model=model,
+        age_s=round(now_s - client.due_s, 1),
+        left_s=round(client.deadline_s - now_s, 1),
+        tries=len(attempts),
+        tokens=sum(len(attempt.tokens) for attempt in attempts),
+        request_id=next((attempt.request_id for attempt in attempts[::-1] if attempt.request_id), None),
+        last_event_id=event_id.decode(errors="replace").strip() if event_id else None,
+        silent_s=round(now_s - heard_s[-1], 1) if heard_s else None,
+        url=last.url if last else None,
+        status=last.status if last else None,
+        error=last.error if last else None,
+    )
+    counters.failures.append(failure)
 
 
 def entries(timeline: Mapping[str, int]) -> Iterator[Entry]:

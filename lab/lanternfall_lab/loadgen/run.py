@@ -52,6 +52,7 @@ class LiveRun:
     history: Path | None = None
     beside_schedulers: bool = False  # Whether shard N is on the cluster's machine N, and loads only that.
     ramp: bool = False  # Whether to spare cold caches the full rate, early in the warm-up.
+    progress: ScoreCounters | None = None  # A drill's. What scores its phases is added here as it comes.
 
     async def run(
         self, show: ShowProgress, agree_on_start: Callable[[], Awaitable[float]] | None = None
@@ -73,8 +74,7 @@ class LiveRun:
                 )
             async with asyncio.TaskGroup() as tasks:
                 loads = [
-                    tasks.create_task(generator.run(start_unix_s, may_lag=bool(self.options.phases)))
-                    for generator in generators
+                    tasks.create_task(generator.run(start_unix_s, self.progress)) for generator in generators
                 ]
                 if self.shard.number == 0:
                     tasks.create_task(keeper.keep(start_unix_s, loads))
@@ -220,19 +220,26 @@ class _Generator:
             raise RuntimeError("a load generator died, so the run cannot be scored")
         return msgspec.json.decode(line, type=Report)
 
-    async def run(self, start_unix_s: float, *, may_lag: bool = False) -> tuple[ScoreCounters, Effort]:
-        """Lag always counts against its requests. A drill overloads machines on purpose, so it may last."""
+    async def run(
+        self, start_unix_s: float, progress: ScoreCounters | None = None
+    ) -> tuple[ScoreCounters, Effort]:
+        """Lag always counts against its requests. A drill overloads machines on purpose, so there it may last."""
         self._orders.write(b"%f\n" % start_unix_s)
         loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S) as timeout:
                 while not (report := await self.read()).final:
                     self.verdicts = report.verdicts
-                    if report.lag_s < _MAX_GENERATOR_LAG_S or may_lag:
+                    if progress and report.progress:
+                        progress.add(report.progress)
+                        timeout.reschedule(None)
+                    elif report.lag_s < _MAX_GENERATOR_LAG_S:
                         timeout.reschedule(loop.time() + max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S)
         except TimeoutError:
             raise VoidRun(
                 f"a load generator has been over {_MAX_GENERATOR_LAG_S:g} s behind for {_VOID_AFTER_S:g} s. "
                 "Give it more cores or more --processes"
             ) from None
+        if progress:
+            progress.add(report.final[0].take_progress())
         return report.final

@@ -36,7 +36,8 @@ _OVERLOAD_LEVEL = 2.5
 _LAST_REPLY_S = (
     10.0  # Replies are cut so that, at the promised pace, they end this long after the last phase.
 )
-_POD_RESTART_S = 30.0
+LAST_DEADLINE_S = 70.0  # Deadlines are cut too, so that every request has an ending, or is lost, by then.
+_LAST_POD_BACK_S = 25.0  # For it to drain and start.
 _SHORTEST_NOTICE_S = 30.0
 _EMPTIES_S = 5.0  # The crowd's pod takes no other streams for this long first.
 STRAGGLES_ON_S = (
@@ -62,6 +63,13 @@ class MidTransfer(Struct, frozen=True, tag_field="event", tag="preempt-mid-trans
     at_s: float
     region: str
     least_streams: int
+
+
+class RestartPods(Struct, frozen=True, tag_field="event", tag="restart-pods"):
+    """Every pod drains and starts again, by a timetable that takes `for_s` in a fleet of any size."""
+
+    at_s: float
+    for_s: float
 
 
 class Phase(NamedTuple):
@@ -109,15 +117,13 @@ def _cold_start(phase: Phase, _fleet: Fleet) -> list[Event]:
 
 
 def _rolling_restart(phase: Phase, fleet: Fleet) -> list[Event]:
-    """Each cell restarts its schedulers in turn, and as many pods as there is time for. The other roles all do."""
+    """Each cell restarts its schedulers in turn, and each region its gates. The pods are left to `RestartPods`."""
     drain = partial(DrainNodes, at_s=phase.from_s)
-    pods = max(int(phase.seconds / _POD_RESTART_S), 1)
     events: list[Event] = [drain(role="store", fraction=1), drain(role="controller", fraction=1)]
     for region in fleet.region_named:
         events += [drain(role="link", region=region, fraction=1)] if fleet.links else []
         for cell in range(fleet.cells_in(region)):
             events.append(drain(role="scheduler", region=region, cell=cell, fraction=1))
-            events.append(drain(role="decode", region=region, cell=cell, count=pods))
     return events
 
 
@@ -141,8 +147,10 @@ def _crowd_share(setting: Setting) -> float:
     return min(max(round(setting.load, 1), 0.1), 1.0)
 
 
-def cues_of(phase: Phase, setting: Setting) -> list[Cue | MidTransfer]:
+def cues_of(phase: Phase, setting: Setting) -> list[Cue | MidTransfer | RestartPods]:
     """Returns what the drill does itself in that phase, since no events file can."""
+    if phase.name == "rolling-restart":
+        return [RestartPods(phase.from_s, max(phase.seconds - _LAST_POD_BACK_S, 0.0))]
     if phase.name == "stale-directory":
         return [Cue(phase.from_s, "lag", phase.seconds)]
     if phase.name == _MID_TRANSFER:
@@ -216,9 +224,12 @@ def drill(scored: Setting, lengths: Sequence[tuple[str, float]], workload: str) 
             if arrival.reply_tokens > most_tokens:
                 arrival.reply_tokens = most_tokens
                 arrival.dropped_tokens = 0  # No turn follows it.
+            arrival.deadline_s = min(arrival.deadline_s, setting.duration_s + LAST_DEADLINE_S - arrival.at_s)
             yield arrival
 
     events = {phase: EVENTS_OF[phase.name](phase, setting.fleet) for phase in phases}
+
+    has_cue = any(isinstance(each, Cue) for phase in phases for each in cues_of(phase, setting))
 
     def is_overruled(weather: Event) -> bool:
         """A link does not wander while a phase sets it."""
@@ -235,7 +246,7 @@ def drill(scored: Setting, lengths: Sequence[tuple[str, float]], workload: str) 
         arrivals=arrivals,
         events=[*filterfalse(is_overruled, usual.events), *chain(*events.values())],
         tenants=[*usual.tenants, FLOODER, CROWD],
-        staging=ON_CUE if any(cues_of(phase, setting) for phase in phases) else "",
+        staging=ON_CUE if has_cue else "",
         scored_until_s=scored.duration_s,
     )
 

@@ -24,7 +24,7 @@ class Overrides(Struct, frozen=True, omit_defaults=True):
 
 def _with_schedulers(fleet: Fleet, option: str) -> Fleet:
     counts = option.split(",") if "," in option else [option] * len(fleet.regions)
-    if len(counts) != len(fleet.regions) or not all(re.fullmatch("[0-9]{1,2}", n) for n in counts):
-        raise InputError(f"--schedulers must be one number under 100, or one for each region, not {option}")
+    if len(counts) != len(fleet.regions) or not all(re.fullmatch("[0-9]{1,3}", n) for n in counts):
+        raise InputError(f"--schedulers must be one number under 1000, or one for each region, not {option}")
     regions = (replace(region, schedulers=int(n)) for region, n in zip(fleet.regions, counts, strict=True))
     return checked(replace(fleet, regions=tuple(regions)), f"--schedulers {option}")

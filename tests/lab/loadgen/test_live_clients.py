@@ -15,7 +15,7 @@ from aiohttp import web
 from lanternfall.api.prompt.template import ChatTemplate
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
-from lanternfall_lab.loadgen import generator, run
+from lanternfall_lab.loadgen import run
 from lanternfall_lab.loadgen.clients import Client, Clients
 from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
 from lanternfall_lab.loadgen.generator import Brief, Generator, Report
@@ -133,8 +133,8 @@ async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, l
         await late.run(0.0)
 
 
-async def test_a_drill_stops_waiting_for_streams_that_never_end(monkeypatch):
-    monkeypatch.setattr(generator, "_AWAIT_ENDINGS_S", 1.0)
+async def test_a_drills_stream_that_never_ends_is_lost_at_its_deadline_and_described(monkeypatch):
+    monkeypatch.setattr("lanternfall_lab.workloads.drill.LAST_DEADLINE_S", 2.0)
 
     async def keep_alive(request):
         response = web.StreamResponse()
@@ -159,8 +159,11 @@ async def test_a_drill_stops_waiting_for_streams_that_never_end(monkeypatch):
         schedulers=[(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")],
         keys=dict.fromkeys(prepare(options, FLEET).tenants, "key"),
     )
-    counters, _ = await Generator(brief, contextlib.ExitStack()).run(time.time(), lambda _: None)
+    reports = []
+    counters, _ = await Generator(brief, contextlib.ExitStack()).run(time.time(), reports.append)
     await runner.cleanup()
+    failures = [failure for each in (counters, *(r.progress for r in reports)) for failure in each.failures]
+    assert failures and all(each.left_s <= 0 < each.age_s for each in failures if each.verdict == "lost")
     assert counters.verdicts["lost"] > 0
     assert counters.verdicts.keys() <= {"lost", "error"}  # On a starved machine, some are never accepted.
 

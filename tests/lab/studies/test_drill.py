@@ -1,6 +1,7 @@
 import socket
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
 from random import Random
 from types import SimpleNamespace
 
@@ -26,6 +27,8 @@ from lanternfall_lab.studies.drill.logs import pack_logs
 from lanternfall_lab.studies.drill.meeting import Greeting, Meeting, Unfit, meet
 from lanternfall_lab.studies.drill.packets import kind_of
 from lanternfall_lab.studies.drill.report import score_phase
+from lanternfall_lab.studies.drill.standings import News, Standings
+from lanternfall_lab.studies.drill.usage import UsageWatch
 from lanternfall_lab.studies.node_census import fleet_of
 from lanternfall_lab.workloads.drill import EVENTS_OF, Phase
 from lanternfall_lab.workloads.scenario import Shard
@@ -39,6 +42,7 @@ def test_each_phase_brings_its_own_traffic():
     assert 1.8 < sum(180 <= each.at_s < 240 for each in arrivals) / 60 / usual_per_s < 2.6
     assert 240 <= min(each.at_s for each in arrivals if each.tenant == "flooder") < 242
     assert max(each.at_s + 0.05 * each.reply_tokens for each in arrivals) <= 280
+    assert max(each.at_s + each.deadline_s for each in arrivals) == pytest.approx(340)
 
 
 @pytest.mark.parametrize("phase", [("earthquake", 10), ("calm", 7), ("calm", 0), ("stale-directory", 5)])
@@ -136,14 +140,29 @@ def test_machines_bring_their_results_together_and_notice_one_that_leaves():
             first.gather()
 
 
-def test_the_last_gathering_goes_on_without_machines_that_left_or_are_silent():
+def test_the_first_machine_hears_the_others_though_some_left_or_are_silent():
     near, (gone, silent, well) = zip(*(socket.socketpair() for _ in range(3)), strict=True)
-    first = Meeting(True, list(near))
+    first, second, heard = Meeting(True, list(near)), Meeting(False, [well]), SimpleQueue()
     with near[0], near[1], near[2], silent, well:
         gone.close()
-        Meeting(False, [well]).gather_from_survivors(b"well", 0.1)
-        assert first.gather_from_survivors(b"own", 0.1) == [b"own", b"well"]
-        assert first.announce(b"failed") == Meeting(False, [well]).announce()
+        first.listen(heard.put)
+        for news in b"early", b"last":
+            second.gather(news)
+            assert heard.get(timeout=30) == news
+        assert first.announce(b"failed") == second.announce()
+
+
+def test_a_machine_that_is_lost_has_its_reported_requests_replaced_and_its_failures_kept():
+    def progress(verdict, count):
+        return ScoreCounters(0, timeline={f"0/us-east/0/{verdict}/m": count}, failures=[verdict])
+
+    standings = Standings(fleet_of(216, 1), [Phase("calm", 0, 5)], UsageWatch(None, 0))
+    for machine in 0, 1, 1:
+        standings.hear(News(machine, progress("good", 10), []))
+    assert standings.scores(is_final=False)[0].good_per_s == 6
+    standings.substitute(1, progress("machine lost", 30))
+    assert standings.scores(is_final=True)[0].good_share == 0.25
+    assert standings.failures == {0: ["good"], 1: ["good", "good"]}
 
 
 def test_an_unfit_machine_is_named_and_the_rest_wait_for_its_replacement(capsys):

@@ -1,9 +1,11 @@
 """Starts this machine's share of a fleet, and takes it through a drill. See docs/drills.md."""
 
+import os
 import re
 import signal
 import sys
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated
@@ -114,7 +116,7 @@ def main(
     for_up += [f"--machine={machine}", f"--wire-machines={wire_machines}", f"--drain-seconds={drain_seconds}"]
     for_up += [f"--machines={machines}", f"--base-port={base_port}"] if len(hosts) > 1 else []
     stopwatch, own = Stopwatch(), burn(burn_s)
-    print(f"Machine {machine}: {own}.", file=sys.stderr, flush=True)
+    print(f"Machine {machine}, process {os.getpid()}: {own}.", file=sys.stderr, flush=True)
     greeting = Greeting(machine, own, is_fit=len(hosts) == 1 or own.withheld < max_withheld)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the logs are still packed.
     with ExitStack() as stack:
@@ -123,14 +125,26 @@ def main(
         _name_worst_machines(meeting)
         state = state or Path(stack.enter_context(TemporaryDirectory(prefix="lanternfall-")))
         cluster_stack = stack.enter_context(ExitStack())
-        if logs:  # Before the nodes stop, which fills their logs with the noise of that.
-            stack.callback(pack_logs, state, logs, logs_kb)
+        keep_logs = partial(pack_logs, state, logs, logs_kb) if logs else lambda: None
+        stack.callback(keep_logs)  # Before the nodes stop, which fills their logs with the noise of that.
         with stopwatch.step("starting this machine's nodes"):
             cluster = cluster_stack.enter_context(Cluster.start(fleet, state, policy=policy, options=for_up))
         if sum(region.schedulers for region in cluster.fleet.regions) < loaded:
             raise InputError("each of --machines needs a scheduler, unless it is one of --wire-machines")
-        drill = Drill(options, cluster, meeting, stopwatch, machine, loaded, processes, ramp, await_usage_s)
-        has_passed = drill.run(json)
+        drill = Drill(
+            options,
+            cluster,
+            meeting,
+            stopwatch,
+            machine,
+            loaded,
+            processes,
+            ramp,
+            await_usage_s,
+            json,
+            keep_logs,
+        )
+        has_passed = drill.run()
     raise typer.Exit(0 if has_passed else 1)
 
 

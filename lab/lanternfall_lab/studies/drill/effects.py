@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry, read_manifest
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
@@ -34,15 +35,17 @@ from lanternfall_lab.emulation.events import (
 from lanternfall_lab.emulation.faults import Notice, Outcome
 from lanternfall_lab.emulation.node_list import NodeList
 from lanternfall_lab.emulation.pod_auditor import Holding
-from lanternfall_lab.workloads.drill import STRAGGLES_ON_S, Cue, MidTransfer
+from lanternfall_lab.workloads.drill import STRAGGLES_ON_S, Cue, MidTransfer, RestartPods
 from lanternfall_lab.workloads.herding import SLOW_GBPS
 
-Act = Event | Cue | MidTransfer
+Act = Event | Cue | MidTransfer | RestartPods
 PROVABLE = SetLink, Partition, Evict, Preempt, Kill, Wipe, DrainNodes
 
 _LOOK_S, _METER_S = 0.25, 3.0
 _ANSWER_S, _OUTCOME_S = 8.0, 90.0
 _LISTED_S = 30.0  # For a node that was killed to be listed as gone, or as started again.
+# On one machine. With fewer, most machines' lists would change each second, and the first sends each change to all.
+_PODS_AT_ONCE = 16
 _MOST_SILENT = 0.1  # With more of the pods silent, a share of "those that decode" would not be that share.
 
 
@@ -65,6 +68,7 @@ class EventProver:
     def __init__(self, manifest: Path, client: AdminClient, start_unix_s: float, load_s: float) -> None:
         self._manifest, self._nodes, self._client = read_manifest(manifest), NodeList(manifest), client
         self._start_unix_s, self._load_s = start_unix_s, load_s
+        self.effects: list[Effect] = []  # Of the events that are over.
 
     @classmethod
     @asynccontextmanager
@@ -88,7 +92,10 @@ class EventProver:
             effect.seen = str(instead)
         except Unreachable:
             effect.seen = "a process that it needed did not answer"
+        except Exception as error:  # The other events, and the load, must go on.
+            effect.seen = f"it raised {error!r}"
         effect.seen_at_s = round(self._now_s(), 1)
+        self.effects.append(effect)
         if not effect.is_proved:
             print(f"No effect: {effect.event}: {effect.seen}.", file=sys.stderr, flush=True)
         return effect
@@ -98,6 +105,8 @@ class EventProver:
             return await self._cue(act)
         if isinstance(act, MidTransfer):
             return await self._preempt_mid_transfer(act, effect)
+        if isinstance(act, RestartPods):
+            return await self._restart_pods(act, drained_by_s, effect)
         outcome: Outcome = await self._client.call(
             self._manifest.world, "event/outcome", act, Outcome, takes_s=_OUTCOME_S
         )
@@ -126,6 +135,30 @@ class EventProver:
                 )
                 return await self._see_restarted(outcome.picked, drained_by_s, effect)
         raise TypeError(f"{act} is not provable")
+
+    async def _restart_pods(self, roll: RestartPods, until_s: float, effect: Effect) -> str:
+        """No batch waits for another, so a slow machine cannot lengthen the phase."""
+        by_machine: dict[int, list[str]] = {}
+        for node in self._nodes.by_name().values():
+            if node.role in POD_ROLES:
+                by_machine.setdefault(node.machine, []).append(node.name)
+        size = min(max(sum(map(len, by_machine.values())) // 100, 1), _PODS_AT_ONCE)
+        batches = sorted(
+            (first, machine, names[first : first + size])
+            for machine, names in by_machine.items()
+            for first in range(0, len(names), size)
+        )
+        picked: list[NodeEntry] = []
+
+        async def drain(number: int, machine: int, names: list[str]) -> None:
+            await self._until(roll.at_s + roll.for_s * number / len(batches))
+            picked.extend(filter(None, map(self._nodes.by_name().get, names)))
+            url, fault = self._manifest.supervisors[machine], Fault("drain", names, 0)
+            with suppress(Unreachable):  # Its pods will be seen not to have come back.
+                await self._client.call(url, "fault", fault, takes_s=_LISTED_S)
+
+        await asyncio.gather(*(drain(n, machine, names) for n, (_, machine, names) in enumerate(batches)))
+        return await self._see_restarted(picked, until_s, effect)
 
     async def _see_gone(self, picked: list[NodeEntry], notice_s: float, effect: Effect) -> str:
         until_s = self._now_s() + notice_s + _LISTED_S

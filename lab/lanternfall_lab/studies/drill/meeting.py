@@ -9,9 +9,9 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from threading import Thread
 
 import msgspec
 from msgspec import Struct
@@ -22,6 +22,7 @@ from lanternfall_lab.studies.drill.burn import Burn
 
 _LENGTH = struct.Struct("<Q")
 _JOIN_S, _GREET_S, _RETRY_S = 900.0, 5.0, 0.2
+_SILENT_S = 240.0  # The first waits this long for another, whose nodes must start within 180 s.
 
 
 class Greeting(Struct):
@@ -47,26 +48,23 @@ class Meeting:
         _send(self._peers[0], own)
         return []
 
-    def gather_from_survivors(self, own: bytes, within_s: float) -> list[bytes]:
-        """Like `gather`, but goes on without any machine that has left, or stays silent for that long."""
+    def listen(self, hear: Callable[[bytes], None]) -> None:
+        """On the first machine, passes on all that the others give from now on, from a thread for each."""
 
-        def receive(peer: socket.socket) -> bytes | None:
-            with suppress(OSError, ClusterError):
-                peer.settimeout(within_s)
-                return _receive(peer)
-            return None
+        def receive(peer: socket.socket) -> None:
+            with suppress(ClusterError):
+                while True:
+                    hear(_receive(peer))
 
-        if not self.is_first:
-            return self.gather(own)
-        with ThreadPoolExecutor(len(self._peers) or 1) as threads:
-            return [own, *filter(None, threads.map(receive, self._peers))]
+        for peer in self._peers:
+            Thread(target=receive, args=[peer], daemon=True).start()
 
     def announce(self, content: bytes = b"") -> bytes:
         """Returns what the first machine gives, once it has."""
         if not self.is_first:
             return _receive(self._peers[0])
         for peer in self._peers:
-            with suppress(OSError):  # The next gathering finds it gone.
+            with suppress(ClusterError):  # The next gathering finds it gone.
                 _send(peer, content)
         return content
 
@@ -99,7 +97,7 @@ def _join(host: str, port: int, password: bytes, own: Greeting) -> socket.socket
                 break
             peer.settimeout(left_s)
             _receive(peer)
-            peer.settimeout(None)
+            peer.settimeout(_JOIN_S)
             stack.pop_all()
             return peer
         time.sleep(_RETRY_S)
@@ -140,23 +138,33 @@ def _read_greeting(peer: socket.socket, password: bytes) -> Greeting | None:
     with suppress(OSError, ClusterError):
         if hmac.compare_digest(_read(peer, len(password)), password):
             greeting = msgspec.msgpack.decode(_receive(peer), type=Greeting)
-            peer.settimeout(None)
+            peer.settimeout(_SILENT_S)
             return greeting
     return None
 
 
 def _send(peer: socket.socket, content: bytes) -> None:
-    peer.sendall(_LENGTH.pack(len(content)) + content)
+    with _needing_peer():
+        peer.sendall(_LENGTH.pack(len(content)) + content)
 
 
 def _receive(peer: socket.socket) -> bytes:
-    return _read(peer, *_LENGTH.unpack(_read(peer, _LENGTH.size)))
+    with _needing_peer():
+        return _read(peer, *_LENGTH.unpack(_read(peer, _LENGTH.size)))
+
+
+@contextmanager
+def _needing_peer() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ClusterError(f"another machine has left the drill ({error}); see its output") from None
 
 
 def _read(peer: socket.socket, size_bytes: int) -> bytes:
     content = bytearray()
     while len(content) < size_bytes:
         if not (piece := peer.recv(min(size_bytes - len(content), 2**20))):
-            raise ClusterError("another machine has left the drill; see its output")
+            raise ConnectionResetError("it hung up")
         content += piece
     return bytes(content)

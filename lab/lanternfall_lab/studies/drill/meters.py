@@ -2,8 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
-from itertools import pairwise
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
@@ -32,34 +31,38 @@ class _Reading(NamedTuple):
     kinds: dict[str, str]
 
 
-async def role_loads(cluster: Cluster, borders_unix_s: Sequence[float]) -> list[dict[str, RoleLoad]]:
-    """Returns the load on each kind of node, between each of those times and the next."""
+async def role_loads(cluster: Cluster, borders_unix_s: Sequence[float]) -> AsyncIterator[dict[str, RoleLoad]]:
+    """Yields the load on each kind of node, between each of those times and the next."""
 
     def read() -> _Reading:
         kinds = {node.name: _kind(node) for node in cluster.nodes()}
         return _Reading(time.monotonic(), cluster.cpu_s(), cluster.rss_bytes(), kinds)
 
-    return [_loads_between(*pair) for pair in pairwise(await _read_at(borders_unix_s, read))]
+    async for first, last in _read_pairs(borders_unix_s, read):
+        yield _loads_between(first, last)
 
 
 async def machine_loads(
     cluster: Cluster, machine: int, borders_unix_s: Sequence[float]
-) -> list[tuple[MachineLoad, Spending]]:
-    """Returns how this machine's CPU time was spent, between each time and the next."""
+) -> AsyncIterator[tuple[MachineLoad, Spending]]:
+    """Yields how this machine's CPU time was spent, between each time and the next."""
 
     def read() -> tuple[CpuTime, Meter]:
         return CpuTime.read(), Meter.read({n.pid: _kind(n) for n in cluster.nodes() if n.machine == machine})
 
-    readings = await _read_at(borders_unix_s, read)
-    return [(last[0].since(first[0]), last[1].since(first[1])) for first, last in pairwise(readings)]
+    async for first, last in _read_pairs(borders_unix_s, read):
+        yield last[0].since(first[0]), last[1].since(first[1])
 
 
-async def _read_at(times_unix_s: Sequence[float], read: Callable[[], T]) -> list[T]:
-    readings = []
+async def _read_pairs(times_unix_s: Sequence[float], read: Callable[[], T]) -> AsyncIterator[tuple[T, T]]:
+    """Yields each reading with the one before it."""
+    earlier = None
     for unix_s in times_unix_s:
         await asyncio.sleep(unix_s - time.time())
-        readings.append(await asyncio.to_thread(read))
-    return readings
+        later = await asyncio.to_thread(read)
+        if earlier is not None:
+            yield earlier, later
+        earlier = later
 
 
 def _kind(node: NodeEntry) -> str:

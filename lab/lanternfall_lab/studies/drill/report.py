@@ -104,12 +104,12 @@ def show_phase(score: PhaseScore) -> None:
         f"  p99 first token {shown(score.ttft_p99_ms)} ms, p99 gap {shown(score.gap_p99_ms)} ms; "
         f"usage at most {shown(score.usage_behind_s, '.0f')} s behind{unknown}"
     )
-    loads = [each.load for each in score.machines]
-    print(
-        f"  {score.cores:,.1f} of {sum(load.cores for load in loads):,} cores used, and at most "
-        f"{max(load.busy for load in loads):.0%} of a machine; "
-        f"{sum(load.withheld for load in loads) / len(loads):.1%} withheld"
-    )
+    if loads := [each.load for each in score.machines]:
+        print(
+            f"  {score.cores:,.1f} of {sum(load.cores for load in loads):,} cores used, and at most "
+            f"{max(load.busy for load in loads):.0%} of a machine; "
+            f"{sum(load.withheld for load in loads) / len(loads):.1%} withheld"
+        )
     for each in sorted(score.machines, key=lambda each: -each.load.withheld)[:_NAMED_MACHINES]:
         print(
             f"    machine {each.machine}: {each.load.withheld:.1%} withheld, {shown(each.good_share, '.1%')} good"

@@ -8,40 +8,37 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from queue import SimpleQueue
+from typing import Any
 
 import msgspec
-from msgspec import Struct
 
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
-from lanternfall_lab.loadgen import ledger
 from lanternfall_lab.loadgen.judge import Effort
 from lanternfall_lab.loadgen.result import Part, summarise
 from lanternfall_lab.loadgen.run import LiveRun
 from lanternfall_lab.loadgen.target import Target
 from lanternfall_lab.loadgen.tenants import first_keys, keys_for
 from lanternfall_lab.options import Options, phases_of, prepare, setting_of
-from lanternfall_lab.report import show_result, write_result
-from lanternfall_lab.score import ScoreCounters, percentile
+from lanternfall_lab.report import show_result
+from lanternfall_lab.score import ScoreCounters, add_counts
 from lanternfall_lab.studies.drill.burn import MachineLoad
-from lanternfall_lab.studies.drill.effects import Act, Effect, EventProver
+from lanternfall_lab.studies.drill.effects import Act, EventProver
 from lanternfall_lab.studies.drill.meeting import Meeting
-from lanternfall_lab.studies.drill.meters import RoleLoad, machine_loads, role_loads
-from lanternfall_lab.studies.drill.report import (
-    MachineInPhase,
-    PhaseScore,
-    score_phase,
-    show_phase,
-    show_usage,
-)
+from lanternfall_lab.studies.drill.meters import machine_loads, role_loads
+from lanternfall_lab.studies.drill.report import PhaseScore, show_phase, show_usage
 from lanternfall_lab.studies.drill.spending import Spending
+from lanternfall_lab.studies.drill.standings import News, Standings
 from lanternfall_lab.studies.drill.usage import UsageWatch, is_exact
-from lanternfall_lab.workloads.drill import Phase, cues_of
+from lanternfall_lab.workloads.drill import LAST_DEADLINE_S, cues_of
 from lanternfall_lab.workloads.scenario import Shard
 
 _START_IN_S = 2.0  # For every machine to hear when the load starts.
-_AWAIT_RESULTS_S = 90.0  # Once the first machine has its own.
-_AWAIT_RECORDS_S = 90.0
-_PROGRESS_S = 10.0
+# These two count from the end of the last phase.
+_AWAIT_LOAD_S = LAST_DEADLINE_S + 40.0
+_AWAIT_RESULTS_S = _AWAIT_LOAD_S + 15.0
+_AWAIT_RECORDS_S, _AWAIT_LISTS_S, _AWAIT_GENERATORS_S = 90.0, 90.0, 200.0
+_PROGRESS_S, _SAVE_EVERY_S = 10.0, 20.0
 
 
 class Stopwatch:
@@ -58,22 +55,6 @@ class Stopwatch:
         print(f"{name.capitalize()} took {self.steps_s[name]:.0f} s.", file=sys.stderr, flush=True)
 
 
-class _MachineResult(Struct):
-    machine: int
-    loads: list[tuple[MachineLoad, Spending]]  # In each phase.
-    steps_s: dict[str, float]
-    part: Part | None  # A machine with no scheduler sends no load, and that of another may fail.
-
-
-@dataclass
-class _Watched:
-    """What only the first machine sees."""
-
-    usage: UsageWatch
-    roles: list[dict[str, RoleLoad]] = field(default_factory=list)  # In each phase.
-    effects: list[Effect] = field(default_factory=list)
-
-
 @dataclass
 class Drill:
     options: Options
@@ -85,23 +66,32 @@ class Drill:
     processes: int
     ramp: bool
     await_usage_s: float
+    json: Path | None
+    keep_logs: Callable[[], None]
     _shown_s: float = 0.0
+    # These two hold what this machine has not yet told the first.
+    _progress: ScoreCounters = field(default_factory=lambda: ScoreCounters(0))
+    _loads: list[tuple[MachineLoad, Spending]] = field(default_factory=list)
+    _inbox: SimpleQueue[bytes] = field(default_factory=SimpleQueue)  # The first machine's.
 
-    def run(self, json: Path | None) -> bool:
+    def run(self) -> bool:
         """Returns whether all machines reported, every event had its effect, and promises and usage were kept."""
         target = self._get_ready()
-        own, watched = asyncio.run(self._load_and_measure(target))
-        gathered = self.meeting.gather_from_survivors(msgspec.msgpack.encode(own), _AWAIT_RESULTS_S)
-        results = [msgspec.msgpack.decode(each, type=_MachineResult) for each in gathered]
-        has_passed = self.meeting.is_first and self._conclude(target, results, watched, json)
-        return self.meeting.announce(b"%d" % has_passed) == b"1"
+        standings = asyncio.run(self._load_and_measure(target))
+        if self.meeting.is_first:
+            return self.meeting.announce(b"%d" % self._conclude(target, standings)) == b"1"
+        self.keep_logs()  # The machines may be taken back while the usage is awaited.
+        return self.meeting.announce() == b"1"
 
     def _get_ready(self) -> Target:
         cluster = self.cluster
         with self.stopwatch.step("starting the other machines' nodes"):
             self.meeting.gather()
             self.meeting.announce()
+            give_up_s = time.monotonic() + _AWAIT_LISTS_S
             while len({node.machine for node in cluster.nodes("scheduler")}) < self.machines:
+                if time.monotonic() > give_up_s:
+                    raise ClusterError(f"some machine's schedulers were not listed in {_AWAIT_LISTS_S:g} s")
                 time.sleep(0.2)  # Every machine serves by now, and the lists follow within seconds.
         scenario = prepare(self.options, cluster.fleet)
         if self.meeting.is_first:
@@ -114,12 +104,12 @@ class Drill:
             keys = first_keys(scenario.tenants, cluster.path)
         return Target(cluster, cluster.fleet, scenario, keys)
 
-    async def _load_and_measure(self, target: Target) -> tuple[_MachineResult, _Watched]:
+    async def _load_and_measure(self, target: Target) -> Standings:
         is_ready = asyncio.Event()
 
         async def meet_when_ready() -> float:
             with self.stopwatch.step("starting the load generators"):
-                await is_ready.wait()
+                await asyncio.wait_for(is_ready.wait(), _AWAIT_GENERATORS_S)
                 self.meeting.gather()  # This blocks the loop, which has nothing else to do yet.
             return float(self.meeting.announce(b"%f" % (time.time() + _START_IN_S)))
 
@@ -132,28 +122,75 @@ class Drill:
         load.add_done_callback(lambda _: is_ready.set())
         start_unix_s = await start
         borders = [start_unix_s, *(start_unix_s + phase.until_s for phase in phases_of(self.options))]
-        watched = _Watched(UsageWatch(self.cluster.path, start_unix_s))
-        async with asyncio.TaskGroup() as tasks:
-            if self.meeting.is_first:
-                tasks.create_task(self._watch(target, borders, watched))
-            loads, part = await asyncio.gather(machine_loads(self.cluster, self.machine, borders), load)
-            steps_s = self.stopwatch.steps_s | {
-                "ending the last replies": round(time.time() - borders[-1], 1)
-            }
-        return _MachineResult(self.machine, loads, steps_s, part), watched
+        usage = UsageWatch(self.cluster.path, start_unix_s)
+        standings = Standings(self.cluster.fleet, phases_of(self.options), usage)
+        if not self.meeting.is_first:
+            await self._report(load, borders)
+            return standings
+        self.meeting.listen(self._inbox.put)
+        watching = asyncio.create_task(self._watch(target, borders, standings))
+        await asyncio.gather(self._report(load, borders), self._follow(borders, standings, watching))
+        return standings
 
-    async def _watch(self, target: Target, borders_unix_s: list[float], watched: _Watched) -> None:
-        setting, phases = setting_of(self.options, target.fleet), phases_of(self.options)
+    async def _report(self, load: asyncio.Task[Part | None], borders_unix_s: list[float]) -> None:
+        """Tells the first machine what this one measures. If that has stopped, this one stops too."""
+
+        async def measure() -> None:
+            async for each in machine_loads(self.cluster, self.machine, borders_unix_s):
+                self._loads.append(each)
+
+        async def tell(steps_s: dict[str, float] | None = None, part: Part | None = None) -> None:
+            news = News(self.machine, self._progress.take_progress(), self._loads, steps_s, part)
+            self._loads = []
+            send = self._inbox.put if self.meeting.is_first else self.meeting.gather
+            await asyncio.to_thread(send, msgspec.msgpack.encode(news))
+
+        tasks, ended_unix_s = [load, asyncio.create_task(_surviving(measure()))], borders_unix_s[-1]
+        while (left_s := ended_unix_s + _AWAIT_LOAD_S - time.time()) > 0:
+            if not (await asyncio.wait(tasks, timeout=min(_PROGRESS_S, left_s)))[1]:
+                break
+            await tell()
+        steps_s = self.stopwatch.steps_s | {"ending the last replies": round(time.time() - ended_unix_s, 1)}
+        await tell(steps_s, load.result() if load.done() else None)
+
+    async def _follow(
+        self, borders_unix_s: list[float], standings: Standings, watching: asyncio.Task[None]
+    ) -> None:
+        """Saves the standings until every machine has given its last news, and shows each phase soon after it."""
+        saved_unix_s, shown = borders_unix_s[0], 0
+        while time.time() < borders_unix_s[-1] + _AWAIT_RESULTS_S:
+            await asyncio.sleep(0.2)
+            while not self._inbox.empty():
+                standings.hear(msgspec.msgpack.decode(self._inbox.get(), type=News))
+                await asyncio.sleep(0)
+            finished = sum(each.steps_s is not None for each in standings.machines.values())
+            if finished == len(self.meeting.burns) and watching.done():
+                return
+            if time.time() > saved_unix_s + _SAVE_EVERY_S:
+                saved_unix_s, scores = time.time(), standings.scores(is_final=False)
+                self._save(standings, scores, {"as_of_s": round(saved_unix_s - borders_unix_s[0])})
+                while shown < len(scores) and saved_unix_s > borders_unix_s[shown + 1] + _SAVE_EVERY_S:
+                    print("\nSo far, without the replies that are still running:", end="")
+                    show_phase(scores[shown])
+                    shown += 1
+                sys.stdout.flush()
+
+    async def _watch(self, target: Target, borders_unix_s: list[float], standings: Standings) -> None:
+        setting, phases = setting_of(self.options, target.fleet), standings.phases
         acts: list[Act] = [
             *target.scenario.events,
             *(cue for phase in phases for cue in cues_of(phase, setting)),
         ]
+
+        async def measure() -> None:
+            async for each in role_loads(self.cluster, borders_unix_s):
+                standings.roles.append(each)
+
         async with EventProver.open(self.cluster.path, borders_unix_s[0], phases[-1].until_s) as prover:
-            watched.effects, watched.roles, _ = await asyncio.gather(
-                prover.prove_all(acts),
-                role_loads(self.cluster, borders_unix_s),
-                watched.usage.follow(borders_unix_s[-1]),
-            )
+            standings.effects = prover.effects
+            following = standings.usage.follow(borders_unix_s[-1])
+            await asyncio.gather(prover.prove_all(acts), _surviving(measure()), _surviving(following))
+        standings.are_events_over = True
 
     def _live_run(self, target: Target, machine: int) -> LiveRun:
         return LiveRun(
@@ -163,6 +200,7 @@ class Drill:
             processes=self.processes,
             beside_schedulers=self.machines >= len(target.fleet.regions),
             ramp=self.ramp,
+            progress=self._progress,
         )
 
     async def _load(self, target: Target, agree_on_start: Callable[[], Awaitable[float]]) -> Part | None:
@@ -184,47 +222,40 @@ class Drill:
             counts = ", ".join(f"{verdict} {count}" for verdict, count in sorted(verdicts.items()))
             print(f"{at_s:.0f} s, {name}: {counts}", file=sys.stderr, flush=True)
 
-    def _conclude(
-        self, target: Target, results: list[_MachineResult], watched: _Watched, json: Path | None
-    ) -> bool:
-        ended_unix_s, parts = time.time(), [result.part for result in results if result.part]
+    def _save(self, standings: Standings, scores: list[PhaseScore], more: dict[str, Any]) -> None:
+        if self.json:
+            own = {"options": self.options, "burns": self.meeting.burns, "steps_s": self.stopwatch.steps_s}
+            standings.save(self.json, scores, more | own)
+
+    def _conclude(self, target: Target, standings: Standings) -> bool:
+        ended_unix_s, parts = time.time(), [each.part for each in standings.machines.values() if each.part]
+        self._save(standings, standings.scores(is_final=False), {})
         if not parts:
             raise ClusterError("no machine has a result; see their output")
         missing = sorted(set(range(self.machines)) - {part.shard.number for part in parts})
         for machine in missing:
             counters = self._live_run(target, machine).count_as_failed()
+            standings.substitute(machine, counters.take_progress())
             shard = Shard(machine, self.machines)
             parts.append(msgspec.structs.replace(parts[0], shard=shard, counters=counters, effort=Effort()))
-        total = ScoreCounters(0)
-        for part in parts:  # The rest of each part is large, and is added up once by `summarise`.
-            names = "timeline", "receipts", "ttft_ms_by_phase", "gap_ms_by_phase"
-            total.add(ScoreCounters(0, **{name: getattr(part.counters, name) for name in names}))
+        receipts: dict[str, int] = {}
+        for part in parts:  # They are large, and `summarise` would add them up again.
+            add_counts(receipts, part.counters.receipts.items())
+            part.counters.receipts = {}
         result, figures = summarise(parts)
-        result.events_without_effect = [effect.event for effect in watched.effects if not effect.is_proved]
-        scores = self._score_phases(total, results, watched)
-        usage: dict[str, ledger.Column] = {}
-
-        def save() -> None:
-            if json:
-                more = {
-                    "options": self.options,
-                    "phases": scores,
-                    "usage": usage,
-                    "missing_machines": missing,
-                }
-                more |= {"usage_lag": watched.usage.lags, "timeline": sorted(ledger.entries(total.timeline))}
-                more |= {"burns": self.meeting.burns, "steps_s": self.stopwatch.steps_s}
-                more |= {"steps_s_by_machine": {each.machine: each.steps_s for each in results}}
-                write_result(json, result, figures | more)
-
-        save()  # The machines may be taken back while the usage is awaited.
+        result.events_without_effect = [effect.event for effect in standings.effects if not effect.is_proved]
+        scores = standings.scores(is_final=True)
+        whole = msgspec.to_builtins(result) | figures | {"missing_machines": missing, "usage": {}}
+        self._save(standings, scores, whole)
         show_result(result, figures)
         for score in scores:
             show_phase(score)
-        sys.stdout.flush()
+        print(f"\nScoring took {time.time() - ended_unix_s:.0f} s.", flush=True)
+        self.keep_logs()  # The machines may be taken back while the usage is awaited.
         problems = [
             f"an event of the phase {score.name} had no effect" for score in scores if score.has_failed
         ]
+        problems += [] if standings.are_events_over else ["some events were never seen to end"]
         problems += [] if result.kept_promises else ["a promise was broken"]
         if missing:
             unchecked = "neither usage nor limits were" if 0 in missing else "usage was not"
@@ -232,8 +263,9 @@ class Drill:
                 f"machines {missing} gave no result, so their requests count as errors, and {unchecked} checked"
             )
         else:
-            usage = asyncio.run(watched.usage.compare(total.receipts, ended_unix_s, self.await_usage_s))
-            save()
+            left_s = ended_unix_s + self.await_usage_s - time.time()
+            usage = asyncio.run(standings.usage.compare(receipts, ended_unix_s, left_s))
+            self._save(standings, scores, whole | {"usage": usage})
             show_usage(usage)
             if not is_exact(usage):
                 problems.append(
@@ -247,34 +279,10 @@ class Drill:
         )
         return not problems
 
-    def _score_phases(
-        self, total: ScoreCounters, results: list[_MachineResult], watched: _Watched
-    ) -> list[PhaseScore]:
-        fleet, phases = self.cluster.fleet, phases_of(self.options)
-        entries = list(ledger.entries(total.timeline))
-        scores = [score_phase(phase, fleet, entries) for phase in phases]
-        for result in results:
-            counters = result.part.counters if result.part else ScoreCounters(0)
-            own = list(ledger.entries(counters.timeline))
-            for phase, score, (load, spending) in zip(phases, scores, result.loads, strict=True):
-                good_share, slowest_ms = score_phase(phase, fleet, own).good_share, _ms(counters, phase, 0.99)
-                score.machines.append(MachineInPhase(result.machine, load, spending, good_share, *slowest_ms))
-                score.cores += load.busy * load.cores
-        for phase, score, roles in zip(phases, scores, watched.roles, strict=True):
-            score.roles = roles
-            score.ttft_p50_ms, score.gap_p50_ms = _ms(total, phase, 0.5)
-            score.ttft_p99_ms, score.gap_p99_ms = _ms(total, phase, 0.99)
-            lags = [lag.behind_s for lag in watched.usage.lags if phase.covers(lag.at_s)]
-            score.usage_behind_s = max((lag for lag in lags if lag is not None), default=None)
-            score.usage_unknown = lags.count(None)
-            score.effects = [effect for effect in watched.effects if phase.covers(effect.at_s)]
-            score.has_failed = not all(effect.is_proved for effect in score.effects)
-        return scores
 
-
-def _ms(counters: ScoreCounters, phase: Phase, share: float) -> tuple[int | None, int | None]:
-    """Returns the time to the first token, and the gap, that this share of the phase's requests stay within."""
-    first, gap = (
-        each.get(int(phase.from_s), {}) for each in (counters.ttft_ms_by_phase, counters.gap_ms_by_phase)
-    )
-    return percentile(first, share) or None, percentile(gap, share) or None
+async def _surviving(measuring: Awaitable[None]) -> None:
+    """A meter that fails must not end the run."""
+    try:
+        await measuring
+    except Exception:
+        traceback.print_exc()

@@ -14,6 +14,7 @@ from lanternfall_lab.loadgen.ledger import Column, compare_usage
 
 _ASK_EVERY_S = 5.0
 _AWAIT_ANSWER_S = 20.0  # In a large fleet, asking one scheduler after another could take minutes.
+_AWAIT_EXPORT_S = 60.0
 _NO_ROWS = Query(to_s=1)
 
 
@@ -51,8 +52,9 @@ class UsageWatch:
         async with open_poller(self._manifest) as poller:
             while True:
                 if await self._counted_through_s(poller) >= ended_unix_s:
-                    with suppress(NotDone):
-                        usage = compare_usage(receipts, (await poller.usage(Query())).data)
+                    with suppress(NotDone, TimeoutError):
+                        export = await asyncio.wait_for(poller.usage(Query()), _AWAIT_EXPORT_S)
+                        usage = compare_usage(receipts, export.data)
                 if is_exact(usage) or time.monotonic() > give_up_s:
                     return usage
                 await asyncio.sleep(_ASK_EVERY_S)
