@@ -57,6 +57,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-drill-that-proves-itself](a-drill-that-proves-itself.md): why a large drill's events had no effect, how slow machines are replaced, and where its first minutes go.
 - [where-the-time-goes](where-the-time-goes.md): 8,640 servers at the full load, beside the limit of their machines, and what each packet was.
 - [one-region-and-the-racks](one-region-and-the-racks.md): the smaller runs on many machines, each with its question.
+- [what-the-last-runs-refused-and-lost](what-the-last-runs-refused-and-lost.md): a client that probed itself to a standstill, bursts of refusals, and each aim for trouble at peak.
 - [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release, and the three failures on servers.
 - [counting-a-resumed-reply](counting-a-resumed-reply.md): why the metrics ask the scheduler that accepted a request, and not the log.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
