@@ -31,7 +31,7 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 | T2 | cost | The six tests keep [the clock that hides the machine's stalls](changed-tests-checked.md), with their limits unchanged; the death of nine workers was not traced. |
 | T3 | cost | CI keeps fixed examples, so that it repeats; one run of the 30 Hypothesis tests with new examples passed ([journal](excusing-only-what-a-fault-touched.md)). |
 | T4 | no bug | The `503` is true while the only holder of the records does not answer, and the test allows it only once the store may be back ([journal](bugs/bug-new-a-look-up-as-the-store-returned.md)). |
-| T5 | restored | The test is stricter on one pod, which is what `calibrate` measures. The miss with several pods is a stale directory, which P26 allows, since keys come with a pod's next report. In virtual time a prefix of 256 or 768 tokens hit 9 times in 20 at once, 19 after 0.25 s and 20 after 1 s, and one of 8,192 always did. |
+| T5 | restored | The test is stricter on one pod, which is what `calibrate` measures. The miss with several pods is a stale directory, which the first promise allows, since keys come with a pod's next report. In virtual time a prefix of 256 or 768 tokens hit 9 times in 20 at once, 19 after 0.25 s and 20 after 1 s, and one of 8,192 always did. |
 | T6 | given up | One probe's flake is mended, but beside another live test on two cores the audit failed one run of two, so it runs alone unless three cores are spare, and stalls of half a second can still fail it ([journal](tests-on-starved-cores.md)). |
 | T7 | restored | It no longer runs alone, and passed eight runs of eight on two cores, most of them beside the audit ([journal](tests-on-starved-cores.md)). |
 | T8 | restored | The case of the default sizing now runs in virtual time and must pass, in `tests/controller/test_sizing.py` ([journal](changed-tests-checked.md)). |
@@ -173,8 +173,8 @@ A *cost* is the price of fixing a worse bug. [Second readers](changed-tests-chec
 
 | Row | Outcome | Why |
 |---|---|---|
-| A1 | no bug | It is [what P80 promises](bugs/bug-admitted-engine-behaviour.md). |
-| A2 | no bug | P106 states both bounds, and without them [one key buys any number of samples](bugs/bug-one-call-key-buys-free-samples.md). |
+| A1 | no bug | It is [what failover promises](bugs/bug-admitted-engine-behaviour.md). |
+| A2 | no bug | The manual states both bounds, and without them [one key buys any number of samples](bugs/bug-one-call-key-buys-free-samples.md). |
 | A3 | fixed | [No ending is sent before its completion is saved](bugs/bug-an-unsaved-completion-was-sent.md). |
 | A4 | fixed | The chart and the manifests [use TLS](bugs/bug-deployments-send-prompts-in-the-clear.md). |
 | A5 | fixed | A follower with a slow disk grew without limit, and is now cut off at 1.5 GiB ([journal](bugs/bug-a5-a-slow-disk-fills-a-store-nodes-memory.md)). |

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises (P74)
+**Found by:** the check of the promises
 
 **How it showed.** Schedulers and gates logged "Task exception was never retrieved", with a `NoRespondersError`.
 

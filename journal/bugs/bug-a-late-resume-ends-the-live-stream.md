@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a model that tested the fixes to clients and limits (P9)
+**Found by:** a model that tested the fixes to clients and limits
 
 **How it showed.** With a tenant at `max_streams`, an abandoned resume arrived about 1.5 s late, and the live stream ended with `superseded`. Our client and the front both failed. They passed with room for a second stream, or if the late resume was dropped.
 

@@ -12,7 +12,7 @@
 
 **What failed.** A model that tested the first version found three faults. It saved only the 400 levels that fit in a message. A successor that was already running never read its predecessor's last save. And a resume at `max_streams` waited for its own dead connection to the other process. The successor then reported what it read as new spending, which charged it twice, so now the process that exits sends a last report itself.
 
-**What is given up.** A scheduler that hears nothing from another sees the same whether or not that one has just spent the bucket. It must serve if it is cut off (P15), and must not refuse a tenant that has tokens (P114), so no design holds the limit in every case. Outside a partition, P114 allows the 3 s in which a burst gains, and the excess is a debt that now outlasts a restart.
+**What is given up.** A scheduler that hears nothing from another sees the same whether or not that one has just spent the bucket. It must serve if it is cut off, and must not refuse a tenant that has tokens, so no design holds the limit in every case. Outside a partition, the limit allows the 3 s in which a burst gains, and the excess is a debt that now outlasts a restart.
 
 Three other designs were built as prototypes on the schedulers' buckets, in virtual time, with twelve schedulers in three regions 140 ms apart. The figures are buckets granted at once, and each should be 1.
 
@@ -23,7 +23,7 @@ Three other designs were built as prototypes on the schedulers' buckets, in virt
 | Ask one owner, and refuse if it is silent | 1 | 1 | 1 | 0 | 140 ms |
 | Ask one owner, and serve if it is silent for 0.5 s | 1 | 1 | 9 | 1 | 140 ms, or 500 ms in a fault |
 
-Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which P15 rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype.
+Dividing also refused every prompt of a sixth of the limit. It and the next design refuse a tenant that has tokens, which is worse than the bug. The last holds a burst only while nothing fails, and makes new requests wait in a partition, which the third promise rules out. It would also add a round trip to every limited request outside the owner's region, and need a new exchange between releases, so it was not taken beyond the prototype.
 
 **Test.** `tests/cluster/tenants/test_limits_through_restarts.py`, `test_debts.py` beside it, and `tests/api/test_shared_port.py`. `tests/scheduler/test_usage_exchange.py::test_a_burst_at_several_schedulers_takes_only_one_bucket` is expected to fail.
 

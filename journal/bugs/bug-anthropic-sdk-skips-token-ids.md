@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of clients' records against the promises (P1, P5, P96)
+**Found by:** the check of clients' records against the promises
 
 **How it showed.** A streamed message with `return_token_ids` had 34 of its 35 ids.
 

@@ -16,4 +16,4 @@
 
 **A frozen agent** looks dead to the engine too, and to keep a dead agent's claim would idle that memory for good. So the claim still lapses, but its owner knows that it may have: after a freeze of 8 s it promises nothing until it has written a new claim. Its schedulers have given up its streams by then, and the other agent counts what the engine's gauge shows of them. `test_an_agent_that_wakes_promises_nothing_from_a_claim_that_has_lapsed` shows it. 
 
-**What failed.** At first an agent that woke while the store was away took no work until the store was back, which a model that tested the fix showed to break P15. An agent now tells the engine when it takes a claim, so one that wakes can ask the engine instead.
+**What failed.** At first an agent that woke while the store was away took no work until the store was back, which a model that tested the fix showed to break the third promise. An agent now tells the engine when it takes a claim, so one that wakes can ask the engine instead.

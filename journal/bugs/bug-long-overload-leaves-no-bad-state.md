@@ -2,7 +2,7 @@
 
 **Status:** no bug
 
-**Found by:** a model that tested overload (P24)
+**Found by:** a model that tested overload
 
 **How it showed.** At five times its capacity for 30 s, with a new connection for each request, a scheduler served 16% to 131% of its best rate on time.
 

@@ -10,7 +10,7 @@
 
 **Fix.** The message names the tool, and the manual says how to turn it off.
 
-**What failed, or was rejected.** Serving the request without the tool would ignore an option (P46).
+**What failed, or was rejected.** Serving the request without the tool would ignore an option.
 
 **Test.** `tests/api/test_dialects.py`.
 

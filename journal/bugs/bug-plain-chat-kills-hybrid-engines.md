@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a model that tested real engines (P79 and P84)
+**Found by:** a model that tested real engines
 
 **How it showed.** In one run, a chat of 311 tokens with no seed killed both vLLM servers of an `lfm2` model with "CPU Generator does not use offset", and got `502`. Sent straight to them, it got `200`.
 

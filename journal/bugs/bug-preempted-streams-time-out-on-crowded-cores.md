@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises (P27)
+**Found by:** the check of the promises
 
 **How it showed.** A pod with thousands of streams vanished, its schedulers fell silent, and their clients resumed elsewhere. Of those that sent no text back, 496 timed out.
 

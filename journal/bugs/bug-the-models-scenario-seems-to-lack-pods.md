@@ -2,7 +2,7 @@
 
 **Status:** no bug
 
-**Found by:** the check of the promises (P16 and P76, in its `models` scenario).
+**Found by:** the check of the promises (in its `models` scenario).
 
 **How it showed.** The judge counted 35 requests that got `no_pods` though their region had sound pods, and two pods of four in one region at the end.
 

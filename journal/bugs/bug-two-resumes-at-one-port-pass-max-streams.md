@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises (P63)
+**Found by:** the check of the promises
 
 **How it showed.** In a roll, a client sent two resumes of one request to one port. Both flowed for 5 s, beside a third stream, at a limit of two.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises (P9 and P27), in the preemption of 3,000 streams
+**Found by:** the check of the promises, in the preemption of 3,000 streams
 
 **How it showed.** An unstreamed call lost its scheduler after 24 of its 30 s, while its pod stalled for 1.5 s. The reply was made again from its first token, and missed a deadline of 50 s, though the pod still had it.
 
