@@ -186,3 +186,12 @@ async def test_a_follower_that_is_far_behind_reads_ranges_and_gets_each_entry_on
         found, rounds = found + entries, rounds + 1
     assert [each.body for each in found] == bodies
     assert rounds <= 7  # They take 13 MiB.
+
+
+async def test_a_call_ends_when_its_connection_closes(connection):
+    await (client := connection.client).subscribe("silent")
+    call = asyncio.create_task(client.request("silent", b"", 3600))
+    await asyncio.sleep(0.2)
+    await client.close()
+    with pytest.raises(ConnectionResetError):
+        await asyncio.wait_for(call, 10)

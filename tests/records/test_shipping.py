@@ -176,3 +176,21 @@ def test_the_holders_that_a_late_batch_gains_get_its_receipt():
         rig.cut_off = set()
         rig.wait(15.0)
         assert rig.stored() == [end]
+
+
+@pytest.mark.parametrize("delay_s", [1.2, 2.5])
+def test_a_store_that_answers_slowly_after_a_failure_gets_the_whole_load_once(monkeypatch, delay_s):
+    append = MemoryLog.append
+
+    async def slow(log, *entry):
+        await asyncio.sleep(delay_s)
+        return await append(log, *entry)
+
+    with running(DOZEN) as rig:
+        monkeypatch.setattr(MemoryLog, "append", slow)
+        rig.cut_off = {STORE}
+        facts = serve(rig, 5, size_bytes=20_000)
+        rig.cut_off = set()
+        facts += serve(rig, 60, size_bytes=20_000)
+        stored = rig.stored()
+        assert set(facts[: -5 * 4 * 12]) <= set(stored) and len(stored) < 1.1 * len(facts)

@@ -46,12 +46,16 @@ _TENANT_WEIGHTS = list(accumulate((n + 1) ** -1.35 for n in range(TENANTS)))
 Story = list[Fact]  # All that was written of one request, in order.
 
 
-@cache
-def captured_stories() -> list[Story]:
+def keep_capture() -> None:
     if not _KEPT.exists():
         print("Capturing a live scheduler's facts.", flush=True)
         _KEPT.parent.mkdir(exist_ok=True)
         write_atomically(_KEPT, pack(_capture()))
+
+
+@cache
+def captured_stories() -> list[Story]:
+    keep_capture()
     rng = Random(0)
     stories = msgspec.msgpack.decode(_KEPT.read_bytes(), type=list[Story])
     return [_on_other_pods(_as_written(story), rng) for story in stories]

@@ -48,13 +48,14 @@ from lanternfall.records.trios import planned_trios
 from lanternfall.records.usage import Query, export_usage
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
-from lanternfall.runtime.store import StoreAway, StoreConnection
+from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.captured import (
     ALLOWED_MS,
     TICK_MS,
     Traffic,
     exported_tokens,
+    keep_capture,
     write,
 )
 
@@ -148,10 +149,11 @@ class Players:
             zip(store_regions(FULL_SIZE), self._stores, strict=True),
             key=lambda each: FULL_SIZE.rtt_s(region, each[0]),
         )
-        connection = StoreAccess([by_distance[0][1]], self._secret, None).connection(FULL_SIZE.stores)
+        main = StoreAccess([by_distance[0][1]], self._secret, None).connection(FULL_SIZE.stores)
+        connection = RelayedConnection(main, self._secret, None)
         config = ClusterConfig(self._fleet, self._secret, np.arange(1, dtype=np.uint32))
         nodes: dict[str, Records] = {}
-        async with connection.kept(), asyncio.TaskGroup() as group:
+        async with main.kept(), asyncio.TaskGroup() as group:
             for me in members:
                 node = Node(io := SocketIO(me, config, _NO_STORE, self._members), config)
                 nodes[me.name] = live_records(node, connection, self._disks / me.name)
@@ -290,9 +292,8 @@ async def watch(
     for partition in range(PARTITIONS):
         info = await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(partition)}", b"")
         size_bytes = info["state"]["bytes"] * PARTITIONS / (options.rate * options.seconds)
-        print(
-            f"Partition {partition}, led by {info['cluster']['leader']}, holds {size_bytes:.0f} bytes a request."
-        )
+        leader = info["cluster"].get("leader", "nobody")
+        print(f"Partition {partition}, led by {leader}, holds {size_bytes:.0f} bytes a request.")
     violations = cluster.violations()
     print(f"Usage was at worst {worst_s:.0f} s behind, and links exceeded their shares {violations} times.")
     print("Every tenant's total is exact." if is_exact else "The totals are behind, or wrong.")
@@ -321,8 +322,7 @@ def main() -> None:
     options = parser.parse_args()
     logging.disable(logging.WARNING)  # Each of some hundred players would report an outage.
     allow_many_files()
-    Traffic(Resumes.NEVER, [])  # The players share what this loads.
-    gc.freeze()
+    keep_capture()
 
     async def run(cluster: Cluster, players: Players) -> bool:
         access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)
@@ -332,7 +332,12 @@ def main() -> None:
     with Cluster.start(hosting_fleet(), options.state) as cluster, ExitStack() as stack:
         disks = stack.enter_context(tempfile.TemporaryDirectory(dir=options.recorder_disks))
         players = Players(cluster, Path(disks), options)
-        for process in players.processes:
+        for number, process in enumerate(players.processes):
+            if (
+                number == players.first_writer
+            ):  # Writers share what this loads. It would fragment a recorder's heap.
+                Traffic(Resumes.NEVER, [])
+            gc.freeze()
             process.start()
             stack.callback(process.join)
             stack.callback(process.kill)

@@ -33,12 +33,11 @@ _PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.06, 1.0
 AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5
 _LATE_AFTER_S = 1.2 * _LONGEST_PAUSE_S
-_MAX_SLOWNESS_S = (
-    5.0  # Stand-ins wait up to this much longer while the store is slow, or they would swamp it.
-)
 # Compressed, a shipment takes under a second of its sender's quota, so that receipts keep coming.
 _ENTRIES_IN_A_SHIPMENT = 24
-_QUICK_S = 1.0  # Half of the time that the store has to confirm an append.
+_QUICK_S = 1.0  # Half of the least time that the store has to confirm an append.
+_WARY_S = 10.0  # For so long after a failure, shipments grow only while they are quick.
+_SLOW_S = 4.0  # A shipment that takes longer has waited in a queue, where settlers' calls wait too.
 _MIN_SHIPMENT_BYTES = 64 * 1024
 _SHIPMENTS_AT_ONCE = 2  # Of memory, and as many of the backlog. One is sent while the other is confirmed.
 _RECEIPTS_AT_ONCE = 2000
@@ -65,8 +64,8 @@ class Courier:
         self._on_shipped = on_shipped
         self._on_loss = on_loss
         self._is_store_away = False
-        # A shipment that times out is sent again whole. So after a failure they start small, and grow only while
-        # the store is quick, or the backlog would jam it again at once.
+        # A shipment that times out is sent again whole. So after a failure they start small, and they grow by
+        # steps and shrink by halves, or the backlog would jam the store again at once.
         self._entries = _ENTRIES_IN_A_SHIPMENT
         self._slowness_s = 0.0  # How long its last shipment took.
         self._on_their_way: set[int] = set()  # Batches from memory.
@@ -209,8 +208,10 @@ class Courier:
         except StoreAway:
             self._is_store_away, self.failed_s, self._entries = True, self._io.now_s(), 1
             raise
-        self._is_store_away, self._slowness_s = False, min(self._io.now_s() - began_s, _MAX_SLOWNESS_S)
-        if self._slowness_s < _QUICK_S:
+        self._is_store_away, self._slowness_s = False, self._io.now_s() - began_s
+        if self._slowness_s > _SLOW_S:
+            self._entries = max(self._entries // 2, 1)
+        elif self._slowness_s < _QUICK_S or began_s > self.failed_s + _WARY_S:
             self._entries = min(self._entries + 1, _ENTRIES_IN_A_SHIPMENT)
         by_holder: defaultdict[str, list[int]] = defaultdict(list)
         for batch_id, holders in batches:

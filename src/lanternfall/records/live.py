@@ -43,6 +43,7 @@ _DRAIN_S = 2.0
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
 # A settler's store node may be far away, so reads are large. But Raft's messages queue behind them.
 _READ_S = 0.15
+_MANY_SCHEDULERS = 100  # A few hundred racks serve as many requests as thousands of servers.
 
 
 class RecordsStatus(Struct, frozen=True):
@@ -117,10 +118,11 @@ def _settling(
     """Returns the job that runs the node's settlers, and what reports on them."""
     fleet, quota_bytes_per_s = node.config.fleet, _quota_bytes_per_s(node)
     read_bytes = int(min(max(_READ_S * quota_bytes_per_s, BATCH_BYTES), BULK_BYTES))
+    is_busy = fleet.is_large or sum(region.schedulers for region in fleet.regions) >= _MANY_SCHEDULERS
     access = LogAccess(
-        live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes, fleet.is_large
+        live_bytes(fleet), _SETTLERS_PART / PARTITIONS * quota_bytes_per_s, read_bytes, is_busy
     )
-    if fleet.is_large:
+    if is_busy:
         tls_directory = site.tls.directory if site.tls else None
         route = StoreRoute(site.stores, node.config.secret, fleet.stores, tls_directory, site.relays)
         apart = SettlersApart(route, access)

@@ -20,7 +20,7 @@ from lanternfall.runtime.store import StoreAway
 _MAX_PAGES = 1024
 _MAX_BYTES = 32 * 2**20
 _KEEP_CHECKPOINT_S = 1.0
-_READ_S = 6.0  # A read is several calls, each of which fails sooner if the store is away.
+_READ_S = 30.0  # A read is several calls, each of which fails sooner if the store is away.
 _KEEP_S = 60.0  # Since the last use. By size alone, a quiet fleet's memory would grow for hours.
 
 

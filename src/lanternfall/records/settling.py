@@ -51,7 +51,7 @@ _BUSY_BYTES = 4 * 2**20  # A smaller round writes its verdicts at once, which ma
 _MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be counted.
 _LOADS_AT_ONCE = 32
 _MAX_LOADS = 4 * _LOADS_AT_ONCE  # Before the entries or the verdicts that they were for are dealt with.
-_APPENDS_AT_ONCE = 64
+_APPENDS_AT_ONCE = 256  # A round has a page or two of each scheduler.
 _TOTALS_LEAD = (
     100_000  # In entries. Totals are saved just before their checkpoint, and so are never further ahead.
 )

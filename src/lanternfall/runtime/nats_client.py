@@ -126,6 +126,9 @@ class NatsClient(Client):
                 self._transport.close()  # type: ignore[no-untyped-call]
             for subscription in self._subs.values():
                 subscription._stop_processing()
+            for answer in [each for each in self._resp_map.values() if not each.done()]:
+                answer.set_exception(ConnectionResetError())
+                answer.exception()  # Nobody waits for it if its call could not be sent.
 
 
 @contextmanager

@@ -38,8 +38,10 @@ PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 # After a write was sent that it then committed. Its followers usually wait four seconds before they elect another,
 # but not if one was cut off earlier: journal/what-the-store-spends.md.
 _LEADS_FOR_S = 1.0
+_LATEST_ANSWER_S = 30.0
+_FORGETTING = 0.25  # Seconds of patience that are lost in each second.
 
-
+_Headers = dict[str, str] | None
 _Check = Callable[[Client], Awaitable[bool]]
 
 
@@ -151,11 +153,11 @@ class StoreConnection:
             finally:
                 extending.cancel()
 
-    async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
+    async def ask(self, subject: str, body: bytes, headers: _Headers = None) -> dict[str, Any]:
         """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
         client, sent = self.client, _Commit(self.count, time.monotonic())
         try:
-            reply = await client.request(subject, body, TIMEOUT_S, headers=headers)
+            reply = await self._request(client, subject, body, headers)
         except NoRespondersError:
             return {"error": {"err_code": NO_STREAM}}
         except (OSError, NatsError):
@@ -167,6 +169,9 @@ class StoreConnection:
             self.note_reached(answer["stream"], answer["seq"])
             self._commits[answer["stream"]] = sent
         return answer
+
+    async def _request(self, client: NatsClient, subject: str, body: bytes, headers: _Headers) -> Msg:
+        return await client.request(subject, body, TIMEOUT_S, headers=headers)
 
     def note_reached(self, stream: str, seq: int) -> None:
         self.reached[stream] = max(self.reached.get(stream, 0), seq)
@@ -392,6 +397,9 @@ class RelayedConnection(StoreConnection):
     """Stands for another connection, but has a client of its own while that one goes through a pacer.
 
     It is for records. A pacer serves its clients in turn, so membership and leases never wait behind those.
+
+    A call waits twice as long as a recent answer took, even one that came after its caller had given up. Otherwise
+    a store that is only slow would be sent each append again, and would stay slow. A silent store earns no patience.
     """
 
     def __init__(self, main: StoreConnection, secret: bytes, tls: Tls | None) -> None:
@@ -399,6 +407,7 @@ class RelayedConnection(StoreConnection):
         self._main, self._calls_bytes_per_s = main, 0  # Records have a quota of their own.
         self.reached, self.replica_lags = main.reached, main.replica_lags
         self._main_count = 0
+        self._patient_until_s = 0.0
 
     @property
     def client(self) -> NatsClient:
@@ -406,6 +415,22 @@ class RelayedConnection(StoreConnection):
             self._main_count = self._main.count
             self.count += 1
         return super().client if self._main._relay else self._main.client
+
+    async def _request(self, client: NatsClient, subject: str, body: bytes, headers: _Headers) -> Msg:
+        def note(answer: asyncio.Task[Msg]) -> None:
+            if not (answer.cancelled() or answer.exception()):
+                until_s = (now_s := time.monotonic()) + 2 * (now_s - asked_s) / _FORGETTING
+                self._patient_until_s = max(self._patient_until_s, until_s)
+
+        async def wait() -> Msg:
+            return await asyncio.shield(answer)
+
+        asked_s = time.monotonic()
+        answer = asyncio.create_task(client.request(subject, body, _LATEST_ANSWER_S, headers=headers))
+        answer.add_done_callback(note)
+        return await client.await_answer(
+            wait(), max(_FORGETTING * (self._patient_until_s - asked_s), TIMEOUT_S)
+        )
 
     async def confirm_leader(self, stream: str) -> None:
         _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.
