@@ -49,6 +49,7 @@ from lanternfall.records.usage import Query, export_usage
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection
+from lanternfall_lab.emulation.events import SetLink
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.captured import (
     ALLOWED_MS,
@@ -239,8 +240,15 @@ class Meter:
         return f"{sum(cores):.2f} ({max(cores):.2f}, {max(sizes) / 1e6:.0f} MB)"
 
 
+def set_links(cluster: Cluster, mbps: float) -> None:
+    for link in FULL_SIZE.links:
+        cluster.apply(SetLink(source=link.source, target=link.target, gbps=mbps / 1000))
+
+
 async def _make_fault(cluster: Cluster, options: argparse.Namespace) -> None:
     await asyncio.sleep(_FAULT_AT_S)
+    if options.link_mbps:
+        await asyncio.to_thread(set_links, cluster, options.link_mbps)
     for process in _families(cluster, "link", "controller") if options.kill else ():
         with suppress(psutil.NoSuchProcess):
             process.kill()
@@ -285,7 +293,7 @@ async def watch(
             f"{at_s:.0f} s: {billed:,} billed of {completed:,}, {lag_s:.0f} s behind.",
             f"A recorder holds {max(players.unshipped_bytes) / 1e6:.0f} MB.",
             *(f"{name} {meter.read(each)}" for name, each in sorted(_stages(cluster, players).items())),
-            f"Idle: {machine.idle:.0f}%, stolen: {getattr(machine, 'steal', 0):.0f}%.",
+            *(f"{name} {getattr(machine, name, 0):.0f}%" for name in ("idle", "iowait", "steal")),
             flush=True,
         )
     fault.cancel()
@@ -308,6 +316,8 @@ def main() -> None:
         "--schedulers", type=int, default=40, help="In each region. Fewer suit a small machine."
     )
     parser.add_argument("--live-gib", type=int, default=16, help="Of each store node's live log.")
+    parser.add_argument("--archive-gib", type=float, help="Of each store node's archive.")
+    parser.add_argument("--link-mbps", type=float, help="Narrows every link from the fault on.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     parser.add_argument(
@@ -329,7 +339,8 @@ def main() -> None:
         async with (connection := access.connection(FULL_SIZE.stores)).kept():
             return await watch(cluster, connection, players, options)
 
-    with Cluster.start(hosting_fleet(), options.state) as cluster, ExitStack() as stack:
+    archive = [f"--archive-gib={options.archive_gib}"] if options.archive_gib else []
+    with Cluster.start(hosting_fleet(), options.state, options=archive) as cluster, ExitStack() as stack:
         disks = stack.enter_context(tempfile.TemporaryDirectory(dir=options.recorder_disks))
         players = Players(cluster, Path(disks), options)
         for number, process in enumerate(players.processes):

@@ -39,11 +39,10 @@ from lanternfall.records.service import Records
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import allow_many_files, write_atomically
 from lanternfall.runtime.rpc import SocketIO
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table
-from lanternfall_lab.emulation.events import SetLink
+from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.captured import TICK_MS, Traffic, write
-from lanternfall_lab.studies.settling_afar import FULL_SIZE, Meter, Players, hosting_fleet
+from lanternfall_lab.studies.settling_afar import FULL_SIZE, Meter, Players, hosting_fleet, set_links
 
 _REPORT_S, _CALM_S = 10.0, 20.0
 _KINDS = ("appends", "empty commits", "questions", "reads", "messages read", "kB read", "kB appended")
@@ -98,7 +97,8 @@ class Crowd(Players):
         nodes: dict[str, Records] = {}
         async with AsyncExitStack() as stack, asyncio.TaskGroup() as group:
             for me in members:
-                await stack.enter_async_context((connection := access.connection(FULL_SIZE.stores)).kept())
+                await stack.enter_async_context((main := access.connection(FULL_SIZE.stores)).kept())
+                connection = RelayedConnection(main, self._secret, None)
                 node = Node(io := SocketIO(me, config, _NO_STORE, self._members), config)
                 nodes[me.name] = live_records(node, connection, self._disks / me.name)
                 await io.open(node, "127.0.0.1")
@@ -151,11 +151,6 @@ def _set_quotas(cluster: Cluster, mbps: float) -> None:
         write_atomically(disk / PUBLISHED_FILE, b"%d" % (mbps * 1e6 / 8))
 
 
-def _set_links(cluster: Cluster, mbps: float) -> None:
-    for link in FULL_SIZE.links:
-        cluster.apply(SetLink(source=link.source, target=link.target, gbps=mbps / 1000))
-
-
 async def _keep_writing(connection: StoreConnection, delays_s: list[float]) -> None:
     """Notes how long each small write took, with its retries, as a lease's would."""
     while True:
@@ -180,7 +175,7 @@ async def watch(cluster: Cluster, crowd: Crowd, options: argparse.Namespace) -> 
         for connection in stores:
             await stack.enter_async_context(connection.kept())
         probes = [group.create_task(_keep_writing(each, delays_s)) for each in stores]
-        narrow = _set_quotas if options.quota_mbps else _set_links
+        narrow = _set_quotas if options.quota_mbps else set_links
         changes = {_CALM_S: options.quota_mbps or options.link_mbps, _CALM_S + options.seconds: 10_000}
         counts, at_s, calm = crowd.counts(), 0.0, Counter[str]()
         while at_s < _CALM_S + options.seconds + options.after:

@@ -398,8 +398,8 @@ class RelayedConnection(StoreConnection):
 
     It is for records. A pacer serves its clients in turn, so membership and leases never wait behind those.
 
-    A call waits twice as long as a recent answer took, even one that came after its caller had given up. Otherwise
-    a store that is only slow would be sent each append again, and would stay slow. A silent store earns no patience.
+    A call waits twice as long as a recent answer took, even one that came after its caller had given up.
+    Otherwise a store that is only slow would be sent each append again, and would stay slow.
     """
 
     def __init__(self, main: StoreConnection, secret: bytes, tls: Tls | None) -> None:
