@@ -298,10 +298,11 @@ async def watch(
         )
     fault.cancel()
     for partition in range(PARTITIONS):
-        info = await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(partition)}", b"")
-        size_bytes = info["state"]["bytes"] * PARTITIONS / (options.rate * options.seconds)
-        leader = info["cluster"].get("leader", "nobody")
-        print(f"Partition {partition}, led by {leader}, holds {size_bytes:.0f} bytes a request.")
+        with suppress(StoreAway, KeyError):  # A jammed store may not answer, or have no leader.
+            info = await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(partition)}", b"")
+            size_bytes = info["state"]["bytes"] * PARTITIONS / (options.rate * options.seconds)
+            leader = info["cluster"]["leader"]
+            print(f"Partition {partition}, led by {leader}, holds {size_bytes:.0f} bytes a request.")
     violations = cluster.violations()
     print(f"Usage was at worst {worst_s:.0f} s behind, and links exceeded their shares {violations} times.")
     print("Every tenant's total is exact." if is_exact else "The totals are behind, or wrong.")
