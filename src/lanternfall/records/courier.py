@@ -140,7 +140,10 @@ class Courier:
         shipments.add(task := group.create_task(attempt()))
         task.add_done_callback(shipments.discard)
         task.add_done_callback(lambda _: shipment.close())  # It may have been cancelled before it began.
-        while len(shipments) >= (1 if self._is_store_away else _SHIPMENTS_AT_ONCE):
+        # Fewer shipments make fewer appends, which smaller ones do not.
+        while len(shipments) >= (
+            1 if self._is_store_away or self._slowness_s > _SLOW_S / 2 else _SHIPMENTS_AT_ONCE
+        ):
             await asyncio.wait(shipments, return_when=asyncio.FIRST_COMPLETED)
 
     def _take_due(self, waiting: Iterable[Load]) -> tuple[list[Load], bool]:
