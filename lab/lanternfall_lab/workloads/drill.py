@@ -37,7 +37,8 @@ _LAST_REPLY_S = (
     10.0  # Replies are cut so that, at the promised pace, they end this long after the last phase.
 )
 LAST_DEADLINE_S = 70.0  # Deadlines are cut too, so that every request has an ending, or is lost, by then.
-_LAST_POD_BACK_S = 25.0  # For it to drain and start.
+_LAST_NODE_BACK_S = 25.0  # For it to drain and start.
+_STORE_RESTART_S = 120.0  # In a large fleet, a store node reads about 10 GB as it starts.
 _SHORTEST_NOTICE_S = 30.0
 _EMPTIES_S = 5.0  # The crowd's pod takes no other streams for this long first.
 STRAGGLES_ON_S = (
@@ -65,8 +66,8 @@ class MidTransfer(Struct, frozen=True, tag_field="event", tag="preempt-mid-trans
     least_streams: int
 
 
-class RestartPods(Struct, frozen=True, tag_field="event", tag="restart-pods"):
-    """Every pod drains and starts again, by a timetable that takes `for_s` in a fleet of any size."""
+class Roll(Struct, frozen=True, tag_field="event", tag="roll"):
+    """Every scheduler and pod drains and starts again, by a timetable that takes `for_s` in a fleet of any size."""
 
     at_s: float
     for_s: float
@@ -117,14 +118,11 @@ def _cold_start(phase: Phase, _fleet: Fleet) -> list[Event]:
 
 
 def _rolling_restart(phase: Phase, fleet: Fleet) -> list[Event]:
-    """Each cell restarts its schedulers in turn, and each region its gates. The pods are left to `RestartPods`."""
-    drain = partial(DrainNodes, at_s=phase.from_s)
-    events: list[Event] = [drain(role="store", fraction=1), drain(role="controller", fraction=1)]
-    for region in fleet.region_named:
-        events += [drain(role="link", region=region, fraction=1)] if fleet.links else []
-        for cell in range(fleet.cells_in(region)):
-            events.append(drain(role="scheduler", region=region, cell=cell, fraction=1))
-    return events
+    """Schedulers and pods are left to `Roll`. A large fleet restarts as many store nodes as there is time for."""
+    drain = partial(DrainNodes, at_s=phase.from_s, fraction=1)
+    stores = min(max(int(phase.seconds / _STORE_RESTART_S), 1), fleet.stores) if fleet.is_large else None
+    gates = [drain(role="link", region=region) for region in fleet.region_named if fleet.links]
+    return [drain(role="store", count=stores), drain(role="controller"), *gates]
 
 
 def _herding(phase: Phase, fleet: Fleet) -> list[Event]:
@@ -147,10 +145,10 @@ def _crowd_share(setting: Setting) -> float:
     return min(max(round(setting.load, 1), 0.1), 1.0)
 
 
-def cues_of(phase: Phase, setting: Setting) -> list[Cue | MidTransfer | RestartPods]:
+def cues_of(phase: Phase, setting: Setting) -> list[Cue | MidTransfer | Roll]:
     """Returns what the drill does itself in that phase, since no events file can."""
     if phase.name == "rolling-restart":
-        return [RestartPods(phase.from_s, max(phase.seconds - _LAST_POD_BACK_S, 0.0))]
+        return [Roll(phase.from_s, max(phase.seconds - _LAST_NODE_BACK_S, 0.0))]
     if phase.name == "stale-directory":
         return [Cue(phase.from_s, "lag", phase.seconds)]
     if phase.name == _MID_TRANSFER:

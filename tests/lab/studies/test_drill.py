@@ -1,5 +1,6 @@
 import socket
 import tarfile
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
 from random import Random
@@ -23,6 +24,7 @@ from lanternfall_lab.loadgen.tenants import PREFIX
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.score import ScoreCounters
 from lanternfall_lab.studies.drill.burn import Burn, CpuTime
+from lanternfall_lab.studies.drill.effects import timetable
 from lanternfall_lab.studies.drill.logs import pack_logs
 from lanternfall_lab.studies.drill.meeting import Greeting, Meeting, Unfit, meet
 from lanternfall_lab.studies.drill.packets import kind_of
@@ -56,6 +58,21 @@ def test_a_cells_loss_falls_on_all_of_its_schedulers_and_no_other_node():
     [event] = EVENTS_OF["cell-loss"](Phase("cell-loss", 0, 60), fleet)
     names = candidates(event, starting_nodes(fleet), fleet, Random(0))
     assert sorted(names) == [f"us-east-scheduler-{n}" for n in (0, 10, 20, 30)]
+
+
+def test_a_roll_spreads_a_regions_pods_and_each_cells_schedulers_over_its_time():
+    nodes = [
+        SimpleNamespace(name=name, role=role, region=region, machine=number % 30)
+        for number, (name, role, region) in enumerate(starting_nodes(fleet_of(8640, 1)))
+    ]
+    due = [(share, node) for share, batch in timetable(nodes) for node in batch]
+    assert sorted(node.name for _, node in due) == sorted(
+        n.name for n in nodes if n.role in ("scheduler", "decode")
+    )
+    tenths = Counter(int(10 * share) for share, node in due if node.role == "decode")
+    assert sorted(tenths) == list(range(10)) and max(tenths.values()) < 170
+    cell = {f"us-east-scheduler-{n}" for n in (0, 10, 20, 30)}
+    assert [share for share, node in due if node.name in cell] == [0, 0.25, 0.5, 0.75]
 
 
 def test_a_later_phase_is_not_scored_but_can_break_a_promise():

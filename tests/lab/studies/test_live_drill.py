@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall_lab.emulation.events import DrainNodes, Evict, Kill, Partition, Pause, Preempt, SetLink
 from lanternfall_lab.studies.drill.effects import EventProver
-from lanternfall_lab.workloads.drill import Cue, RestartPods
+from lanternfall_lab.workloads.drill import Cue, Roll
 from tests.cluster.bare import hold_ports
 from tests.cluster.live import small_fleet
 
@@ -88,8 +88,8 @@ def test_an_event_is_proved_only_by_what_it_did(start_cluster):
     [empty] = prove(cluster, Evict(fraction=1))
     assert (empty.is_proved, empty.seen) == (False, "2 of 2 pods dropped 0 blocks")
 
-    [roll] = prove(cluster, RestartPods(0, 2), load_s=120)
-    assert roll.is_proved and roll.nodes.keys() == {"us-east-pod-0", "eu-west-pod-0"}
+    [roll] = prove(cluster, Roll(0, 2), load_s=120)
+    assert roll.is_proved and roll.nodes.keys() >= {"us-east-pod-0", "eu-west-pod-0", "us-east-scheduler-0"}
 
     before = {node.name: node.pid for node in cluster.nodes()}
     killed, preempted = prove(cluster, Kill(role="controller"), Preempt(region="eu-west"))

@@ -6,10 +6,13 @@ No event waits for another.
 """
 
 import asyncio
+import math
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, asynccontextmanager, suppress
+from itertools import starmap
 from pathlib import Path
 from typing import Any, Self
 
@@ -35,10 +38,10 @@ from lanternfall_lab.emulation.events import (
 from lanternfall_lab.emulation.faults import Notice, Outcome
 from lanternfall_lab.emulation.node_list import NodeList
 from lanternfall_lab.emulation.pod_auditor import Holding
-from lanternfall_lab.workloads.drill import STRAGGLES_ON_S, Cue, MidTransfer, RestartPods
+from lanternfall_lab.workloads.drill import STRAGGLES_ON_S, Cue, MidTransfer, Roll
 from lanternfall_lab.workloads.herding import SLOW_GBPS
 
-Act = Event | Cue | MidTransfer | RestartPods
+Act = Event | Cue | MidTransfer | Roll
 PROVABLE = SetLink, Partition, Evict, Preempt, Kill, Wipe, DrainNodes
 
 _LOOK_S, _METER_S = 0.25, 3.0
@@ -105,8 +108,8 @@ class EventProver:
             return await self._cue(act)
         if isinstance(act, MidTransfer):
             return await self._preempt_mid_transfer(act, effect)
-        if isinstance(act, RestartPods):
-            return await self._restart_pods(act, drained_by_s, effect)
+        if isinstance(act, Roll):
+            return await self._roll(act, drained_by_s, effect)
         outcome: Outcome = await self._client.call(
             self._manifest.world, "event/outcome", act, Outcome, takes_s=_OUTCOME_S
         )
@@ -136,28 +139,19 @@ class EventProver:
                 return await self._see_restarted(outcome.picked, drained_by_s, effect)
         raise TypeError(f"{act} is not provable")
 
-    async def _restart_pods(self, roll: RestartPods, until_s: float, effect: Effect) -> str:
+    async def _roll(self, roll: Roll, until_s: float, effect: Effect) -> str:
         """No batch waits for another, so a slow machine cannot lengthen the phase."""
-        by_machine: dict[int, list[str]] = {}
-        for node in self._nodes.by_name().values():
-            if node.role in POD_ROLES:
-                by_machine.setdefault(node.machine, []).append(node.name)
-        size = min(max(sum(map(len, by_machine.values())) // 100, 1), _PODS_AT_ONCE)
-        batches = sorted(
-            (first, machine, names[first : first + size])
-            for machine, names in by_machine.items()
-            for first in range(0, len(names), size)
-        )
         picked: list[NodeEntry] = []
 
-        async def drain(number: int, machine: int, names: list[str]) -> None:
-            await self._until(roll.at_s + roll.for_s * number / len(batches))
+        async def drain(share: float, batch: list[NodeEntry]) -> None:
+            await self._until(roll.at_s + share * roll.for_s)
+            names = [node.name for node in batch]
             picked.extend(filter(None, map(self._nodes.by_name().get, names)))
-            url, fault = self._manifest.supervisors[machine], Fault("drain", names, 0)
-            with suppress(Unreachable):  # Its pods will be seen not to have come back.
+            url, fault = self._manifest.supervisors[batch[0].machine], Fault("drain", names, 0)
+            with suppress(Unreachable):  # Its nodes will be seen not to have come back.
                 await self._client.call(url, "fault", fault, takes_s=_LISTED_S)
 
-        await asyncio.gather(*(drain(n, machine, names) for n, (_, machine, names) in enumerate(batches)))
+        await asyncio.gather(*starmap(drain, timetable(list(self._nodes.by_name().values()))))
         return await self._see_restarted(picked, until_s, effect)
 
     async def _see_gone(self, picked: list[NodeEntry], notice_s: float, effect: Effect) -> str:
@@ -269,6 +263,22 @@ class EventProver:
 
     async def _until(self, at_s: float) -> None:
         await asyncio.sleep(at_s - self._now_s())
+
+
+def timetable(nodes: list[NodeEntry]) -> Iterator[tuple[float, list[NodeEntry]]]:
+    """Yields the batches of a `Roll`, each on one machine, with how far into the roll it is due."""
+    schedulers, pods = defaultdict[str, list[NodeEntry]](list), defaultdict[int, list[NodeEntry]](list)
+    for node in sorted(nodes, key=lambda node: (len(node.name), node.name)):  # So that cells take turns.
+        if node.role == "scheduler":
+            schedulers[node.region].append(node)
+        elif node.role in POD_ROLES:
+            pods[node.machine].append(node)
+    for group in schedulers.values():
+        yield from ((number / len(group), [node]) for number, node in enumerate(group))
+    size = min(max(sum(map(len, pods.values())) // 100, 1), _PODS_AT_ONCE)
+    for number, (_, group) in enumerate(sorted(pods.items())):
+        count = math.ceil(len(group) / size)
+        yield from (((turn + number / len(pods)) / count, group[turn::count]) for turn in range(count))
 
 
 def _require(holds: bool, otherwise: str) -> None:
