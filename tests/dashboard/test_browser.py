@@ -34,9 +34,9 @@ def link_to(cluster) -> str:
 
 
 @pytest.fixture
-def show(page, tmp_path):
+def show(page):
     def show(snapshot, age_s=0):
-        view = ClusterView(tmp_path)
+        view = ClusterView()
         view.note(snapshot, [])
         serve_view(page, view, age_s)
 

@@ -12,8 +12,8 @@ from lanternfall.api.observe.stats import RequestStats
 from lanternfall.config.loader import load_fleet
 from lanternfall.dashboard.server import PAGE
 from lanternfall.dashboard.snapshot import SnapshotBuilder
-from lanternfall.dashboard.view import ClusterView
 from lanternfall.protocol.links import LinkState, Reading
+from lanternfall_lab.emulation.dashboard import EmulationView
 from tests.dashboard.rig import answers_of, serve_view, usage_pages, with_busy_tenants
 
 pytestmark = pytest.mark.live
@@ -24,7 +24,7 @@ URL = "http://127.0.0.1:20000/"  # Nothing is sent there, since every request is
 
 class Scene:
     def __init__(self, page, state, fleet=LAPTOP):
-        self.page, self.view, self._builder = page, ClusterView(state), SnapshotBuilder(fleet)
+        self.page, self.view, self._builder = page, EmulationView(state), SnapshotBuilder(fleet)
 
     def poll(self, answers):
         self.view.note(self._builder.build(answers), answers.nodes)

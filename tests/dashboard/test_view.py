@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from lanternfall.api.observe.stats import RequestStats
 from lanternfall.config.loader import load_fleet
 from lanternfall.dashboard.changes import Changes
-from lanternfall.dashboard.cost import CostToday
 from lanternfall.dashboard.history import History
 from lanternfall.dashboard.rates import TenantFigures
 from lanternfall.dashboard.recent import RecentRequests
 from lanternfall.dashboard.snapshot import SnapshotBuilder
 from lanternfall.dashboard.tenants import UsageToday, tenant_page
 from lanternfall.dashboard.view import ClusterView, PageQuery
+from lanternfall_lab.emulation.cost_today import CostToday
 from tests.dashboard.rig import answers_of, usage_pages, with_busy_tenants
 
 LAPTOP = load_fleet("laptop")
@@ -123,8 +123,8 @@ def test_a_gap_in_the_polls_breaks_the_lines_and_a_clock_that_is_set_back_keeps_
     assert (charts.at_s, charts.series["estimated_gbps"]) == ([10, 60, 110, 120], [4, None, 4, 4])
 
 
-async def test_the_page_is_sent_little_of_8640_pods_30_links_10000_tenants_and_two_hours(tmp_path):
-    fleet, view, names = load_fleet("servers"), ClusterView(tmp_path), [f"tenant-{n}" for n in range(10_000)]
+async def test_the_page_is_sent_little_of_8640_pods_30_links_10000_tenants_and_two_hours():
+    fleet, view, names = load_fleet("servers"), ClusterView(), [f"tenant-{n}" for n in range(10_000)]
     snapshot = SnapshotBuilder(fleet).build(with_busy_tenants(answers_of(fleet), names))
     for at_s in range(0, 2 * HOUR_S, 10):
         view.note(replace(snapshot, at_s=at_s, regions=[]), [])

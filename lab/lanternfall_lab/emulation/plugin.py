@@ -9,14 +9,12 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import PodOrder, Setup, Spec
 from lanternfall.cluster.local.supervisor import Supervisor, SupervisorPipe
 from lanternfall.cluster.roles import BackgroundJob, Emulation, PodDoor
-from lanternfall.dashboard.poller import Poller
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, starting_model
-from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall_lab.emulation.accounts import MachineUsage, read_counters
-from lanternfall_lab.emulation.background_traffic import BackgroundTraffic
 from lanternfall_lab.emulation.cloud_process import CloudProcess
+from lanternfall_lab.emulation.dashboard import EmulationDashboard
 from lanternfall_lab.emulation.door_lease import DoorLease
 from lanternfall_lab.emulation.link_process import LinkProcess
 from lanternfall_lab.emulation.pod_auditor import PodAuditor
@@ -24,8 +22,8 @@ from lanternfall_lab.emulation.vllm_frontend import LocalScheduler, VllmFrontend
 
 
 class LabEmulation(Emulation):
-    def background_traffic(self, poller: Poller, alphabet: Tokens) -> BackgroundTraffic:
-        return BackgroundTraffic(poller, alphabet)
+    def dashboard_kind(self) -> type[EmulationDashboard]:
+        return EmulationDashboard
 
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         return LinkProcess(setup, spec, admin).running()

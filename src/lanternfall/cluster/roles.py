@@ -52,7 +52,6 @@ from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls
-from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.providers.notices import follow_notices
 from lanternfall.records.live import live_records, recording
@@ -87,17 +86,6 @@ class PodDoor(Protocol):
     async def until_current(self) -> None: ...
 
 
-class Traffic(Protocol):
-    """Made-up requests, which the dashboard's page can switch on."""
-
-    @property
-    def on(self) -> bool: ...
-
-    def switch(self, on: bool) -> None: ...
-
-    async def run(self) -> None: ...
-
-
 class Emulation(Protocol):
     """What `up` asks of the lab, which emulates the links between regions and the cloud that rents pods.
 
@@ -123,7 +111,8 @@ class Emulation(Protocol):
     ) -> None:
         """Lets the emulated cloud start and end its pods, and a benchmark ask what each node has used."""
 
-    def background_traffic(self, poller: Any, alphabet: Tokens) -> Traffic: ...
+    def dashboard_kind(self) -> type[Any]:
+        """A `Dashboard` that also shows the bill, makes up traffic and breaks things."""
 
 
 @cache

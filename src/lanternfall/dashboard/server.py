@@ -31,7 +31,7 @@ from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
-from lanternfall.cluster.roles import Traffic, find_emulation
+from lanternfall.cluster.roles import find_emulation
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard.poller import Poller, Where, open_poller
@@ -180,7 +180,8 @@ def _run(setup: Setup, where: Where, port: int, pipe: SupervisorPipe) -> None:
     async def run() -> None:
         pipe.exit_when_closed()
         admin = AdminServer(setup)
-        polling = asyncio.create_task(Dashboard(setup, where, admin.app).run())
+        kind = emulation.dashboard_kind() if (emulation := find_emulation()) else Dashboard
+        polling = asyncio.create_task(kind(setup, where, admin.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
         async with admin.open(port):
             tune_garbage_collector()
@@ -194,13 +195,12 @@ def _run(setup: Setup, where: Where, port: int, pipe: SupervisorPipe) -> None:
 
 class Dashboard:
     _poller: Poller  # It exists once there is a snapshot.
-    _traffic: Traffic | None = None
 
     def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
         self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
-        self._view = ClusterView(setup.state)
+        self._view = ClusterView()
         self._watched_s = self._unlocked_s = -math.inf  # When a page last asked, and one with the key.
         app.on_response_prepare.append(_add_headers)
         app.add_routes(
@@ -209,8 +209,6 @@ class Dashboard:
                 web.static("/page", PAGE),
                 web.get("/api/picture", self._guarded(self._show_snapshot, needs_key=False)),
                 web.get("/api/requests/{id}", self._guarded(self._show_request)),
-                web.post("/api/{order:event|preempt}", self._guarded(self._tell_emulation)),
-                web.post("/api/traffic", self._guarded(self._switch_traffic)),
                 web.post("/api/chat", self._guarded(self._chat)),
             ]
         )
@@ -219,10 +217,7 @@ class Dashboard:
         while isinstance(self._where, Path) and not self._where.exists():
             await asyncio.sleep(0.1)
         async with open_poller(self._where) as self._poller, asyncio.TaskGroup() as group:
-            if emulation := find_emulation():
-                self._traffic = emulation.background_traffic(self._poller, self._setup.alphabet)
-                group.create_task(self._traffic.run())
-            group.create_task(self._view.usage.keep_fresh(self._poller.usage_pages, self._is_usage_wanted))
+            self._start_jobs(group)
             while True:
                 started_s = time.monotonic()
                 cpu_s = time.thread_time()
@@ -231,6 +226,9 @@ class Dashboard:
                 least_s = (time.thread_time() - cpu_s) / _MAX_POLLING_CORES
                 while time.monotonic() < started_s + max(self._poll_s(), least_s):
                     await asyncio.sleep(0.1)
+
+    def _start_jobs(self, group: asyncio.TaskGroup) -> None:
+        group.create_task(self._view.usage.keep_fresh(self._poller.usage_pages, self._is_usage_wanted))
 
     def _poll_s(self) -> float:
         return _WATCHED_POLL_S if time.monotonic() < self._watched_s + _WATCHED_FOR_S else _UNWATCHED_POLL_S
@@ -262,7 +260,6 @@ class Dashboard:
         query = msgspec.convert(dict(request.query), PageQuery, strict=False)
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
         shown = self._view.for_page(query, time.time(), unlocked)
-        shown["traffic"] = bool(self._traffic and self._traffic.on)
         if unlocked:
             self._unlocked_s = self._watched_s
             shown["requests"] = self._poller.recent_requests(query.requests)
@@ -270,17 +267,6 @@ class Dashboard:
 
     async def _show_request(self, request: web.Request) -> web.Response:
         return json_response(await self._poller.look_up(request.match_info["id"]))
-
-    async def _tell_emulation(self, request: web.Request) -> web.Response:
-        await self._poller.tell_emulation(request.match_info["order"], await request.read())
-        return json_response({})
-
-    async def _switch_traffic(self, request: web.Request) -> web.Response:
-        manifest = self._poller.manifest
-        if not (self._traffic and manifest.is_emulated) or manifest.fleet.has_real_engines:
-            raise InputError("background traffic is only for a cluster that is emulated throughout")
-        self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
-        return json_response({})
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
         ask = msgspec.json.decode(await request.read(), type=ChatRequest)

@@ -1,19 +1,15 @@
 """What the dashboard remembers between polls, and the bounded part of it that one page is sent."""
 
-from pathlib import Path
 from typing import Any, Literal
 
 from msgspec import Struct
 
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.dashboard.changes import Changes
-from lanternfall.dashboard.cost import CostToday
 from lanternfall.dashboard.history import History
 from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.dashboard.tenants import UsageToday, tenant_page
-
-_COST_FILE = "cost-today.json"
 
 
 class PageQuery(Struct, frozen=True):
@@ -28,19 +24,15 @@ class PageQuery(Struct, frozen=True):
 
 
 class ClusterView:
-    def __init__(self, state: Path) -> None:
+    def __init__(self) -> None:
         self.picture: dict[str, Any] = {}
         self.usage = UsageToday()
         self._history = History()
         self._first_link = ""
         self._changes = Changes()
-        self._cost = CostToday(state / _COST_FILE)
 
     def note(self, snapshot: ClusterSnapshot, nodes: list[NodeEntry]) -> None:
-        today_usd = None
-        if snapshot.spent_usd is not None and snapshot.account is not None:
-            today_usd = self._cost.add(snapshot.at_s, snapshot.account, snapshot.spent_usd)
-        self.picture = picture_of(snapshot) | {"today_usd": today_usd}
+        self.picture = picture_of(snapshot)
         self._changes.note(snapshot, nodes)
         self._history.note(snapshot)
         self._first_link = snapshot.links[0].name if snapshot.links else ""
