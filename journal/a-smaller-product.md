@@ -3,7 +3,7 @@
 **Problem.** The product had 94,480 lines, against a limit of 92,000. Release 0.3.1 had 83,660. Searches for dead code and for
 copied text had found 560. The rest was to come from better design, with no change to behaviour, the wire or stored data.
 
-**The limit is missed. This saved 71 lines, and about 2,400 are still over.** Only removing features would meet it.
+**The limit is missed. Two passes saved 71 and 73 lines, and over 2,000 are still too many.** Only removing features would meet it.
 
 ## Method
 
@@ -40,6 +40,52 @@ So are the counts of twelve campaign seeds.
 | Wrappers with one caller | 41 private one-liners. Nearly all are callbacks, overrides or the name of a condition |
 | Structures that are copied field by field | 32 long calls or tables. Nearly all rename or compute some fields, so `msgspec.convert` would not do |
 | Work that a library does | Validation, tables, options and metrics use libraries already. HTTP, the tokenizer and the API's metrics are our own for measured reasons |
+
+## A second pass: coverage, ablation and the lab's share
+
+**One change was kept, and its 73 lines were moved, not deleted.** Today's bill, the background traffic and the routes that break things exist only on an emulated
+cluster, so they are now the lab's subclass of the dashboard. Its first form let the traffic outlive the poller's session, and so logged an exception at 2 of 6 stops.
+
+### Coverage
+
+We recorded each line that ran in 158 campaign seeds (nine ranges, six through the API, and forged messages) and in about 1,300 quick tests, on Python 3.14. No live test ran.
+
+| Package | Lines | In statements that never ran |
+|---|--:|--:|
+| `scheduler/` | 11,346 | 140 |
+| `pod/` | 4,424 | 30 |
+| `link/` | 988 | 4 |
+| `protocol/` | 3,255 | 22 |
+| `controller/` | 3,792 | 76 |
+| `engine/` | 9,351 | 493 |
+| `records/` | 8,062 | 732 |
+| `runtime/` | 5,465 | 1,020 |
+
+**Wrong guess:** that the redesigns had left branches for states that can no longer arise. We read all that never ran in the first five packages, and most of it in `engine/` and `records/`, and found none.
+It is error handling, bounds on memory, and features whose tests we did not run. The last two rows say little, since disks, sockets and the store need the live tests. What never ran in `runtime/` and the store was not read.
+
+### Ablation
+
+We searched the journal for mechanisms whose own gain is nil or unmeasured. Those that lost had been taken out already. Only the first row was run again.
+
+| Mechanism | Evidence | |
+|---|---|---|
+| Turns for bound models, about 45 lines | The campaign's seeds [show no gain](changed-tests-checked.md), but they are too short for most turns. Without `with_room_inside`, 1 of 4, 3 of 6 and 5 of 8 bound models never get a pod in 900 s (`test_bound_demand.py`, one run each). With it, all do | Kept: it ends starvation |
+| A prefill pod's margin for its own stalls | [No gain is shown](holding-a-region-live.md) | Kept: its lines are those of the decode pod's margin |
+| Leaving out superseded facts | Within the noise in steady load, but [a backlog shrinks by 23%](a-cheaper-settler.md) | Kept |
+
+### Left where it is
+
+The line counts are estimates.
+
+| Code | Lines | Why it stays |
+|---|--:|---|
+| `EmulatedProvider` | 60 | `lanternfall node controller` may join an emulated cluster from a machine without the lab |
+| The supervisor's `kill`, `pause` and `wipe` | 20 | `roll` and `drain` use the same operation, across releases |
+| `PodOrder` | 9 | The test of rolls adds a field to every shared record, and can do so only in the product's source |
+| The simulated engine's `evict` and `set_slowdown` | 13 | About 40 callers would change |
+| What names a release before 0.3.1 | | Nearly all reads its stored data |
+| Parameters that the product never passes | Under 30 | They are where tests give a clock, a folder or a shorter wait |
 
 ## What would meet the limit
 
