@@ -82,3 +82,14 @@ def test_more_bound_models_than_pods_inside_take_turns(models):
         rig.run(15)
         had_pods |= {p.model for p in rig.pods.values() if p.io.me.region == region and p.draining_s is None}
     assert had_pods == rig.mix.keys()
+
+
+def test_a_model_that_waits_for_a_turn_inside_keeps_its_only_pod_for_a_whole_turn_outside():
+    rig, since_s = six_servers([1 / rank for rank in range(1, 9)], 0.3, seconds=60), {}
+    for model in rig.mix:
+        bind(rig, model, (rig.fleet.regions[1].name,), 1 / STEP_S)
+    for now_s in range(1800):
+        rig.run(1)
+        served = {pod.model for pod in rig.pods.values() if pod.draining_s is None}
+        assert all(now_s - since_s[model] > 30 for model in since_s.keys() - served if since_s[model])
+        since_s = {model: since_s.get(model, now_s) for model in served}

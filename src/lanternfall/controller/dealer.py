@@ -162,6 +162,7 @@ class Dealer:
         # One that waits for a turn inside may lose its only pod for a while, or two such could never trade places.
         waiting = {each.row for each in table.bounds} - {each.row for each in bounds}
         yields = np.isin(self._rows, list(waiting)) & (must_have == 0) & (held[self._rows] == 1)
+        yields &= ~candidates.is_its_turn
         fewest = table.fewest * stays
         fewest[self._rows[yields]] *= _PERHAPS_WANTED
         without = replace(

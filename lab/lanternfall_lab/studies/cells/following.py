@@ -86,7 +86,9 @@ class _PlayedFleet:
             yield (sender, summary) if is_watcher else (watcher, PassedOnSummary(sender, summary))
         if not tick % 5:
             follow = Follow(reads_tables=True)
-            yield from ((f"{self._here}-scheduler-{cell}", follow) for cell in range(1, len(cells)))
+            for cell in range(1, len(cells)):  # About half pass on keys to another region.
+                follow = Follow(reads_tables=True, keys_for=(self._here, *remote[cell // 2 :][: cell % 2]))
+                yield f"{self._here}-scheduler-{cell}", follow
             yield from ((f"{region}-scheduler-0", follow) for region in remote[: 2 - is_watcher])
 
     def _table(self, source: object, tick: int, loads: list[Load]) -> tuple[int, PodTable]:
@@ -125,6 +127,7 @@ class _PlayedFleet:
         for place, load in enumerate(loads):
             places[load.model_name].append(place)
         number, table = self._table(cell, tick, loads)
+        changes = self._local_changes(loads, ticks_per_digest(len(cells)))
         return CellDigest(
             number=number,
             cell=cell,
@@ -132,7 +135,7 @@ class _PlayedFleet:
             stamps=[],
             loads=[],
             table=table,
-            changes=self._local_changes(loads, ticks_per_digest(len(cells))),
+            changes=[each for each in changes if each.subscribers in list(self._loads)[:2]],
             rooms={model: Room(1.0, each[::4], each[1::8]) for model, each in places.items()},
             decoders=len(loads),
             lacks_pods=False,

@@ -24,7 +24,7 @@ from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState
 
-_MANY_CELLS = 16
+_MANY_CELLS = 8
 _ROOMY_FILL = 0.95
 _MAX_UNANSWERED = 12.0 / FOLLOW_INTERVAL_S  # By then, pods whose schedulers are gone have found others.
 _MAX_FOLLOWED_PODS = 288  # As many as the largest usual cell has, since each costs as much as one of its own.
