@@ -150,6 +150,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [what sleeping costs](what-sleeping-costs.md): timers with slack, one connection for both directions, and why compilers and huge pages gain little.
 - [watchers-and-tables-of-pods](watchers-and-tables-of-pods.md): one scheduler hears a cell's pods, digests carry only changes, and pods are ranked on demand.
 - [gossip-at-full-size](gossip-at-full-size.md): late summaries made every scheduler ask for its own, which filled the links.
+- [less-gossip](less-gossip.md): flow control for summaries, fewer digests and questions about members, and why no pods moved at full size.
 - [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.

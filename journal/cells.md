@@ -123,7 +123,7 @@ Spread a region's clients over all of its schedulers, or more streams decode in 
 | `known_by` | Pods | What it hears |
 |---|---|---|
 | `reports` | Its own cell's | Each pod's status, five times a second, or once while it rests. It judges [their health](../docs/failures.md) |
-| `digest` | The rest of its region | Each cell's KV events and loads, five times a second, or half as often past 16 cells |
+| `digest` | The rest of its region | Each cell's KV events and loads, five times a second, or half as often past [8 cells](less-gossip.md) |
 | `summary` | One cell of each other region, and up to 12 pods of each model that this cell lacks | Their loads, and the region's size and occupancy for each model, every 0.4 s |
 | `hearsay` | Other remote pods that hold a prefix which this region has used | Their KV events, in the summary. Such a pod gets no work from here, but its neighbours fetch the prefix from it |
 

@@ -62,7 +62,9 @@ Waiting for the watcher gives most of the gain. The other parts were each left o
 Packets of 23 to 38 kB looked like whole tables. But an ordinary summary at full size is about that large. In a simulation of six regions of 90 servers under `target`, with no faults, no table was whole.
 A summary had 2.2 kB of rows, and 1.8 kB of cache keys and their holders, which grow with the region's requests: 16 times as many at full size. The fault was in how many streams of them there were.
 
-## What is left
+## What was left
+
+All but the first were [taken up later](less-gossip.md).
 
 - **None of this has run live.** How much of the lost 34 points it returns is not known.
 - **Summaries have no flow control.** After the stall of 6 s, the narrow link still carried 4 to 7 times its usual summaries at the end. Spreading the followers' questions over the 4 s, and holding them back even while summaries were being passed on, gave 114 to 123 kB/s. It was left out because it would keep a new scheduler blind for up to 4 s.

@@ -142,3 +142,9 @@ def test_a_lost_pod_hurries_only_the_summaries_that_show_it():
     rig.faults.strike("r0-pod-0", Kill())
     sent = Counter(sender for sender, _, each in messages(rig, 4) if type(each) is Summary)
     assert sorted(count for name, count in sent.items() if name.startswith("r0")) == [10, 11]
+
+
+def test_a_region_of_ten_cells_sends_digests_half_as_often():
+    rig = Rig(decode=20, schedulers=20, cell_pods=2, **SERVER)
+    rig.run_for(3)
+    assert sum(type(each) is CellDigest for _, _, each in messages(rig, 4)) == 20 * 9 * 10
