@@ -10,6 +10,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Region, Sizing
 from lanternfall.config.loader import checked
 from lanternfall.config.pools import Pool
+from lanternfall.dashboard import snapshot
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from tests.controller.rig import Rig
 
@@ -126,3 +127,20 @@ def test_a_reserved_pool_is_billed_whole_and_a_fleet_of_nothing_else_is_left_alo
     rig = rig_of(replace(OWNED, pods=12, usd_per_hour=300), demand_pods=20.0)
     assert pods(rig) == {"owned": 12}
     assert rig.cloud.bill_usd()["us"] == pytest.approx(12 * 300 * 200 / 3600)
+
+
+def test_the_metric_of_a_regions_rent_is_what_status_adds_up():
+    def rents():
+        listing, (region,) = rig.cloud.listing(), rig.fleet.regions
+        rented = {each.order.name: each for each in listing.instances}
+        shown = snapshot._pools(region, set(rented), rented, listing.quotes["us"])
+        return rig.snapshot().regions["us"].usd_per_hour, sum(pool.usd_per_hour for pool in shown)
+
+    rig = rig_of(replace(OWNED, usd_per_hour=300), LARGE)
+    rig.cloud.apply(Reclaim(region="us", fraction=0.5, notice_s=100))
+    for name in [each.order.name for each in rig.cloud.listing().instances if "owned" in each.order.name]:
+        rig.cloud.terminate(name)
+    rig.cloud.launch = lambda order, launch=rig.cloud.launch: "owned" in order.name or launch(order)
+    rig.run(80)
+    assert pods(rig)["owned"] == 0 and "noticed" in {each.state for each in rig.cloud.listing().instances}
+    assert len(set(rents())) == 1

@@ -36,6 +36,10 @@ class Pool(Struct, frozen=True, kw_only=True):
     def is_reserved(self) -> bool:
         return self.market == "reserved"
 
+    def billed_pods(self, pods: int) -> int:
+        """A reserved pool is paid for whole."""
+        return max(pods, self.pods * self.is_reserved)
+
     def quota_pods(self, default: int) -> int:
         return self.pods if self.is_reserved else default if self.max_pods is None else self.max_pods
 

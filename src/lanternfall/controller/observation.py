@@ -152,6 +152,7 @@ class Observer:
             room=min(max(room, 0) * in_stock, spare),
             in_stock=in_stock,
             size=size,
+            billed=pool.billed_pods(rented + census[pool.name, "leaving"]),
         )
 
     def _as_last_seen(self, region: Region, supplies: dict[str, Supply]) -> dict[str, Supply]:

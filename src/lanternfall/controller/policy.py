@@ -74,6 +74,7 @@ class Supply(Struct, frozen=True):
     room: int = 0  # The most that may be ordered now. It is below 0 once its quota has been lowered.
     in_stock: bool = True
     size: float = 1.0  # What one of its pods can do, in the region's mean pods.
+    billed: int = 0  # With those that are leaving, and all of a reserved pool.
 
     @property
     def usd_for_work(self) -> float:
@@ -103,7 +104,7 @@ class RegionObservation(Struct, frozen=True):
 
     @property
     def usd_per_hour(self) -> float:
-        return sum([each.rented * each.usd_per_hour for each in self.supplies.values()])
+        return sum([each.billed * each.usd_per_hour for each in self.supplies.values()])
 
     @property
     def choices(self) -> list[str]:

@@ -268,7 +268,7 @@ def _pools(
     counts.update(filter(None, map(region.pool_named_in, pods - rented.keys())))  # Others are in no pool.
     for name, pool in region.pool_named.items():
         price = quote.by_pool.get(name) if quote else None
-        usd = price and price * max(counts[pool], pool.pods * pool.is_reserved)
+        usd = price and price * pool.billed_pods(counts[pool])
         yield PoolSnapshot(name, pool.market, pool.profile, counts[pool], region.quota_of(pool), price, usd)
 
 

@@ -161,7 +161,7 @@ def _of_controller(controller: Controller) -> Iterator[Metric]:
         ("quota_pods", "The most pods it may rent.", {r: regions[r].quota_pods for r, _ in pools if r in regions}),
         ("load_pods", "Work, in fully busy pods.", {r: v.traffic.load_pods for r, v in pools}),
         ("queue_pod_seconds", "The work queue.", {r: snapshot.gauges.get(f"queue_pod_s/{r}", 0) for r, _ in pools}),
-        ("usd_per_hour", "What those pods cost.", {r: v.usd_per_hour for r, v in pools}),
+        ("usd_per_hour", "The rent, with all of a reserved pool.", {r: v.usd_per_hour for r, v in pools}),
         ("spot_usd_per_pod_hour", "The lowest price of a spot pod.", {r: v.spot_usd_per_hour for r, v in pools}),
         ("on_demand_usd_per_pod_hour", "The on-demand price.", {r: v.on_demand_usd_per_hour for r, v in pools}),
     ):  # fmt: skip
