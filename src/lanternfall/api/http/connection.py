@@ -30,12 +30,15 @@ from lanternfall.api.http.sockets import (
     limit_buffers,
     unsent_bytes,
 )
-from lanternfall.api.options.sizes import IMAGES_BYTES, MIN_BODY_LIMIT_BYTES, body_too_large, max_body_bytes
+from lanternfall.api.options.sizes import IMAGES_BYTES, body_too_large, max_body_bytes
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
 MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
 MAX_PIPELINED = 16
+_MAX_SKIPPED_BYTES = (
+    2**16
+)  # A caller with no valid key loses its connection, rather than send more for nothing.
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
 _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
@@ -64,6 +67,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._parser = httptools.HttpRequestParser(self)
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
+        self._declared_bytes = 0  # Its `Content-Length`.
         # The response that is being written.
         self.responder: Responder | None = None
         self.responses = 0  # How many have been started.
@@ -281,16 +285,17 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self.socket = sock
 
     def before_read(self) -> int:
-        """Returns how much is left of a tenant's new request's body, if that needs no parsing."""
+        """Returns how much may be read at once: a tenant's new request's body, or what is only thrown away."""
         is_new = not (self.is_receiving or self.transport.is_closing())
         self._came_s = time.monotonic() - unread_s(self.socket) if is_new else inf
+        if self.ignores_input:
+            return IMAGES_BYTES
         if not (
             (routed := self.queue.incoming)
             and (routed.skips_queue or (routed.keeps_body and routed.is_new_work))
         ):
             return 0
-        length = self.incoming.headers.get(b"content-length", b"")
-        return int(length) - self._body_bytes if length.isdigit() and len(length) < 10 else 0
+        return self._declared_bytes - self._body_bytes
 
     def data_received(self, data: bytes) -> None:
         started_s = read_at_s(self.transport)
@@ -386,6 +391,9 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         if request.head_bytes > MAX_HEAD_BYTES:
             raise replace(_HEAD_TOO_LARGE)
         routed = self.queue.route(request)
+        self._declared_bytes = int(request.headers.get(b"content-length", b"").lstrip(b"0").strip() or 0)
+        if self._declared_bytes > _MAX_SKIPPED_BYTES:
+            self._check_size(self._declared_bytes)
         if routed and request.headers.get(b"expect", b"").lower() == b"100-continue":
             if isinstance(routed.serve, ApiError):
                 raise replace(routed.serve)
@@ -396,13 +404,19 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._unparsed_bytes = 0
         self._body_bytes += len(part)
         self._chunks += 1
-        if self._body_bytes > MIN_BODY_LIMIT_BYTES:
-            most = IMAGES_BYTES if request.takes_images else max_body_bytes(request.window_tokens)
-            if self._body_bytes > most:
-                raise body_too_large(most)
+        if self._body_bytes > _MAX_SKIPPED_BYTES:
+            self._check_size(self._body_bytes)
         if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
             raise replace(_CHUNKS_TOO_SMALL)
         self.queue.take_body(request, part, tiny_chunks)
+
+    def _check_size(self, body_bytes: int) -> None:
+        request, routed = self.incoming, cast(Routed, self.queue.incoming)
+        if isinstance(routed.serve, ApiError) and not routed.quota.connections:
+            raise replace(routed.serve)
+        most = IMAGES_BYTES if request.takes_images else max_body_bytes(request.window_tokens)
+        if body_bytes > most:
+            raise body_too_large(most)
 
     def on_message_complete(self) -> None:
         self.queue.waiting.append((self.incoming, cast(Routed, self.queue.incoming)))
