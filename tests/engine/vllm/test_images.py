@@ -94,7 +94,7 @@ async def test_a_tools_result_may_have_an_image(rig):
 
 
 async def test_prompts_share_blocks_only_as_far_as_their_images_agree(rig):
-    del rig.engines[1:]  # With two, a repeat may go to the other, if it is quicker or a report is late.
+    del rig.engines[1:]  # With two, a repeat may go to the other until its pod has reported its blocks.
     site, hashes = await rig.start(**SEES), []
     submit = site.core.submit
     site.core.submit = lambda request: (hashes.append(request.hashes), submit(request))[1]
@@ -108,6 +108,26 @@ async def test_prompts_share_blocks_only_as_far_as_their_images_agree(rig):
     assert hits[1] == 128
     index = site.core.pool.cluster_state.prefix_index
     await eventually(lambda: list(index.holders(hashes[0]).values()) == [3])  # By which repeats are routed.
+
+
+async def test_a_repeated_image_goes_to_the_engine_that_has_it(rig):
+    async def engine_and_hit(name):
+        for engine in rig.engines:
+            engine.calls = []
+        heard = await site.run(chat(data_url(picture(name)), after="more " * 1000))
+        return [bool(engine.calls) for engine in rig.engines].index(True), cached_tokens(heard)
+
+    site, hashes, holders = await rig.start(**SEES), [], {}
+    submit, index = site.core.submit, site.core.pool.cluster_state.prefix_index
+    site.core.submit = lambda request: (hashes.append(request.hashes), submit(request))[1]
+    await eventually(lambda: len(site.core.pool.cluster_state.local.decoders) == 2)
+    for name in range(6):  # The chats differ only in their images.
+        holders[name], hit = await engine_and_hit(name)
+        assert hit == 0
+    assert set(holders.values()) == {0, 1}
+    await eventually(lambda: all(list(index.holders(each).values()) == [10] for each in hashes))
+    for name in (0, 0, 3, 5, 1, 1, 4, 2):
+        assert await engine_and_hit(name) == (holders[name], 1280)
 
 
 async def test_tenants_share_no_image_in_an_engine_and_a_client_cannot_name_one(rig):
