@@ -259,7 +259,7 @@ async def test_an_upload_is_silence_only_while_it_does_not_advance(tmp_path, has
         )
         (_, upstream), far = await asyncio.gather(connecting, asyncio.to_thread(accept))
         with far, far.makefile("rb") as arriving:
-            upstream.exchange(bytes(8_000_000), Mock())
+            upstream.exchange([bytes(8_000_000)], Mock())
             now_s = upstream.heard_s
             for _ in range(30):
                 await asyncio.to_thread(arriving.read, 250_000)
@@ -345,7 +345,7 @@ async def test_a_stalled_upload_is_borne_while_slow_ones_show_that_the_link_is_f
     monkeypatch.setattr("lanternfall.front.upstream.sending_of", sending_of)
     (relay, stalled), (_, slow), after_s = relay_to(schedulers), relay_to(schedulers), 0
     for upstream in (slow, stalled):
-        upstream.exchange(bytes(size_bytes), Mock())
+        upstream.exchange([bytes(size_bytes)], Mock())
     while not stalled.transport.abort.called:
         after_s += 1
         slow.silent_s(stalled.heard_s + after_s)

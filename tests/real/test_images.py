@@ -205,7 +205,7 @@ async def test_the_engines_cache_events_name_the_blocks_that_a_scheduler_would(t
 
         def chat_of(colour, root):
             options = read_options({"messages": chat_about(drawing(colour))}, 0, samples=True)
-            return checked_image_chat(options, root)
+            return checked_image_chat(options, root, {})
 
         chats = [chat_of("red", root), chat_of("blue", root), chat_of("red", hasher.root("theirs"))]
         red, blue, elsewhere = [

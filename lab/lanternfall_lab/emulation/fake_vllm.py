@@ -250,6 +250,9 @@ class FakeVllm:
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
         return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
 
+    async def body_of(self, http: web.Request) -> Any:
+        return await http.json()
+
     @property
     def has_door(self) -> bool:
         return self.has_plugin and self.plugin_has_door
@@ -322,7 +325,7 @@ class FakeVllm:
         raise web.HTTPBadRequest(text=json.dumps(_error("The template refuses that chat.")))
 
     async def _tokenize(self, http: web.Request) -> web.Response:
-        body = await http.json()
+        body = await self.body_of(http)
         if _words_of(body)[-1:] == ["Examined."]:  # Its template ends a turn with an EOS.
             return web.json_response({"tokens": [EOS]})
         if "Examination:" in (words := _words_of(body)):  # Its tokens are characters, and below zero.
@@ -337,7 +340,7 @@ class FakeVllm:
         return web.json_response({"tokens": self.prompt_for(body)})
 
     async def _detokenize(self, http: web.Request) -> web.Response:
-        tokens = (await http.json())["tokens"]
+        tokens = (await self.body_of(http))["tokens"]
         return web.json_response(
             {"prompt": "".join([chr(-each) for each in tokens if each < 0]) or self.spell(tokens)}
         )
@@ -350,7 +353,7 @@ class FakeVllm:
         if not self.has_render_route:
             return web.Response(status=403)
         self.renders += 1
-        body = await http.json()
+        body = await self.body_of(http)
         self._learn_words(body)
         async with self.renderer:
             pass
@@ -382,7 +385,7 @@ class FakeVllm:
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         if not self.generates:
             return web.json_response({"detail": "Not Found"}, status=404)
-        body = self.defaults | await http.json()
+        body = self.defaults | await self.body_of(http)
         places = len(body["prompt"]) if isinstance(body.get("prompt", [0])[0], list) else 1
         if self._queued + places > self.max_queued:
             self.turned_away += 1

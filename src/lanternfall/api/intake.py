@@ -17,7 +17,7 @@ from lanternfall.api.http.headers import client_request_id, deadline_ms_of, may_
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import Fields, read_fields
-from lanternfall.api.options.conversation import images_in, with_system_messages_joined
+from lanternfall.api.options.conversation import ImagePart, images_in, with_system_messages_joined
 from lanternfall.api.options.engines import (
     body_to_render,
     hides_reasoning,
@@ -27,6 +27,7 @@ from lanternfall.api.options.engines import (
     with_messages,
 )
 from lanternfall.api.options.fields import ON_ENGINE_LOSS, RequestOptions, read_options
+from lanternfall.api.options.sizes import body_too_large, max_body_bytes
 from lanternfall.api.prompt.building import (
     messages_of,
     one_prompt,
@@ -36,6 +37,7 @@ from lanternfall.api.prompt.building import (
     tokenize_chat,
     truncated,
 )
+from lanternfall.api.prompt.image_data import set_image_data_aside
 from lanternfall.api.prompt.images import checked_image_chat
 from lanternfall.api.prompt.long_words import has_more_tokens
 from lanternfall.api.prompt.template import Moment, template_inputs
@@ -147,6 +149,12 @@ class Preprocessor:
         It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
         For a chat with images, it also returns the work that checks them and makes its `image_chat`.
         """
+
+        def images_of(body: bytearray) -> list[ImagePart]:
+            return images_in(self._read(replace(http, body=body), account, dialect, model)[0].messages or [])
+
+        if http.takes_images and not http.image_data:
+            set_image_data_aside(http, images_of)
         options, model, _, habits = self._read(http, account, dialect, model)
         residency = self._residency_of(account, options, model)
         is_chat, takes_images = bool(dialect and dialect.is_chat), "image" in model.spec.inputs
@@ -160,7 +168,7 @@ class Preprocessor:
                     raise unsupported("messages", "images need a key")
                 domain = account.cache_domain
                 root = self._root_of(domain, options.cache_salt, model.adapter, model.spec.salt, residency)
-                check_images = partial(checked_image_chat, options, root)
+                check_images = partial(checked_image_chat, options, root, http.image_data)
         elif not isinstance(one_prompt(options.prompt), str):
             return model, None, None
         window_tokens = self._models.window_tokens(model)
@@ -188,6 +196,8 @@ class Preprocessor:
         read_elsewhere: Collection[str] = (),
     ) -> tuple[RequestOptions, ApiModel, bytes, TemplateHabits | None]:
         """Returns what a body asks for, its model, what its reply must repeat, and any habits that mattered."""
+        if len(http.body) > (most_bytes := max_body_bytes(http.window_tokens)):  # Only images may pass that.
+            raise body_too_large(most_bytes)
         fields = read_fields(http.body, http.window_tokens)
         for name in read_elsewhere:
             fields.pop(name, None)

@@ -373,7 +373,7 @@ class ApiServer:
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
         )
         http.window_tokens = self._models.largest_window_tokens if account else 0
-        http.takes_images = self._models.takes_images and account is not None
+        http.takes_images = self._models.takes_images and account is not None and path != COMPLETIONS.path
         origins = () if route and route.access is Access.OPERATOR else self._cors_origins
         http.style = route.style if route else PLAIN_STYLE
         if headers := headers_to_return(http, origins):

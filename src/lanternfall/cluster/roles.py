@@ -56,7 +56,12 @@ from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.providers.notices import follow_notices
 from lanternfall.records.live import live_records, recording
 from lanternfall.runtime.node import MEMBERS_TABLE, NodeRuntime
-from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
+from lanternfall.runtime.process import (
+    log_to,
+    logging_in_background,
+    map_large_blocks,
+    tune_garbage_collector,
+)
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.store import RelayedConnection, Table
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
@@ -183,6 +188,8 @@ async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
             asyncio.get_running_loop().add_signal_handler(number, order)
     pipe.exit_when_closed(stopping.has_no_successor.set)
     log.info("starting", extra={"role": spec.role, "region": spec.region})
+    if any("image" in model.inputs for model in setup.config.fleet.model_named.values()):
+        map_large_blocks()
     if spec.far_region:
         server = AdminServer(setup)
         async with (

@@ -8,6 +8,7 @@ from dataclasses import replace
 from functools import partial
 from math import inf
 from time import monotonic
+from typing import cast
 
 import httpx2
 
@@ -18,6 +19,7 @@ from lanternfall.api.http.headers import inflate_body, tries_before
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.api.options.body import read_fields
+from lanternfall.api.prompt.image_data import without_image_data
 from lanternfall.api.reply.writer import KEEP_ALIVE
 from lanternfall.client.call import Call
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint
@@ -53,11 +55,13 @@ KEEP_ALIVE_S = 0.45  # Longer than any scheduler's heartbeat, and under half of 
 
 def ask_of(http: HttpRequest) -> Ask:
     """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
+    body = cast(bytes, http.body)  # A copy of 31 MB would delay every stream.
     try:
         inflate_body(inflated := replace(http) if b"content-encoding" in http.headers else http)
-        ask = Ask.for_reply(http.headers, bytes(http.body), read_fields(inflated.body, http.window_tokens))
+        fields = read_fields(without_image_data(inflated.body), http.window_tokens)
+        ask = Ask.for_reply(http.headers, body, fields)
     except ApiError:
-        return Ask(http.headers, bytes(http.body))
+        return Ask(http.headers, body)
     if any(http.headers.get(name, b"0").strip() != b"0" for name in _FOR_RESUMING):
         return ask._replace(is_streamed=False, resumes_by_itself=True)
     return ask
@@ -123,13 +127,13 @@ class Relay:
             self._conclude(is_whole)
         return self._is_done
 
-    def _next_request(self, endpoint: Endpoint) -> bytes:
+    def _next_request(self, endpoint: Endpoint) -> list[bytes]:
         http, (own, body) = self._http, self._call.next_try(endpoint)
         headers = {name: value for name, value in http.headers.items() if name not in _HOP_HEADERS}
         headers[b"connection"], headers[b"content-length"] = ASK_FOR_HEARTBEATS.encode(), b"%d" % len(body)
         headers.update([(name.lower(), value) for name, value in own.items()])
         fields = b"".join([b"%b: %b\r\n" % field for field in headers.items()])
-        return b"%b %b HTTP/1.1\r\n%b\r\n%b" % (http.method, http.target, fields, body)
+        return [b"%b %b HTTP/1.1\r\n%b\r\n" % (http.method, http.target, fields), body]
 
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""

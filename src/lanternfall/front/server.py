@@ -36,7 +36,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import Tenant
 from lanternfall.front.relay import KEEP_ALIVE_S, Relay, ask_of
 from lanternfall.front.upstream import Schedulers
-from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
+from lanternfall.runtime.process import allow_many_files, map_large_blocks, tune_garbage_collector
 from lanternfall.runtime.tls import Tls, listen
 
 _REPLY_STYLES = {each.path: ResponseStyle(each.errors) for each in (CHAT, COMPLETIONS, MESSAGES, RESPONSES)}
@@ -171,6 +171,7 @@ async def serve(
         raise InputError(f"cannot listen on {host}:{port}: {getattr(error, 'strerror', error)}") from None
     on_serving(url)
     tune_garbage_collector()
+    map_large_blocks()
     offering = asyncio.create_task(handover.offer(front.acceptor.listening))
     offering.add_done_callback(lambda _: stopping.order(drain_s))
     await stopping

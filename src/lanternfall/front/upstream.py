@@ -55,7 +55,7 @@ class Upstream(asyncio.Protocol):
         self._headers: dict[bytes, bytes] = {}
         self._ended: asyncio.Future[bool] = asyncio.Future()
 
-    def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
+    def exchange(self, request: list[bytes], receiver: Receiver) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
         self.heard_s = self._sent_s = monotonic()
         self._last_look = self._sending()
@@ -65,7 +65,7 @@ class Upstream(asyncio.Protocol):
         if self.transport.is_closing():
             self._end(is_whole=False)
         else:
-            self.transport.write(request)
+            self.transport.writelines(request)
         return self._ended
 
     def silent_s(self, now_s: float) -> float:

@@ -9,10 +9,13 @@ from array import array
 from hashlib import blake2s
 
 import numpy as np
+from msgspec import Raw
 
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _MARK, _MARKED_TOKENS = 1 << 31, 4
+# Stands in JSON for what is too large to copy into it. No JSON has this byte, so the text can be split there.
+GAP = Raw(b"\0")
 
 
 def image_id(digest: bytes, root: bytes) -> str:

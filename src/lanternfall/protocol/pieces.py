@@ -2,15 +2,18 @@
 
 A sender's quota on a link guarantees room for one prompt of `DEFAULT_CONTEXT_TOKENS` at an instant. A longer one
 is sent in pieces, which the quota spreads over time. If any piece is lost, so is the offer. Images go in
-pieces within a region too, so that other messages to their pod pass between them.
+pieces within a region too, so that other messages to their pod pass between them. They are never copied whole,
+since 31 MB would stop a node for 20 ms each time.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from math import inf
+from io import BytesIO
+from math import ceil, inf
 from typing import Annotated, cast
 
 from msgspec import Meta, msgpack
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.quotas import LinkQuotas
@@ -21,7 +24,7 @@ from lanternfall.protocol.serving import Offer, Render
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _PIECE_BYTES = 2**18
-_MAX_PIECES = 64
+_MAX_PIECES, _MAX_IMAGE_BYTES = 64, 2**26
 _MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
 _QUEUED_S, _FULL_S = 0.5, 1.0  # The most of the link's queue that later pieces fill, and that first ones do.
 _QUOTA_SHARE = 0.8
@@ -35,6 +38,9 @@ class OfferPiece(Message, tag="OfferPiece"):
     count: Annotated[int, Meta(ge=1, le=_MAX_PIECES)]
     content: bytes
     residency: Residency | None = None
+    # A message's `image_chat` goes in further pieces, which have an offset in place of an `index`.
+    image_bytes: Annotated[int, Meta(ge=0, le=_MAX_IMAGE_BYTES)] = 0
+    image_offset: Annotated[int, Meta(ge=0, le=_MAX_IMAGE_BYTES)] | None = None
 
 
 def for_a_link(offer: Offer) -> list[Message]:
@@ -48,33 +54,53 @@ def for_a_link(offer: Offer) -> list[Message]:
 
 def pieces_of(message: Offer | Render, name: int) -> list[Message]:
     """The pieces are views, which are copied only as each is sent."""
-    content = memoryview(msgpack.encode(message))
+    holder = message if isinstance(message, Render) else message.reply
+    images = memoryview(holder.image_chat if holder else b"")
+    content = memoryview(msgpack.encode(_with_images(message, b"")))
     size_bytes = max(_PIECE_BYTES, -(-len(content) // _MAX_PIECES))
-    parts = [content[start : start + size_bytes] for start in range(0, len(content), size_bytes)]
-    return [
-        OfferPiece(name, at, len(parts), cast(bytes, part), message.residency)
-        for at, part in enumerate(parts)
+    starts = range(0, len(content), size_bytes)
+
+    def piece(index: int, part: memoryview, offset: int | None = None) -> Message:
+        return OfferPiece(name, index, len(starts), cast(bytes, part), message.residency, len(images), offset)
+
+    pieces = [piece(index, content[at : at + size_bytes]) for index, at in enumerate(starts)]
+    return pieces + [
+        piece(0, images[at : at + _PIECE_BYTES], at) for at in range(0, len(images), _PIECE_BYTES)
     ]
+
+
+def _with_images(message: Offer | Render, image_chat: bytes) -> Offer | Render:
+    if isinstance(message, Render):
+        return replace(message, image_chat=image_chat)
+    return replace(message, reply=message.reply and replace(message.reply, image_chat=image_chat))
 
 
 class OfferAssembler:
     def __init__(self) -> None:
-        self._unfinished: dict[tuple[str, int], dict[int, bytes]] = {}
+        self._unfinished: dict[tuple[str, int], tuple[dict[int, bytes], BytesIO]] = {}
 
     def add(self, sender: str, piece: OfferPiece) -> Offer | Render | None:
         """Returns the offer once all of its pieces have come, in any order."""
         key = sender, piece.attempt
-        pieces = self._unfinished.setdefault(key, {})
-        pieces[piece.index] = piece.content
-        if len(pieces) < piece.count:
+        if key not in self._unfinished:  # The zeros take no time or memory until they are written over.
+            self._unfinished[key] = {}, BytesIO(bytes(piece.image_bytes))
+        pieces, images = self._unfinished[key]
+        if piece.image_offset is None:
+            pieces[piece.index] = piece.content
+        else:
+            images.seek(piece.image_offset)
+            images.write(piece.content)
+            pieces[_MAX_PIECES + piece.image_offset] = b""
+        if len(pieces) < piece.count + ceil(piece.image_bytes / _PIECE_BYTES):
             if len(self._unfinished) > _MAX_UNFINISHED:
                 del self._unfinished[next(iter(self._unfinished))]
             return None
         del self._unfinished[key]
         try:
-            return msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer | Render)
+            rest = msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer | Render)
         except ValueError:
             return None
+        return _with_images(rest, images.getvalue())
 
 
 @dataclass(slots=True)

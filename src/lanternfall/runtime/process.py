@@ -263,6 +263,8 @@ _LEAST_CPU_S = 0.005  # In less, a process cannot fill its allowance.
 MIN_ALLOWANCE_BYTES = 16 * 2**20
 _ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
 
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _LARGE_BLOCK_BYTES = -1, -3, 4 * 2**20
+
 
 def tune_garbage_collector() -> None:
     """Call on the event loop, once start-up is done. What was built by then is never scanned again."""
@@ -275,6 +277,16 @@ def return_free_memory() -> None:
     """Otherwise glibc keeps most of what has been freed."""
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
+
+
+def map_large_blocks() -> None:
+    """For a process that holds images. Once glibc has freed a large block, it takes later ones from its heap.
+
+    It must then copy one to grow it, and fill one to clear it. For 31 MB, each takes 20 ms.
+    """
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_MMAP_THRESHOLD, _LARGE_BLOCK_BYTES)
+        set_option(_M_TRIM_THRESHOLD, 2 * _LARGE_BLOCK_BYTES)  # As glibc would have set it.
 
 
 class GrowthWatch:

@@ -35,6 +35,7 @@ class HttpRequest:
     query: bytes = b""  # Once it is routed, `target` is only the path.
     headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
     body: bytearray = field(default_factory=bytearray)
+    image_data: dict[str, bytes | memoryview] = field(default_factory=dict)  # Taken out of the body, by name.
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0

@@ -45,6 +45,10 @@ class ImagePart(Struct, tag="image_url", gc=False):
     place: Annotated[str, Meta(max_length=100)] = ""  # In the client's body, for errors. A dialect sets it.
     text: ClassVar[None] = None
 
+    @property
+    def url(self) -> str:
+        return self.image_url if isinstance(self.image_url, str) else self.image_url.url
+
 
 # As in vLLM, a template is shown each of these but an image as text.
 Part = str | TextPart | _InputText | _OutputText | _Thinking | _Refusal | _ToolReference | ImagePart

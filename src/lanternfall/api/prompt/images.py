@@ -5,13 +5,13 @@ damaged in other ways. The media type that a client names is ignored, since it i
 """
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from hashlib import sha256
 from io import BytesIO
 from itertools import count
 
 import pybase64
-from msgspec import Raw, json
+from msgspec import json
 from PIL import Image, UnidentifiedImageError
 
 from lanternfall.api.errors import invalid, unsupported
@@ -19,46 +19,49 @@ from lanternfall.api.options.body import Fields
 from lanternfall.api.options.conversation import ImagePart
 from lanternfall.api.options.engines import checked_part
 from lanternfall.api.options.fields import RequestOptions
-from lanternfall.protocol.images import image_id
+from lanternfall.protocol.images import GAP, image_id
 
 MAX_IMAGES = 100
 MAX_PIXELS, MAX_TOTAL_PIXELS = 8192 * 8192, 400_000_000  # An engine holds four bytes for each.
 _FORMATS = ("PNG", "JPEG", "WEBP", "GIF")
 _MAX_PREFIX_CHARACTERS = 256
 _MAX_READS = 40_000  # Of all of a request's files. A PNG takes three for each chunk, often of only 4 KiB.
+_ImageData = Mapping[str, bytes | memoryview]  # As in `HttpRequest`.
 
 warnings.filterwarnings("ignore", module="PIL")  # Or a client's odd files would fill the log.
 Image.MAX_IMAGE_PIXELS = MAX_PIXELS // 2  # Pillow refuses twice this. It fills a GIF's canvas on opening it.
 
 
-def checked_image_chat(options: RequestOptions, root: bytes) -> bytes:
+def checked_image_chat(options: RequestOptions, root: bytes, set_aside: _ImageData) -> bytes:
     """Returns the chat's `Request.image_chat`. Even a small file may be slow to open, so call this on a thread."""
-    sizes, reads = list[int](), count()
+    sizes, reads, urls = list[int](), count(), list[list[bytes]]()
 
     def engine_part(part: ImagePart) -> Fields:
         if len(sizes) == MAX_IMAGES:
             raise invalid(part.place, f"is one image too many: a request may have {MAX_IMAGES}")
-        file = _file_in(part)
+        file = _file_in(part, set_aside)
         sizes.append(_pixels_in(_CountedFile(file, reads), part.place))
         if sum(sizes) > MAX_TOTAL_PIXELS:
             rule = f"an image may have {MAX_PIXELS:,}, and a request {MAX_TOTAL_PIXELS:,}"
             raise invalid(part.place, f"has too many pixels: {rule}", "image_too_large")
-        url = Raw(b'"data:image/*;base64,%b"' % pybase64.b64encode(file))
-        return {"type": "image_url", "image_url": {"url": url}, "uuid": image_id(sha256(file).digest(), root)}
+        urls.append([b'"data:image/*;base64,', pybase64.b64encode(file), b'"'])
+        return {"type": "image_url", "image_url": {"url": GAP}, "uuid": image_id(sha256(file).digest(), root)}
 
     if options.truncate_prompt_tokens is not None or options.add_special_tokens:
         name = "add_special_tokens" if options.add_special_tokens else "truncate_prompt_tokens"
         raise unsupported(name, "the chat has images")
-    return json.encode(checked_part(options.given["messages"], options.messages, engine_part))
+    chat = json.encode(checked_part(options.given["messages"], options.messages, engine_part))
+    first, *rest = chat.split(bytes(GAP))  # Unlike encoding, a join lets other threads run.
+    return b"".join([first, *[part for url, after in zip(urls, rest, strict=True) for part in (*url, after)]])
 
 
-def _file_in(part: ImagePart) -> bytes:
-    url = part.image_url if isinstance(part.image_url, str) else part.image_url.url
-    prefix = url[: url.find(",", 0, _MAX_PREFIX_CHARACTERS) + 1].lower()
+def _file_in(part: ImagePart, set_aside: _ImageData) -> bytes:
+    prefix = part.url[: part.url.find(",", 0, _MAX_PREFIX_CHARACTERS) + 1].lower()
     if not (prefix.startswith("data:") and prefix.endswith(";base64,")):
         raise unsupported(part.place, "nothing is fetched, so send the image itself, in base64")
+    data = part.url[len(prefix) :]
     try:
-        return pybase64.b64decode(url[len(prefix) :], ignorechars=b" \t\r\n")
+        return pybase64.b64decode(set_aside.get(data, data), ignorechars=b" \t\r\n")
     except ValueError as error:
         raise invalid(part.place, f"is not valid base64: {error}", "invalid_image") from None
 

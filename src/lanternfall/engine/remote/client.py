@@ -7,6 +7,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from math import inf
 from typing import Any, ClassVar, Literal, NamedTuple
 
@@ -16,6 +17,7 @@ from lanternfall.engine.remote.errors import EngineAway, EngineError, EngineUnre
 from lanternfall.engine.remote.leases import Handoff, Leases
 from lanternfall.engine.remote.overflow import Overflow
 from lanternfall.engine.remote.shelf_files import ShelfSpec
+from lanternfall.protocol.images import GAP
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.serving import Reply
@@ -24,7 +26,7 @@ from lanternfall.protocol.tokens import GOES_ON
 # A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
 MAX_REPLY_BYTES = 24 * 2**20
 PROBE_SALT = b"probe"
-JSON_HEADERS = {"Content-Type": "application/json"}
+_JSON_HEADERS = {"Content-Type": "application/json"}
 # Asked with the first, an engine with the door says in the second which of its processes has answered.
 ASK_HEADER, PROCESS_HEADER = "X-Lanternfall-Door", "X-Lanternfall-Process"
 _COUNT_AGAIN_S = 0.5
@@ -35,6 +37,7 @@ _ABORT_S = 1.0  # By then an engine that is running has noticed that a request's
 _TCP_PROBES = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 60}
 _CHECK_S = 5.0
 _MAX_ERROR_BYTES = 16_384
+_WRITTEN_BYTES = 2**18  # Of a chat with images, in one turn of the event loop.
 
 Wave = Literal["cut off", "took a claim"]  # What agents tell each other through their engine: see `shares`.
 
@@ -120,6 +123,26 @@ class Trial(NamedTuple):
 class PrefillResult(NamedTuple):
     transfer_params: bytes | None  # An engine with no KV connector gives none.
     cached_tokens: int | None
+
+
+@dataclass
+class _BodyInParts:
+    parts: list[bytes]
+
+    async def __aiter__(self) -> AsyncIterator[memoryview]:
+        for part in self.parts:
+            for start in range(0, len(part), _WRITTEN_BYTES):
+                yield memoryview(part)[start : start + _WRITTEN_BYTES]
+                await asyncio.sleep(0)
+
+
+def json_request(body: bytes, image_chat: bytes = b"") -> dict[str, Any]:
+    """Returns aiohttp's options for posting that body. `image_chat` is sent in place of its `GAP`."""
+    if not image_chat:
+        return {"data": body, "headers": _JSON_HEADERS}
+    before, after = body.split(bytes(GAP))
+    length = {"Content-Length": str(len(before) + len(image_chat) + len(after))}
+    return {"data": _BodyInParts([before, image_chat, after]), "headers": _JSON_HEADERS | length}
 
 
 async def _trust(adapter: str) -> None:
@@ -331,7 +354,13 @@ class EngineClient(ABC):
 
     @asynccontextmanager
     async def _guarded_call(
-        self, path: str, body_with: Callable[[str], bytes], salt: bytes, adapter: str, handoff: Handoff | None
+        self,
+        path: str,
+        body_with: Callable[[str], bytes],
+        salt: bytes,
+        adapter: str,
+        handoff: Handoff | None,
+        image_chat: bytes = b"",
     ) -> AsyncIterator[tuple[aiohttp.ClientResponse, Callable[[], None]]]:
         """Makes a call that reads or writes the KV cache. `body_with` builds its body from the cache salt.
 
@@ -352,7 +381,7 @@ class EngineClient(ABC):
             self.leases.begin(call, handoff)
         self.open_calls.add(call)
         try:
-            async with self._call("POST", path, queues=True, data=body, headers=JSON_HEADERS) as response:
+            async with self._call("POST", path, queues=True, **json_request(body, image_chat)) as response:
                 if salt != PROBE_SALT:
                     await self.on_answer(adapter)
                 yield response, check_cache

@@ -22,7 +22,6 @@ from msgspec.structs import replace
 
 from lanternfall.config.engines import device_in, rank_in, shared_name_in, step_tokens_in
 from lanternfall.engine.remote.client import (
-    JSON_HEADERS,
     MAX_REPLY_BYTES,
     PROBE_SALT,
     EngineClient,
@@ -31,6 +30,7 @@ from lanternfall.engine.remote.client import (
     PrefillResult,
     Stats,
     Wave,
+    json_request,
 )
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
@@ -258,7 +258,14 @@ class VllmClient(EngineClient):
         return 0 if is_miss else answer.cached_tokens
 
     async def post(
-        self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0, waits: bool = True
+        self,
+        path: str,
+        body: dict[str, Any],
+        kind: type[T],
+        *,
+        prefill_tokens: int = 0,
+        waits: bool = True,
+        image_chat: bytes = b"",
     ) -> T:
         """A call whose answer is not streamed, to the base model unless it names another.
 
@@ -267,7 +274,10 @@ class VllmClient(EngineClient):
         queues = waits and path in (COMPLETIONS, CHAT_COMPLETIONS)
         data = msgspec.json.encode({"model": self.model} | body)
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
-        async with turn, self._call("POST", path, queues=queues, data=data, headers=JSON_HEADERS) as response:
+        async with (
+            turn,
+            self._call("POST", path, queues=queues, **json_request(data, image_chat)) as response,
+        ):
             self.answered_posts += path == COMPLETIONS
             return msgspec.json.decode(await response.read(), type=kind)
 
@@ -680,7 +690,9 @@ class VllmClient(EngineClient):
 
         await self._takes_requests.wait()
         path = CHAT_COMPLETIONS if passthrough and passthrough.chat else COMPLETIONS
-        async with self._guarded_call(path, body_with, salt, options.get("model", ""), handoff) as answer:
+        async with self._guarded_call(
+            path, body_with, salt, options.get("model", ""), handoff, image_chat
+        ) as answer:
             yield answer
 
 

@@ -20,13 +20,13 @@ from string import ascii_lowercase
 from typing import Any
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
 from lanternfall.engine.remote.errors import NEEDS_RENDER, EngineAway, EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Tokenized
-from lanternfall.protocol.images import mark
+from lanternfall.protocol.images import GAP, mark
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import EFFORTS, RenderedPrompt, TemplateHabits, least_effort_of
 from lanternfall.protocol.serving import Render
@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 
 Body = dict[str, Any]
 
+_RENDER = f"{CHAT_COMPLETIONS}/render"
 _TOKENIZED_FIELDS = ("add_special_tokens", "add_generation_prompt", "continue_final_message", "tools")
 _UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "documents")
 _GREETING = [{"role": "user", "content": "Hello."}]
@@ -139,12 +140,12 @@ class Renderer:
         body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
         await self._fill_word_caches(known)
         if ask.image_chat:  # Unless told, the render route returns the images' tensors too.
-            body |= {"messages": Raw(ask.image_chat), "return_mm_kwargs": False}
+            body |= {"messages": GAP, "return_mm_kwargs": False}
         elif not ask.is_for_chat_route:
             return RenderedPrompt(_packed(await self._tokenize(body)))
         if known.has_render_route:
             try:
-                return await self._by_render_route(body, marks=bool(ask.image_chat) and not ask.only_counts)
+                return await self._by_render_route(body, ask)
             except EngineError as error:
                 if ask.only_counts and _OVER_THE_WINDOW in error.failure.message:
                     with suppress(EngineError):  # Only this route checks the window.
@@ -155,7 +156,7 @@ class Renderer:
         return await self._by_tokenize_route(body, known)
 
     async def _by_tokenize_route(self, body: Body, known: _Known) -> RenderedPrompt:
-        if isinstance(body.get("messages"), Raw):
+        if body.get("messages") is GAP:
             raise EngineError("only its render route says where a chat's images are", NEEDS_RENDER)
         await self._check_that_tokenize_agrees(body, known)
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
@@ -174,9 +175,9 @@ class Renderer:
                     log.warning("timing may show which words the engine has been sent: %s", error)
                     known.nonsense_texts = _NONSENSE_TEXTS
 
-    async def _by_render_route(self, body: Body, *, marks: bool) -> RenderedPrompt:
-        answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
-        if marks:
+    async def _by_render_route(self, body: Body, ask: Render) -> RenderedPrompt:
+        answer = await self._client.post(_RENDER, body, _RenderAnswer, image_chat=ask.image_chat)
+        if ask.image_chat and not ask.only_counts:
             shown, tokens = answer.features or {}, answer.token_ids
             if not (images := shown.get("mm_hashes", {}).get("image")):
                 raise EngineError("it left a chat's images out of its prompt", _IGNORES_IMAGES)

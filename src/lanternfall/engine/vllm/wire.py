@@ -11,7 +11,7 @@ from msgspec import Raw, Struct
 
 from lanternfall.engine.remote.client import PROBE_SALT, Generation
 from lanternfall.engine.remote.errors import EngineAborted, EngineError, error_from
-from lanternfall.protocol.images import equals_but_for_marks
+from lanternfall.protocol.images import GAP, equals_but_for_marks
 from lanternfall.protocol.reply import Delta, StopReason
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED
@@ -137,7 +137,7 @@ def passthrough_body(
     """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
     body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
     if image_chat:
-        body["messages"] = Raw(image_chat)
+        body["messages"] = GAP
     if passthrough.chat and (needs_messages or image_chat):
         del body["prompt"]
     elif passthrough.chat:
