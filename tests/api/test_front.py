@@ -203,6 +203,22 @@ async def test_with_no_scheduler_left_a_stream_ends_in_an_error_and_a_request_ge
     cutter.server.close()
 
 
+@pytest.mark.parametrize(("why", "code"), [(Refusal.BUSY, "overloaded"), (Refusal.NO_PODS, "no_pods")])
+async def test_a_refusal_that_leaves_no_time_for_another_try_is_passed_on(
+    rig, start_front, monkeypatch, why, code
+):
+    home, other = await rig.start("a"), await rig.start("b")
+
+    def refuse_late(request):
+        monkeypatch.setattr("lanternfall.client.call.last_try_s", lambda *_, **__: 0.0)
+        home.api_server.streams.hint(request, "*")
+        home.api_server.streams.refused(request, why)
+
+    home.core.submit = refuse_late
+    response = await post(await start_front(home.url, other.url), completion())
+    assert response.json()["error"]["code"] == code and "retry-after" in response.headers
+
+
 async def test_a_client_that_hangs_up_cancels_its_request(rig, start_front):
     site = await rig.start(stepping=True)
     asking = asyncio.create_task(post(await start_front(site.url), completion()))

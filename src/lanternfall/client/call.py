@@ -257,6 +257,8 @@ class Call:
                 return False
         is_from_scheduler = b"x-request-id" in headers and b"json" in headers.get(b"content-type", b"")
         self.tries.unanswered += status >= 500 and not is_from_scheduler
+        if status != 200 and is_from_scheduler and not self.begun and monotonic() >= self.last_try_s:
+            return True  # No other try can follow, so this refusal is the caller's answer.
         if move_to and self.endpoint and self._can_move:
             if status == 200:
                 Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
