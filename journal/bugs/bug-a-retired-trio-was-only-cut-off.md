@@ -27,7 +27,16 @@ in each event id. A scheduler of 0.3.1 takes those for the end of the plan's rea
 **Test.** `tests/api/test_retired_trios.py`, and `test_a_hang_up_is_unknown_if_a_retired_trio_may_have_saved_a_resume` in
 `tests/records/test_lost_legs.py`. The model of the roster has the rule, and the model of a trio shows the case that is left.
 
+**Look-ups.** Only settlers had that rule. Before the verdict, a look-up took its view for complete without the retired trio, and
+said `failed` of a reply that the trio had completed (seed 712000071). It now applies the same rule, and says `unknown`.
+
 ## The exact conditions of the limit
+
+**A reply that a retired trio resumes can be billed for too little, with `usage_in_doubt`.** In seed 712000967 the first connection
+completed with 25 tokens, of which its client had 14. The trio was then retired, and the client resumed there 0.2 s later, on an engine that
+made 40. The verdict came 30 s after the first completion, and before the trio was back. *Why:* The client's last event was older than
+the retirement, and nothing else crossed the cut, so that scheduler saw just what it sees in any partition, where it must serve. It could
+save nowhere else. And a settler that waited for the trio would undo the one thing that retiring is for.
 
 **A verdict can miss a resume that a cut-off trio saved, if that trio was retired over a week before, or one of its recorders returned on an old disk while all its clocks went back.** `RecordsCameTooLate` fires if such a resume completed and is shipped. Stop the nodes of a trio that you retire, and keep clocks in sync. *Why:* Such a trio sees just what it would at a time when it had to serve.
 

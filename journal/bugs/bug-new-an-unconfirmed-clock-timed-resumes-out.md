@@ -18,4 +18,4 @@ misdate the requests of a scheduler whose clock is right.
 
 ## The exact conditions of the limit
 
-**A lone scheduler whose clock is fast ends resumes early, and bills requests under a later hour.** It happens if it has restarted and no peer has confirmed its clock. A resume ends early if the error is less than the time left plus 5 s. Keep clocks in sync. *Why:* It has no other clock to compare with.
+**A lone scheduler whose clock is fast ends resumes early, and bills requests under a later hour.** It happens if it has restarted and no peer has confirmed its clock. A resume ends early if the error is less than the time left plus 5 s. A request whose verdict waits for marks, such as one with a call key, is final only once the fleet's time has reached its date: after 8.3 hours in seed 712002044, where the campaign waits 7.25. Keep clocks in sync. *Why:* It has no other clock to compare with.

@@ -6,7 +6,7 @@ import pytest
 
 from lanternfall.records.roster import retire
 from lanternfall.records.shipping import Shipper
-from tests.api.test_across_regions import client_of, final, read, world_of
+from tests.api.test_across_regions import client_of, final, look_up, read, world_of
 
 EAST, WEST = "east-scheduler-0", "west-scheduler-0"
 
@@ -57,7 +57,9 @@ def test_another_request_is_served_there_and_is_unknown():
         assert not world.records[EAST].retired
         client = await left_in_the_east(world)
         await read(client, WEST, client.events[-1])
-        assert (client.ending, (await final(client, EAST))["status"]) == ("completed", "unknown")
+        early, last = await look_up(client, EAST), await final(client, EAST)
+        assert (client.ending, early["final"]) == ("completed", False)
+        assert early["status"] == last["status"] == "unknown"
 
     world_of(east=2, west=2).run(story)
 

@@ -49,6 +49,7 @@ class View(NamedTuple):
     lagging: tuple = ()
     stored_ms: int = 0
     starts_ms: dict | None = None
+    retirements: tuple = ()
 
 
 class Rig:

@@ -4,7 +4,7 @@ import pytest
 
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Entry, Kind, Pages
-from lanternfall.records.marks import Mark, encode_mark, start_mark
+from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark, start_mark
 from lanternfall.records.retirements import tag_of
 from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
@@ -87,6 +87,28 @@ async def test_a_gap_left_by_two_lost_disks_is_waited_for_only_until_every_recor
         fact.position,
         True,
     )
+
+
+async def test_a_gap_does_not_wait_for_a_recorder_that_left_without_trusting_its_disk():
+    rig, left_ms = Rig(), NOON_MS + 5000
+    await rig.mark(NOON_MS)
+    await rig.ship(ended(REF, ending="cancelled"))
+    for name, from_ms in zip("abc", (left_ms, left_ms, FOREVER_MS), strict=True):
+        left = Mark("a+b+c", name, left_ms, from_ms, from_ms, left_ms, is_closing=True, has_left=True)
+        await rig.log.append(Kind.MARKS, 0, encode_mark(left))
+    await rig.mark(DEADLINE_MS + 60_000, "xyz", "xyz")
+    await rig.settle()
+    assert [each.status for each in rig.verdicts().values()] == ["unknown"]
+
+
+async def test_a_gap_waits_five_seconds_past_the_deadline_for_ends_that_are_sent_again():
+    rig = Rig()
+    await rig.mark(NOON_MS)
+    await rig.ship(ended(REF, ending="cancelled"))
+    for past_ms, count in (4999, 0), (5000, 1):
+        await rig.mark(DEADLINE_MS + past_ms, from_ms=NOON_MS + 5000)
+        await rig.settle()
+        assert len(rig.verdicts()) == count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lost disks may have had a resume.")

@@ -85,6 +85,8 @@ class ReplayBuffer:
         kept = self.replies.get(attach.name)
         if kept and kept.reply.residency and not kept.reply.residency.allows(region, is_caller=True):
             kept = None
+        if kept and attach.may_start_afresh and kept.reply.end == GOES_ON:
+            kept = None
         tokens, end, deltas, hit_tokens, _ = kept.reply if kept else StoppedReply()
         if deltas:
             yield from passthrough_messages(attach.attempt, deltas, end)

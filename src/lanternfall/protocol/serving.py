@@ -315,6 +315,8 @@ class Attach(Message, tag="Attach"):
     claim: bool  # If it is running, it becomes this attempt of this scheduler.
     age_s: Seconds = 0.0  # For a claim: since its resume arrived. An older resume's claim loses to a newer's.
     attempt_number: Id | None = None  # Without one, the pod answers for the request's newest attempt.
+    # No client has a token, so those of an attempt that stopped short would only bind its successor.
+    may_start_afresh: bool = False
 
     @property
     def name(self) -> AttemptName:

@@ -19,6 +19,7 @@ from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.outcome import Bill, Outcome, outcome, standing
 from lanternfall.records.reading import PageCache
+from lanternfall.records.retirements import may_be_resumed_unseen
 from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.views import View
 from lanternfall.runtime.store import StoreAway
@@ -147,7 +148,9 @@ class Lookups:
             is_sole_leg = view.is_complete or found.deciding.resumes is Resumes.NEVER
             return _unsettled(request, found) | _RUNNING if is_sole_leg else None
         is_overdue = 1000 * self._clock.now_s() > request.deadline_ms
-        found = outcome(found.legs, view.starts_ms, has_every_leg=view.is_complete, is_overdue=is_overdue)
+        is_unseen = may_be_resumed_unseen(found.legs, due_of(found).covered_ms, view.retirements)
+        has_every_leg = view.is_complete and not is_unseen
+        found = outcome(found.legs, view.starts_ms, has_every_leg=has_every_leg, is_overdue=is_overdue)
         if found.status == "unknown" or found.may_have_failed:
             return None
         answer = answer_of(request, verdict_of(found), is_final=False)

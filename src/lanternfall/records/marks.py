@@ -220,16 +220,17 @@ class Coverage:
         voids = [end_ms for after_ms, end_ms in self._voids if after_ms < through_ms and from_ms <= end_ms]
         shipped_ms = max([through_ms, *voids])
 
+        def is_past_resends(mark: Mark, marks: list[Mark]) -> bool:
+            """A recorder that has left has nothing more to ship, even if it never trusted its disk."""
+            return _reach_ms(mark, marks) >= min(max(shipped_ms, mark.from_ms) + _RESENT_MS, FOREVER_MS)
+
         def has_shipped(trio: str) -> bool:
             marks = self.marks_of(trio)
             if self.reached_ms(trio) == FOREVER_MS and self._covered_through_ms(trio, from_ms) >= through_ms:
                 return True
             if self._was_dissolved_unseen(trio, from_ms, through_ms):
                 return True
-            past = (
-                each for each in marks if _reach_ms(each, marks) >= max(shipped_ms, each.from_ms) + _RESENT_MS
-            )
-            names = {each.recorder for each in past}
+            names = {each.recorder for each in marks if is_past_resends(each, marks)}
             return OPERATOR in names or names >= {*recorders_of(trio)}
 
         is_past = self._newest_ms >= shipped_ms

@@ -5,7 +5,7 @@ trios that its first scheduler knew to be retired, and no scheduler lets those s
 ids lack such a name may have been resumed unseen, so it settles as it would in a gap of the marks.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 from zlib import crc32
 
@@ -47,7 +47,7 @@ def retirements_in(coverage: Coverage) -> list[Retirement]:
     ]
 
 
-def may_be_resumed_unseen(legs: Collection[Fact], through_ms: int, retirements: list[Retirement]) -> bool:
+def may_be_resumed_unseen(legs: Collection[Fact], through_ms: int, retirements: Iterable[Retirement]) -> bool:
     """Whether a retired trio could have saved a resume of that request, by that time."""
     return any(
         each.from_ms <= through_ms

@@ -5,7 +5,7 @@ in that order none slips between the two. Requests that are asked about together
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -21,6 +21,7 @@ from lanternfall.records.log import Entry, Kind, partition_of
 from lanternfall.records.marking import CLOCK_ERROR_MS
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Coverage, Mark, decode_mark, recorders_of
 from lanternfall.records.reading import PageCache
+from lanternfall.records.retirements import Retirement, retirements_in
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.trios import Trio
 from lanternfall.records.writer import Writer
@@ -46,6 +47,7 @@ class View(NamedTuple):
     # Recorders have given the log no fact or mark of a later time. It is known if most of each trio answered.
     stored_ms: int = FOREVER_MS
     starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
+    retirements: Sequence[Retirement] = ()  # It counts as complete without the word of those trios.
 
 
 @dataclass(eq=False)
@@ -65,6 +67,7 @@ class _Question:
     answers: list[Mark] = field(default_factory=list)
     stored_ms: int = 0
     starts_ms: Mapping[str, int] | None = None
+    retirements: Sequence[Retirement] = ()
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
 
     def add(self, facts: Iterable[Fact]) -> None:
@@ -198,6 +201,7 @@ class Views:
                         asker.lagging,
                         FOREVER_MS if silent else question.stored_ms,
                         question.starts_ms,
+                        question.retirements,
                     )
                     asker.view.set_result(view)
 
@@ -212,7 +216,7 @@ class Views:
             while await self._await_answer(question, until_s):
                 pass
             raise
-        question.starts_ms = read[0].starts_ms
+        question.starts_ms, question.retirements = read[0].starts_ms, retirements_in(read[0])
         listed = [name for trio in read[0].open_trios() for name in recorders_of(trio)]
         self._recorders = list(dict.fromkeys([*self._planned, *listed]))
         states = {partition: coverage.state() for partition, coverage in zip(partitions, read, strict=True)}

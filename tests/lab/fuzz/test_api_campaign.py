@@ -83,6 +83,10 @@ def test_a_request_in_a_lasting_gap_is_final_soon_after_its_deadline():
     assert run_api_seed(300_079_015).breaches == []
 
 
+def test_a_greedy_reply_starts_afresh_if_its_client_left_just_before_the_first_token():
+    assert run_api_seed(712_002_379).breaches == []
+
+
 def test_gates_that_only_record_keep_every_promise():
     assert [breach for seed in SEEDS_OF_RECORDING_GATES[:2] for breach in run_api_seed(seed).breaches] == []
 

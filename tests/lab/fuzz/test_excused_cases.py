@@ -4,9 +4,15 @@ import asyncio
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.protocol.serving import PassthroughDeltas, Replay, TokenFrame
-from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import Shipper
+from lanternfall_lab.emulation.fake_vllm import EOS
+from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.fuzz.api.world import STORE, World, engine_url, run_in_virtual_time
+from tests.api.test_across_regions import world_of
 from tests.api.test_resumes_after_restarts import long_client
 from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_answer, read_from
 
@@ -86,9 +92,9 @@ def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_do
     assert not run_in_virtual_time(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is sent a stopped attempt's token.")
-def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with_logprobs():
-    """The campaign has no excuse for this, and fails on it with seed 280600211."""
+@pytest.mark.parametrize("is_latest", [True, False])
+def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with_logprobs(is_latest):
+    """In seed 280600211 it was sent the stopped attempt's token, which no engine could repeat."""
 
     async def story(world):
         def carry_slowly(sender, to, message):
@@ -101,7 +107,65 @@ def test_a_client_that_left_while_its_first_token_was_on_its_way_can_resume_with
         await read_from(client, one, None, TOKEN_S + 0.05)
         if [position for _, position, *_ in client.events] != [0]:
             pytest.fail("It must leave with an event id and no token.")
-        await read_from(client, other, -1, 120)
+        await read_from(client, other, -1, 120, is_latest=is_latest)
         return client.ending
 
     assert run_in_virtual_time(0, story) == "completed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The verdict does not wait for that trio.")
+def test_a_longer_reply_that_a_retired_trio_saved_is_the_one_that_is_billed():
+    """The campaign has no excuse for this, and fails on it with seed 712000967."""
+
+    async def story(world):
+        client, (east, west) = long_client(world), world.schedulers
+        whole = world.engines[0].reply_to
+        for engine in world.engines[:2]:
+            engine.reply_to = lambda body, *_: [*whole(body)[:11], EOS]
+        world.far_side = {name for name in world.nodes if name.startswith("west")}
+        call = world.call(
+            east, "POST /v1/completions", client.headers(None, is_latest=True, tries=0), client.body
+        )
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.read(call, 0), 6 * TOKEN_S)
+        trio = world.records[west].recorder.trio
+        await Shipper(MemoryLog(world.store)).mark(retirement(trio, int(1000 * world.outside.wall_s())))
+        await read_from(client, west, -1, 40)
+        await asyncio.sleep(30)
+        world.far_side = set()
+        status, _, billed = await last_answer(client)
+        if (client.ending, status, client.answers[-1].get("usage_in_doubt")) != (
+            "completed",
+            "completed",
+            True,
+        ):
+            pytest.fail("The bill must at least be marked as in doubt.")
+        assert billed == len(client.tokens)
+
+    fleet = world_of(east=1, west=1).fleet
+    regions = [
+        replace(each, engines=(engine_url(2 * n), engine_url(2 * n + 1)))
+        for n, each in enumerate(fleet.regions)
+    ]
+    World(0, replace(fleet, regions=tuple(regions))).run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its records are dated hours ahead.")
+def test_a_request_that_a_lone_scheduler_dated_by_a_fast_clock_is_final_in_time():
+    """The campaign has no excuse for this, and fails on it with seed 712002044."""
+
+    async def story(world):
+        client, (one, *others) = long_client(world), world.schedulers
+        for name in world.schedulers:
+            world.kill(name)
+        await world.restart(one)
+        world.set_wall_clock(one, 30_000)
+        await read_from(client, one, None, 60)
+        world.set_wall_clock(one, 0)
+        await asyncio.gather(*map(world.restart, others))
+        status, is_final, _ = await last_answer(client)
+        if status != "completed":
+            pytest.fail("The reply must be on record.")
+        assert is_final
+
+    run_in_virtual_time(0, story)

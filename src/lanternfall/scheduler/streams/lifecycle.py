@@ -86,11 +86,10 @@ class Lifecycle:
         """Asks a pod for the attempt that it ran for an earlier connection, and takes that as live meanwhile."""
         stream.live = self._next_attempt(stream)
         stream.pods = (pod.name,)
-        request = stream.request
-        number = stream.attempt_number = request.resume.attempt_number if request.resume else None
-        self._io.send(
-            pod.name, Attach(stream.live, request.id, 0, claim=True, age_s=age_s, attempt_number=number)
-        )
+        resume = stream.request.resume
+        number = stream.attempt_number = resume.attempt_number if resume else None
+        is_blank = bool(resume and resume.is_sure and not (resume.furthest[0] or resume.has_ended))
+        self._io.send(pod.name, Attach(stream.live, stream.request.id, 0, True, age_s, number, is_blank))
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (ANSWER_S / 2 + pod.region.rtt_s))
 
