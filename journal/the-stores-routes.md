@@ -25,26 +25,38 @@ Only the sender changes, so it works beside the release before. A flow that hold
 
 The leader's answer may now overtake its entries. So a client leaves a lagging replica only if that has gained nothing in a second, or all would leave a slow link for another.
 
-**The window for catching up is two round trips of the longest link,** since heartbeats no longer wait behind it. **A large server is cut off only once a backlog has added 512 MB to it.**
+**The window for catching up is two round trips of the longest link,** since heartbeats no longer wait behind it. It is at most half of a flow: a larger one lost its own messages. **A large server is cut off only once a backlog has added 512 MB to it.**
 
 A throwaway client sent random appends to five real nodes in their six emulated regions, from all five, and sent each again after a timeout. It also wrote a lease through each node. These are single runs, before and after side by side on four busy cores.
 
 | | Before | After |
 |---|--:|--:|
 | 20 MB/s, with Asia cut off for 30 s. Its replica's lag 20 s after its return, and 70 s after | 37 s; 39 s | 4 s; 2 s |
+| 8 MB/s with two partitions on one node, whose routes to two peers have a tenth too little quota. Appends confirmed, of 570 a second | 110 to 310 | 554 to 577 |
+| The same: the slowest lease | None in the last 60 s at one node | 1.5 s |
+| 5 MB/s, with two links frozen for 7 s in every 20. New leaders in 80 s; the slowest lease | 16; over 10 s | 18; 13.5 s |
 
-The first row is mostly the window's gain, and the others are the queue's. The rule for cutting off has only its unit test.
+The first row is mostly the window's gain, and the next two are the queue's. They repeat the racks' collapse: a tenth too little quota cost up to four fifths of the appends. Frozen links still cost elections. The rule for cutting off has only its unit test.
 
 ## Designs that we did not build
 
 - **A flow for each subject.** A client's probe would then overtake the entries of the table that it asks about, and the client would believe a stale replica.
 - **A flow for large answers.** A batch's closing status could overtake its messages.
 - **Compression, or a larger quota.** Facts are compressed, and with one partition to a node the quota is five times the need.
-- **More than 5 s of silence before a route ends.** The first silence at full size seems to have lasted 14 s, and a dead peer would be noticed later.
+- **More than 5 s of silence before a route ends.** With 15 s, the frozen links cost 13 leaders in place of 18, and a dead peer would be noticed later.
 
 ## What stands in the way
 
 - **A node that returns from a dark region deposes every leader,** since NATS has no pre-vote. Leases then took 10 s before these changes, and 13 s after.
 - **The queue helps only where the sender is held back.** A link that buffers megabytes, as the emulator's 32 MB do at a tiny rate, still delays everything.
+- **A follower that has lost messages needs a route with twice its load,** since it discards new entries while NATS sends it the old. With flows cut to 8 MB and a route 60% full, it fell further behind. The target's routes are a fifth full.
 - **A node reads its whole disk as it starts,** five times in all. That took 3.9 s for 1 GB in one stream on this machine, of which 1.3 s was our own two passes. At full size the live log holds 9 to 12 GB after eight minutes, so a roll needs minutes for each node.
   A smaller live log would shorten that, but would leave the archivers less slack. A cold start still waits for the slowest node, since any one may have the last copy of a write.
+
+## The cold start and the roll
+
+In [one region's run](one-region-and-the-racks.md#one-region-of-1440-servers) we had only inferred that the start waited for one node. So we killed every node of 24 servers under load, froze one store node for 70 s as it began to read its disk, and ordered a rolling restart meanwhile.
+No node was admitted until 4 s after the thaw. That run's 4 GB, on a host that withheld 60%, would explain its 135 s.
+
+The drill's roll had looked only at the node that it had just restarted, and `roll` only at writes, which a node that lags still gets confirmed. Now both first ask every other node whether its copy of the record log is current.
+In this run the roll began once all five were in, and took 40 s. Usage was 6 s behind within 20 s of the thaw. We did not reproduce the further 200 s for which it had stood still.

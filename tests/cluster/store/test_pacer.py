@@ -65,6 +65,10 @@ def test_a_node_that_is_given_the_fleet_keeps_to_the_narrowest_link(tmp_path, mo
     assert 0.9 * least < sites[0].catch_up_bytes / 0.08 <= least
 
 
+def test_what_is_sent_to_catch_up_fits_in_the_pacers_queue():
+    assert quota.catch_up_bytes_in(two_regions(1000, 1000, 300)) < pacer.MAX_FLOW_BYTES
+
+
 @asynccontextmanager
 async def pair(tmp_path, quota_bytes_per_s, greet, tls_folders=(None, None)):
     """Two pacers. Gives the port that the first node's server dials, and the second's route port."""
@@ -207,7 +211,7 @@ def test_nothing_waits_behind_facts_and_each_flow_keeps_its_order():
 
 
 def test_a_full_flow_loses_whole_messages_and_the_others_lose_none(monkeypatch):
-    monkeypatch.setattr(pacer, "_MAX_FLOW_BYTES", 10_500)
+    monkeypatch.setattr(pacer, "MAX_FLOW_BYTES", 10_500)
     large, small, queue = entry(b"A", b"records-0.f.1", 1000), message(b"ack"), pacer.FairQueue()
     queue.append(100 * large + small)
     assert drained(queue) == small + 10 * large

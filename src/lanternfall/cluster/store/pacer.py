@@ -49,7 +49,7 @@ _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201  # conda-forge's P
 _STEADY_FRACTION, _SAVED_S, _CHUNK_S = 0.9, 0.05, 0.02
 _GATHER_S = 0.005
 _ROUND_S = 0.5  # Every connection gets a turn about so often, or its client would take it for dead.
-_MAX_FLOW_BYTES = 64 * 2**20  # Ten seconds of a partition, at 22,000 requests/s.
+MAX_FLOW_BYTES = 64 * 2**20  # Ten seconds of a partition, at 22,000 requests/s.
 
 # A line of NATS's route protocol. That of a message has its subject, and the size of the body that follows.
 _LINE = re.compile(rb"[RH]MSG \S+ (\S+) (?:.* )?(\d{1,8})\r\n|.*\n")
@@ -172,7 +172,7 @@ class FairQueue:
                 heapq.heappush(self._heap, (0, next(self._arrivals), unparsed[start:end]))
             else:
                 flow = self._flow_of(bytes(line[1]), line.end(), end)
-                if (begins := max(self._ends.get(flow, 0), self._clock)) < self._clock + _MAX_FLOW_BYTES:
+                if (begins := max(self._ends.get(flow, 0), self._clock)) < self._clock + MAX_FLOW_BYTES:
                     self._ends[flow] = ends = begins + end - start
                     heapq.heappush(self._heap, (ends, next(self._arrivals), unparsed[start:end]))
             start = end

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from lanternfall.cluster.manifest import BOOTSTRAP_KEY, decode_bootstrap
+from lanternfall.cluster.store.pacer import MAX_FLOW_BYTES
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet, Link
 from lanternfall.config.quotas import LinkQuotas, store_calls_bytes_per_s
@@ -56,7 +57,7 @@ def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
         for link in fleet.links
         if region is None or (link.source == region and link.target in store_regions(fleet))
     ]
-    return int(max(windows, default=CATCH_UP_BYTES))
+    return int(min(max(windows, default=CATCH_UP_BYTES), MAX_FLOW_BYTES / 2))  # The pacer must not drop it.
 
 
 def relay_notice(fleet: Fleet, port: int) -> RelayNotice:
