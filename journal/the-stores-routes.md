@@ -23,6 +23,8 @@ Those clients gave up after 2 s and sent their appends again, although each had 
 **The pacer queues a route's messages fairly.** It reads all that NATS sends at once. Each of the records' streams is a flow, and so is catching up. Everything else is one flow, in order.
 Only the sender changes, so it works beside the release before. A flow that holds 64 MB loses messages, which Raft must already bear whenever a route breaks.
 
+**Our mistake:** we took all that crosses a route for NATS's. The files of a merge go that way too, and the audit found a store that could not merge. A connection is now queued fairly only if it begins as a server's does.
+
 The leader's answer may now overtake its entries. So a client leaves a lagging replica only if that has gained nothing in a second, or all would leave a slow link for another.
 
 **The window for catching up is two round trips of the longest link,** since heartbeats no longer wait behind it. It is at most half of a flow: a larger one lost its own messages. **A large server is cut off only once a backlog has added 512 MB to it.**

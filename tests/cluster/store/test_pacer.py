@@ -29,7 +29,6 @@ from tests.runtime.test_rpc import on_uvloop, until
 
 NARROW = two_regions(20, 0.15, 40)
 QUOTA_BYTES_PER_S = 400_000
-PING = b"PING\r\n"
 
 
 def message(body, subject=b"any"):
@@ -109,8 +108,8 @@ async def test_a_small_message_that_need_not_wait_wakes_no_task(tmp_path, monkey
     async with pair(tmp_path, 1e9, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(200):
-            writer.write(PING)
-            assert await reader.readexactly(len(PING)) == PING
+            writer.write(b"PING")
+            assert await reader.readexactly(4) == b"PING"
         writer.close()
     assert waits.await_count <= 2  # Those that came while the relays were connecting.
 
@@ -129,18 +128,20 @@ async def test_it_halts_to_gather_only_small_messages_that_cross_a_link(
     async with pair(tmp_path, quota_bytes_per_s, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(20):
-            writer.write(sent := message(bytes(message_bytes)))
-            await reader.readexactly(len(sent))
+            writer.write(bytes(message_bytes))
+            await reader.readexactly(message_bytes)
             await asyncio.sleep(0.002)
         writer.close()
     assert (clock.sleep.call_count >= 10) == halts
 
 
+@pytest.mark.parametrize("is_server", [False, True])
 @pytest.mark.parametrize("has_tls", [False, True])
 @on_uvloop
-async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, has_tls):
+async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, has_tls, is_server):
     folder, rng = has_tls and tls_from(tmp_path / "tls", ["127.0.0.1"]).directory, Random(1)
-    pieces = [message(rng.randbytes(rng.choice([1, 50, 3000, 300_000]))) for _ in range(60)]
+    pieces = [rng.randbytes(rng.choice([1, 50, 3000, 300_000])) for _ in range(60)]
+    pieces = [b"INFO {}\r\n", *map(message, pieces)] if is_server else pieces
     async with pair(tmp_path, 20e6, echo, [folder, folder]) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for piece in pieces:
@@ -156,8 +157,8 @@ async def test_a_route_ends_only_once_nothing_comes_on_it(tmp_path, monkeypatch)
     async with pair(tmp_path, math.inf, echo) as (port, _):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         for _ in range(40):
-            writer.write(PING)
-            assert await reader.readexactly(len(PING)) == PING
+            writer.write(b".")
+            assert await reader.read(1) == b"."
             await asyncio.sleep(0.1)
         with suppress(ConnectionError):
             assert await asyncio.wait_for(reader.read(), 60) == b""
@@ -241,21 +242,23 @@ async def echo(reader, writer):
 async def is_relayed(port):
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     try:
-        writer.write(PING)
-        return await asyncio.wait_for(reader.read(len(PING)), 20) == PING
+        writer.write(b"PING")
+        return await asyncio.wait_for(reader.read(4), 20) == b"PING"
     except ConnectionError:
         return False
     finally:
         writer.close()
 
 
+@pytest.mark.parametrize("is_server", [False, True])
 @pytest.mark.parametrize("sender", ["dialled", "answered"])
 @pytest.mark.parametrize("told_by", ["its options", "a publication"])
 @on_uvloop
 async def test_no_second_holds_more_than_the_quota_over_all_connections(
-    tmp_path, monkeypatch, sender, told_by
+    tmp_path, monkeypatch, sender, told_by, is_server
 ):
-    content, sent, real_charge = message(bytes(range(256)) * 1500), {}, pacer.Pace.charge
+    content, sent, real_charge = bytes(range(256)) * 1500, {}, pacer.Pace.charge
+    content = b"INFO {}\r\n" + message(content) if is_server else content
 
     def charge(pace, size_bytes):
         real_charge(pace, size_bytes)

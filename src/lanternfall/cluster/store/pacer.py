@@ -53,6 +53,7 @@ MAX_FLOW_BYTES = 64 * 2**20  # Ten seconds of a partition, at 22,000 requests/s.
 
 # A line of NATS's route protocol. That of a message has its subject, and the size of the body that follows.
 _LINE = re.compile(rb"[RH]MSG \S+ (\S+) (?:.* )?(\d{1,8})\r\n|.*\n")
+_SERVERS_FIRST_WORDS = b"INFO ", b"CONNECT "
 # The subjects of calls to the records' streams, and of what a replica is sent to catch up.
 _BULK_SUBJECT = re.compile(rb"(?:\$JS\.API\.STREAM\.PURGE\.)?(records-\d|usage|\$JSC\.R|\$NRG\.CR)\b")
 _BULK_ENTRY = re.compile(rb"(records-\d|usage)\.")
@@ -134,7 +135,7 @@ class Coalescer:
 
 
 class PlainQueue(deque[bytes]):
-    """A client's bytes, which are never read further ahead than one chunk."""
+    """A client's answers, or the files that `merging` sends on a route. They are never read further ahead than one chunk."""
 
     def take(self, size_bytes: int) -> bytes:
         return self.popleft()
@@ -212,10 +213,11 @@ class RelayEnd(asyncio.BufferedProtocol):
     silent_s = 0  # It is counted in ticks, so that a pacer which was frozen ends nothing as it wakes.
 
     def __init__(self, coalescer: Coalescer, paces: Sequence[Pace] = (), is_route: bool = False) -> None:
-        """`is_route` is for the end that reads what this node's server sends to a peer."""
+        """`is_route` is for the end that reads what this node sends to a peer."""
         self._coalescer, self._paces, self._is_route = coalescer, paces, is_route
         self._sink: RelayEnd | None = None  # Set only while no earlier chunk waits.
-        self._queue = FairQueue() if is_route else PlainQueue()
+        self._queue: FairQueue | PlainQueue = PlainQueue()
+        self._may_be_server = is_route
         self._has_ended = False
         self._has_news, self._is_drained = asyncio.Event(), asyncio.Event()
         self._is_drained.set()
@@ -225,14 +227,17 @@ class RelayEnd(asyncio.BufferedProtocol):
         self.transport = cast(asyncio.Transport, transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _BUFFER if self._is_route else _BUFFER[: self._chunk_bytes()]
+        return _BUFFER if isinstance(self._queue, FairQueue) else _BUFFER[: self._chunk_bytes()]
 
     def _chunk_bytes(self) -> int:
         return min([pace.chunk_bytes for pace in self._paces], default=_CHUNK_BYTES)
 
     def buffer_updated(self, nbytes: int) -> None:
-        queue, sink, self.silent_s = self._queue, self._sink, 0
-        queue.append(bytes(_BUFFER[:nbytes]))
+        chunk, sink, self.silent_s = bytes(_BUFFER[:nbytes]), self._sink, 0
+        if self._may_be_server and chunk.startswith(_SERVERS_FIRST_WORDS):
+            self._queue = FairQueue()
+        queue, self._may_be_server = self._queue, False
+        queue.append(chunk)
         while queue and sink and sink._takes_more() and all(pace.is_free for pace in self._paces):
             chunk = queue.take(self._chunk_bytes())
             for pace in self._paces:
@@ -276,7 +281,7 @@ class RelayEnd(asyncio.BufferedProtocol):
         """Returns once all is written and this connection has ended, or the other has failed or stalled."""
         with suppress(*_BROKEN):
             while True:
-                if not (self._is_route or self.transport.is_closing()):
+                if not (isinstance(self._queue, FairQueue) or self.transport.is_closing()):
                     self.transport.pause_reading()
                 async with asyncio.timeout(_STALLED_S):
                     await sink._is_drained.wait()
