@@ -135,7 +135,7 @@ class Coalescer:
 
 
 class PlainQueue(deque[bytes]):
-    """A client's answers, or the files that `merging` sends on a route. They are never read further ahead than one chunk."""
+    """A client's answers, or the files that `merging` sends. Only one chunk of them is read ahead."""
 
     def take(self, size_bytes: int) -> bytes:
         return self.popleft()
