@@ -62,16 +62,15 @@ class Standings:
         return {machine: kept for machine, each in self.machines.items() if (kept := each.progress.failures)}
 
     def scores(self, *, is_final: bool) -> list[PhaseScore]:
-        """Each machine's good share is left for the end, since a large fleet's take many seconds."""
+        """Each machine's own scores are left for the end, since a large fleet's take many seconds."""
         scores = self._scores_of(self.total)
         for machine, known in sorted(self.machines.items()):
-            own = self._scores_of(known.progress) if is_final else None
+            progress = known.progress if is_final else ScoreCounters(0)
+            own = self._scores_of(progress)
             for number, (load, spending) in enumerate(known.loads):
-                good_share = own[number].good_share if own else None
-                slowest_ms = _ms(known.progress, self.phases[number], 0.99)
-                scores[number].machines.append(
-                    MachineInPhase(machine, load, spending, good_share, *slowest_ms)
-                )
+                slowest_ms = _ms(progress, self.phases[number], 0.99)
+                in_phase = MachineInPhase(machine, load, spending, own[number].good_share, *slowest_ms)
+                scores[number].machines.append(in_phase)
                 scores[number].cores += load.busy * load.cores
         for score, roles in zip(scores, self.roles, strict=False):
             score.roles = roles
