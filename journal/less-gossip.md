@@ -36,6 +36,10 @@ Goodput under `target`, with 12 models, on seeds 1 and 2. The warm-ups were 40 t
 |---|---|--:|--:|
 | One region of 486 servers in five cells | Five digests a second | 90.7, 93.2% | 51.1, 48.9% |
 | | Half as many | 90.9, 93.0% | 50.5, 48.7% |
+| Six regions of 72 servers in three cells | Before | 92.6, 91.6% | 49.8, 49.7% |
+| | With every change to digests and summaries | 92.6, 91.5% | 49.6, 48.6% |
+
+So goodput is the same, and hits are 0.1 to 1.1 points lower. The six regions' egress rose from $0.21 in both runs to $0.23 and $0.25, and we did not find which change does that.
 
 **Members at full size** were already cheap: 52 questions a second on a link. Look-ups of single pods were 163. A pod renews every 2 s with its own cell.
 We first counted a fleet of many schedulers as large in every way. That would also have held news of a pod back for up to 15 s, so only the asking is slower. A page of changes that is lost now takes a quarter of a second for each scheduler to be made up for.
