@@ -24,7 +24,7 @@ def test_every_promise_holds_with_pools(seed):
     assert run_seed(seed).breaches == []
 
 
-@pytest.mark.parametrize("seed", [706_000_861, 706_001_280, 706_002_350])
+@pytest.mark.parametrize("seed", [706_000_861, 706_001_280, 706_002_350, 707_006_095])
 def test_idle_prefill_pods_with_no_decoder_of_their_kind_do_not_hide_the_pods_that_can_serve(seed):
     assert run_seed(seed).breaches == []
 

@@ -439,7 +439,7 @@ class ClusterState:
         region.prefill_idle += weight * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
         too_few = 1 if region.split.is_bound_by_memory else _MIN_PREFILL_SERVERS
         region.has_prefill_pool = len(prefillers) > too_few
-        if len(region.splits) > 1:  # A kind with no server to spare for prefill must do its own.
+        if region.spec.pools:  # A kind with no server to spare for prefill must do its own.
             kinds = {pod.kv_kind for pod in prefillers}
             prefillers += [pod for pod in pool if pod.kv_kind not in kinds]
         return prefillers or region.pods
