@@ -52,8 +52,8 @@ The first row is mostly the window's gain, and the next two are the queue's. The
 - **A node that returns from a dark region deposes every leader,** since NATS has no pre-vote. Leases then took 10 s before these changes, and 13 s after.
 - **The queue helps only where the sender is held back.** A link that buffers megabytes, as the emulator's 32 MB do at a tiny rate, still delays everything.
 - **A follower that has lost messages needs a route with twice its load,** since it discards new entries while NATS sends it the old. With flows cut to 8 MB and a route 60% full, it fell further behind. The target's routes are a fifth full.
-- **A node reads its whole disk as it starts,** five times in all. That took 3.9 s for 1 GB in one stream on this machine, of which 1.3 s was our own two passes. At full size the live log holds 9 to 12 GB after eight minutes, so a roll needs minutes for each node.
-  A smaller live log would shorten that, but would leave the archivers less slack. A cold start still waits for the slowest node, since any one may have the last copy of a write.
+- **A node reads its whole disk as it starts,** five times in all. That took 3.9 s for 1 GB in one stream on this machine, of which 1.3 s was our own two passes. At full size the live log held 9 to 12 GB after eight minutes, which would take minutes for each node of a roll.
+  So it now has 8 GiB at most, in place of 16, which also fits a disk of 32 GiB with its archive. That leaves the archivers 90 s of slack. A cold start still waits for the slowest node, since any one may have the last copy of a write.
 
 ## The cold start and the roll
 

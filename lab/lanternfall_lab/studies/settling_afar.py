@@ -316,7 +316,7 @@ def main() -> None:
     parser.add_argument(
         "--schedulers", type=int, default=40, help="In each region. Fewer suit a small machine."
     )
-    parser.add_argument("--live-gib", type=int, default=16, help="Of each store node's live log.")
+    parser.add_argument("--live-gib", type=int, default=8, help="Of each store node's live log.")
     parser.add_argument("--archive-gib", type=float, help="Of each store node's archive.")
     parser.add_argument("--link-mbps", type=float, help="Narrows every link from the fault on.")
     parser.add_argument("--seed", type=int, default=1)
