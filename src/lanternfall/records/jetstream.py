@@ -37,7 +37,8 @@ log = logging.getLogger(__name__)
 USAGE_TABLE = "usage"
 LIVE_BYTES_PER_POD = 32 * 2**20
 MIN_LIVE_BYTES = 128 * 2**20
-_MAX_LIVE_BYTES = 8 * 2**30  # Six minutes of 22,000 requests/s. The archive has it too, and each start reads it.
+# Six minutes of 22,000 requests/s. The archive has it too, and each start reads it.
+_MAX_LIVE_BYTES = 8 * 2**30
 SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
