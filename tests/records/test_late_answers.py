@@ -40,3 +40,15 @@ async def test_calls_that_get_no_answer_make_no_call_wait_longer(connection):
     for connection.client.delay_s in (3600, 3600, 3600, 5 * TIMEOUT_S):
         with pytest.raises(StoreAway):
             await connection.ask("append", b"")
+
+
+async def test_a_call_that_fails_after_its_caller_gave_up_logs_nothing(connection, caplog):
+    async def request(*_, **__):
+        await asyncio.sleep(2 * TIMEOUT_S)
+        raise TimeoutError
+
+    connection.client.request = request
+    with pytest.raises(StoreAway):
+        await connection.ask("append", b"")
+    await asyncio.sleep(3 * TIMEOUT_S)
+    assert not caplog.records

@@ -423,7 +423,8 @@ class RelayedConnection(StoreConnection):
                 self._patient_until_s = max(self._patient_until_s, until_s)
 
         async def wait() -> Msg:
-            return await asyncio.shield(answer)
+            await asyncio.wait([answer])  # From Python 3.14, `shield` would log each late failure.
+            return answer.result()
 
         asked_s = time.monotonic()
         answer = asyncio.create_task(client.request(subject, body, _LATEST_ANSWER_S, headers=headers))
