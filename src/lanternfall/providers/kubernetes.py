@@ -119,13 +119,14 @@ class DesiredPods(Struct):
         """`made` names the pods known to have been made before `pods` was listed. `waited` is in boot times."""
         for name in set(made) - pods.keys():
             self.end(name, "preempted")
-        for name in self.rentals.keys() & pods.keys():
-            rental, status = self.rentals[name], pods[name].get("status", {})
-            rental.made, rental.booted = True, rental.booted or is_ready(pods[name])
+        for name, pod in pods.items():
+            if not (rental := self.rentals.get(name)):
+                continue
+            rental.made, rental.booted = True, rental.booted or is_ready(pod)
             boots = 0.0 if rental.booted else waited.get(name, 0.0)
-            if status.get("phase") in ("Failed", "Succeeded"):
+            if pod.get("status", {}).get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
-            elif boots > _SCHEDULE_BOOTS and conditions_of(pods[name]).get("PodScheduled") == "False":
+            elif boots > _SCHEDULE_BOOTS and conditions_of(pod).get("PodScheduled") == "False":
                 self.end(name, "stock-out" if rental.order.spot or has_pools else "boot-failure")
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
@@ -250,7 +251,7 @@ class RegionPool:
         book, version = await self._read()
         desired, nodes = msgspec.json.decode(book, type=DesiredPods), self.reclaimed_nodes.objects
         going_nodes = {
-            n: nodes[on] for n, pod in pods.items() if (on := pod["spec"].get("nodeName")) in nodes
+            n: nodes[on] for n, pod in pods.items() if nodes and (on := pod["spec"].get("nodeName")) in nodes
         }
         reclaimed = self._note_notices(term, pods, going_nodes)
         noticed, is_settled = reclaimed.keys() | self._gone_by_s.keys(), False
@@ -280,7 +281,8 @@ class RegionPool:
                 await self._roll(desired, pods)
             if (after := msgspec.json.encode(desired)) != book:
                 await self._write(after, version)
-        self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in desired.rentals}
+        booting = [name for name, rental in desired.rentals.items() if not rental.booted]
+        self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in booting}
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
         if desired.term != self.term:  # Another leader may have written it.
             self._min_available = None
@@ -326,21 +328,25 @@ class RegionPool:
             for name, pod in listed.items()
             if is_terminating(pod)
         }
-        return {name: pod for name, pod in listed.items() if now_s <= self._gone_by_s.get(name, now_s)}
+        for name, gone_by_s in self._gone_by_s.items():
+            if now_s > gone_by_s:
+                del listed[name]
+        return listed
 
     async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
-        orders = [rental.order for name, rental in desired.rentals.items() if name in pods]
-        by_template = {name: _digest(each) for name, each in (await self._templates(orders)).items()}
-        digests = {order.name: by_template.get(self._template_of(order)) for order in orders}
+        names = {pod: self._template_of(each.order) for pod, each in desired.rentals.items() if pod in pods}
+        digests = {name: _digest(each) for name, each in (await self._templates(names.values())).items()}
         made_from = {name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()}
-        outdated = [o.name for o in orders if digests[o.name] not in (None, made_from[o.name])]
+        differing = [pod for pod, template in names.items() if digests.get(template) != made_from[pod]]
+        if not (differing or any(rental.is_outdated for rental in desired.rentals.values())):
+            return
         serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
         if serving == pods.keys() == desired.rentals.keys():
-            desired.roll(outdated, self._region)
+            desired.roll([pod for pod in differing if names[pod] in digests], self._region)
             return
-        for order in orders:  # A template's fault may be why, and that has been mended or removed.
-            if not desired.rentals[order.name].booted and digests[order.name] != made_from[order.name]:
-                desired.end(order.name, "boot-failure")
+        for pod in differing:  # A template's fault may be why, and that has been mended or removed.
+            if not desired.rentals[pod].booted:
+                desired.end(pod, "boot-failure")
 
     async def _update_budget(self, is_settled: bool) -> None:
         """Kubernetes takes `maxUnavailable` only for owners that it can scale, so this keeps `minAvailable`.
@@ -363,10 +369,10 @@ class RegionPool:
         name, pool = self._place.templates.get(order.model, "pod"), self._region.pool_named_in(order.name)
         return f"{name}.{pool.name}" if pool else name
 
-    async def _templates(self, orders: Iterable[LaunchOrder]) -> dict[str, Object]:
-        """Returns those of their PodTemplates that exist, by name."""
+    async def _templates(self, names: Iterable[str]) -> dict[str, Object]:
+        """Returns those PodTemplates that exist, by name."""
         templates = {}
-        for name in set(map(self._template_of, orders)):
+        for name in set(names):
             try:
                 templates[name] = await self._api.get("podtemplates", name)
             except ApiFailure as failure:
@@ -400,7 +406,7 @@ class RegionPool:
             await self._api.patch("configmaps", CONFIG_MAP, content)
 
     async def _make(self, orders: list[LaunchOrder]) -> None:
-        templates = await self._templates(orders[:_MAX_CALLS])
+        templates = await self._templates(map(self._template_of, orders[:_MAX_CALLS]))
         has_budget = templates and self._place.max_unavailable is not None
         budget = await self._api.get("poddisruptionbudgets", BUDGET) if has_budget else None
         await _call_each(lambda order: self._make_one(order, templates, budget), orders)
