@@ -56,6 +56,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-region-that-recovers](a-region-that-recovers.md): what ended the collapse, where a machine's CPU goes, and 8,640 servers live.
 - [a-drill-that-proves-itself](a-drill-that-proves-itself.md): why a large drill's events had no effect, how slow machines are replaced, and where its first minutes go.
 - [where-the-time-goes](where-the-time-goes.md): 8,640 servers at the full load, beside the limit of their machines, and what each packet was.
+- [the-target-for-ten-minutes](the-target-for-ten-minutes.md): 8,640 servers for ten minutes, and then through a preemption, a flood and a rolling restart.
 - [one-region-and-the-racks](one-region-and-the-racks.md): the smaller runs on many machines, each with its question.
 - [what-the-last-runs-refused-and-lost](what-the-last-runs-refused-and-lost.md): a client that probed itself to a standstill, bursts of refusals, and each aim for trouble at peak.
 - [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release, and the three failures on servers.
