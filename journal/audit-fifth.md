@@ -52,7 +52,7 @@ We first tried finding 1 with a freeze of 0.7 s and saw nothing: the scheduler m
 
 - **A restart leaves overlapping hang-ups `unknown` for good.** Not false. It is costly, though: with four restarts in 170 s, 30% of the requests that did not
   complete stayed `unknown`, with no usage. With the default deadline, a rolling upgrade does that to every hang-up of the last ten minutes.
-- **`completed`, although the client later saw an error.** False: the contract says that a final answer never contradicts what the client received. Finding 1 was the common way to it.
+- **`completed`, although the client later saw an error.** False: we promise that a final answer never contradicts what the client received. Finding 1 was the common way to it.
 - **A false verdict for about 2 s after the store loses confirmed writes.** False too, but it takes the loss of two disks of three, and a survivor that is
   seconds behind on the records while up to date on the coverage. We judged that by reading, and did not produce it.
 

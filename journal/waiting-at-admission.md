@@ -1,7 +1,7 @@
 # Waiting at admission
 
 vLLM serves a burst of 128 prompts of 2,000 tokens in 5 s. Through us 66 to 82 of them got `429`, because a request could wait only 2 s past its TTFT objective.
-The contract allows that, but nobody would put such a front before their engines. Figures are live, on one CPU engine with a calibrated profile and no shedding.
+Our promises allow that, but nobody would put such a front before their engines. Figures are live, on one CPU engine with a calibrated profile and no shedding.
 
 | Option | Verdict |
 |---|---|
