@@ -253,6 +253,25 @@ async def test_a_resume_for_which_there_is_no_room_hears_its_ending_in_the_end(r
     assert (await full.run(completion(), last_event_id=event_id)).ending == "resume_timed_out"
 
 
+@pytest.mark.parametrize("more", ["", "Expect: 100-continue\r\n"])
+async def test_a_refusal_at_the_headers_for_want_of_a_connection_is_counted(rig, send, more):
+    site = await rig.start()
+    site.api_server.quotas.connections.capacity = 0
+    assert await status(await send(site, head(key="ada", length=100_000, more=more))) == 429
+    assert site.api_server._keyring.find(b"Bearer ada").totals.refused == 1
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 100_000])
+async def test_such_a_resume_is_on_record_as_timed_out_whatever_its_size(rig, monkeypatch, padding_bytes):
+    first, full, noted = await rig.start("a"), await rig.start("b"), []
+    whole = await first.run(body := completion(padding="x" * padding_bytes), x_deadline_ms="60000")
+    full.api_server.quotas.connections.capacity, given_up_s = 0, time.time() + 59.5
+    monkeypatch.setattr(full.api_server._clock, "now_s", lambda: given_up_s)
+    monkeypatch.setattr(full.api_server._unread_resumes, "_note_timed_out", lambda _, id: noted.append(id))
+    assert (await full.run(body, last_event_id=whole.marks[1][0])).ending == "resume_timed_out"
+    assert noted == [whole.id]
+
+
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):
     now_s, done = [0.0], {1: 0, 3: 0}
     monkeypatch.setattr(cpu, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))

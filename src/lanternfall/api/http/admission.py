@@ -69,10 +69,7 @@ class AdmissionQueue:
     def take_body(self, request: HttpRequest, part: bytes, tiny_chunks: int) -> None:
         routed = cast(Routed, self.incoming)
         if tiny_chunks > _CHUNKS_ON_CREDIT and not routed.quota.cpu.is_free(time.monotonic()):
-            error = _no_room_for(routed)
-            if routed.on_refused:
-                routed.on_refused(error, False)
-            raise replace(error)
+            raise _no_room_for(routed)
         if not routed.keeps_body:
             return
         if routed.quota.buffered_bytes.has_room(len(part)):
@@ -107,7 +104,8 @@ class AdmissionQueue:
         """Queues the error with which the connection is to end."""
         self.quota.cpu.charge(time.monotonic(), _SPOILED_CONNECTION_S)
         style = self._connection.incoming.style if self.incoming else PLAIN_STYLE
-        self.waiting.append((HttpRequest(0.0, style=style), Routed(self.quota, error)))
+        routed = Routed(self.quota, error, on_refused=self.incoming.on_refused if self.incoming else None)
+        self.waiting.append((HttpRequest(0.0, style=style), routed))
 
     def drop_incoming(self) -> None:
         if self.incoming:
