@@ -20,6 +20,20 @@ An accepted stream then counted as lost, and a request that had never been answe
 
 In the last 2 s of its deadline a search still probes all at once, so the promise of an ending is unchanged. Sharing one search among all requests would be cheaper still, but searches differ in their geos and hints.
 
+**That first fix made failover far slower for a busy client.** It went through the schedulers in order, so it had to pass every one of a silent region. Now a late search probes only the last scheduler of each wave, waits no longer than usual, and comes back for the rest.
+
+| Live, one run each, on a busy machine with no steal time | `130ed6e0`'s waves | One in order, with waits | The last of each wave, with no waits (chosen) |
+|---|--:|--:|--:|
+| The shipped client's search past 90 silent listeners, s, with an idle loop | 0.4 | 0.4 | 0.5 |
+| The same, with a task that blocks each turn of the loop for 60 ms | 2.2 | **41.8** | 1.9 |
+| For 120 ms | 4.1 | **Over 70** | 3.7 |
+| A generator on a third of a core has 540 URLs for six schedulers, which are silent for 20 s. With 400 to 700 requests open, it has caught up so many seconds after they wake | Not in 24 | 7 | 7 |
+| With about 1,600 open | Not run | 7 | 7 |
+| With about 3,000 open | Not run | 17 | 12 |
+| With about 9,500 open | Not run | **Not in 45** | **Not in 41** |
+
+The open requests were counted every 5 s. Waiting as long as the search was late, or four times that, gained nothing that these runs could show. The last row is still a standstill under each rule that was tried.
+
 **The servers left no stream open.** We gave 4,225 requests deadlines of 3 to 25 s, killed two store nodes of three, and stopped two schedulers of three and half of the pods in turns for 40 s. In that one run, every accepted stream had its ending in time.
 That was an error for 1,229, since many deadlines were too short: 844 had `deadline_exceeded`, and 385 `resume_timed_out`.
 

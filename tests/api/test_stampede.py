@@ -183,6 +183,16 @@ def test_a_client_that_is_short_of_cpu_probes_one_scheduler_at_a_time_until_it_m
     assert len(search.pending) == probes
 
 
+@pytest.mark.parametrize("turn_s", [0.06, 0.2, 1.5])
+def test_such_a_client_passes_a_silent_region_in_as_few_turns_as_any_and_leaves_no_scheduler_out(turn_s):
+    urls = {region: [f"http://{region}{n}" for n in range(90)] for region in "abcdef"}
+    search = Search(Endpoints.of(urls, Random(0)), ClientTimeouts(), lambda _: Future(), 6000)
+    for turn in range(540):
+        search.advance(turn * turn_s)
+        assert turn < 6 or any(each.region == "b" for each in search.pending.values())
+    assert len({*search.pending.values()}) == len(search.pending) == 540
+
+
 def test_one_timeout_does_not_eject_a_scheduler_whose_other_streams_are_flowing():
     (endpoint,) = Endpoints.of(["only"], Random(0)).all
     endpoint.heard_s = 9.95

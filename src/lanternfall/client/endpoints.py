@@ -413,13 +413,16 @@ class Search(Generic[ProbeT]):
         return None
 
     def _take_wave(self, now_s: float) -> list[Endpoint]:
-        """A client that is short of CPU probes just one. Wider waves would keep it too busy to read any answer."""
-        gap_s, late_s = self._timeouts.wave_gap_s(self._deadline_s - now_s), now_s - self._next_wave_s
-        if gap_s and late_s > _MIN_PAUSE_S and len(self._waves[0]) > 1:
-            self._next_wave_s = now_s + min(4 * late_s, PROBE_TIMEOUT_S, self._deadline_s - now_s - _HURRY_S)
-            return [self._waves[0].pop(0)]
+        """A client that is short of CPU probes only the last of each wave, and comes back for the rest.
+
+        Whole waves would keep it too busy to read any answer, and going in order would take long to pass a region.
+        """
+        wave, gap_s = self._waves.pop(0), self._timeouts.wave_gap_s(self._deadline_s - now_s)
+        if gap_s and now_s - self._next_wave_s > _MIN_PAUSE_S and len(wave) > 1:
+            self._waves.append(wave[:-1])
+            wave = wave[-1:]
         self._next_wave_s = now_s + gap_s
-        return self._waves.pop(0)
+        return wave
 
     def _consider(self, endpoint: Endpoint, now_s: float) -> None:
         if endpoint.can_serve:
