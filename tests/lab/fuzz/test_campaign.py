@@ -88,11 +88,17 @@ def test_bound_models_take_turns_during_faults_and_stay_inside_their_geography()
     assert all(report.seen["ChangeModel"] and report.seen["served in a named geo"] for report in reports)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Turns can cost more requests than they serve.")
-def test_most_bound_requests_are_served_while_their_models_take_turns():
-    for seed in SEEDS_OF_BOUND_MODELS[1:4:2]:  # About a third of the requests cannot wait for a turn.
-        report = run_seed(seed)
-        assert report.seen["served in a named geo"] > report.seen["bound requests"] / 2
+_STARVED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Requests cannot wait for their turns."
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [*SEEDS_OF_BOUND_MODELS[1:4:2], pytest.param(SEEDS_OF_BOUND_MODELS[4], marks=_STARVED)]
+)
+def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
+    report = run_seed(seed)
+    assert report.seen["served in a named geo"] > report.seen["bound requests"] / 2
 
 
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])
