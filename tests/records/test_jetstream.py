@@ -105,6 +105,18 @@ async def test_a_node_that_leads_several_partitions_keeps_only_the_first(leaders
     assert asked == moves
 
 
+@pytest.mark.parametrize(("lag", "moves"), [(20, 1), (900, 0)])
+async def test_no_leader_moves_to_a_node_that_is_catching_up_in_any_partition(lag, moves):
+    async def ask(subject, _):
+        asked.append(subject)
+        replica = {"name": "returned", "active": 0} | ({"lag": lag} if subject.endswith("3") else {})
+        return {"cluster": {"leader": "a", "replicas": [replica]}}
+
+    asked = []
+    await StoreLog(SimpleNamespace(ask=ask)).spread_leader(1)
+    assert sum("STEPDOWN" in each for each in asked) == moves
+
+
 async def test_a_partition_and_its_pages_are_read_in_order(connection):
     log, written = StoreLog(connection), []
     for number, (kind, page) in enumerate([(Kind.FACTS, 2**63), (Kind.MARKS, 0), (Kind.VERDICTS, 2**63)] * 2):

@@ -42,6 +42,7 @@ _MAX_LIVE_BYTES = 8 * 2**30
 SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
+_FAR_BEHIND = 200  # Raft entries. A node that is catching up loses its election, which costs 9 s.
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 BURST_S = 0.1  # Writes may run ahead of their pace by this much.
 
@@ -194,10 +195,9 @@ class StoreLog:
         groups = [info.get("cluster", {}) for info in await asyncio.gather(*calls)]
         leaders = [group.get("leader") for group in groups]
         crowded = [n for n, leader in enumerate(leaders) if leader in leaders[:n]]
-        replicas = groups[partition].get("replicas", ())
-        free = [
-            each["name"] for each in replicas if each["name"] not in leaders and each["active"] < HEARD_NS
-        ]
+        replicas = [each for group in groups for each in group.get("replicas", ())]
+        unfit = {x["name"] for x in replicas if x["active"] >= HEARD_NS or x.get("lag", 0) > _FAR_BEHIND}
+        free = {each["name"] for each in replicas} - unfit - set(leaders)
         if all(leaders) and (name := dict(zip(crowded, sorted(free), strict=False)).get(partition)):
             log.info(
                 "asking for another leader of the record log", extra={"partition": partition, "to": name}
