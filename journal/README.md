@@ -58,7 +58,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [where-the-time-goes](where-the-time-goes.md): 8,640 servers at the full load, beside the limit of their machines, and what each packet was.
 - [the-target-for-ten-minutes](the-target-for-ten-minutes.md): 8,640 servers for ten minutes, and then through a preemption, a flood and a rolling restart.
 - [one-region-and-the-racks](one-region-and-the-racks.md): the smaller runs on many machines, each with its question.
-- [what-the-last-runs-refused-and-lost](what-the-last-runs-refused-and-lost.md): a client that probed itself to a standstill, bursts of refusals, and each aim for trouble at peak.
+- [what-the-last-runs-refused-and-lost](what-the-last-runs-refused-and-lost.md): a client that probed itself to a standstill, and bursts of refusals.
+- [what-the-round-reached](what-the-round-reached.md): each aim of release 0.4.0 for trouble at peak, for CPU and for real vLLM, beside what was measured.
 - [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release, and the three failures on servers.
 - [counting-a-resumed-reply](counting-a-resumed-reply.md): why the metrics ask the scheduler that accepted a request, and not the log.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.

@@ -46,10 +46,25 @@ would be held to 33 a second. It stops at about four requests, so that a batch h
 | One table of a reply's stages, and one method that changes them | No CPU |
 | The `AdmissionQueue` is apart from the connection | No CPU, and 100 more lines |
 
+## A frozen request, and batches of events
+
+We first rejected this by reasoning, and later built it as the lab's policy `event-batches`. The core gets a frozen copy of each request. All that it would call back or write waits in a queue, and is handed over once it has returned.
+Two of its callbacks are questions, and stay calls. All 36 recorded stories give the same bytes and facts with it.
+
+| Python calls at the scheduler, in virtual time (`tests/api/test_request_cost.py`, three seeds, with the queue's own calls counted) | As shipped | `event-batches` |
+|---|--:|--:|
+| A chat | 1,025 | 1,049 |
+| A chat with an engine's deltas | 2,205 | 2,279 |
+
+It saves no message, wake-up or system call, because tokens already cross in tables, and only about three other events cross for each chat. It would also lose the packing of an accepted prompt, which changes the request. So it stays in the lab, and we did not time it live.
+It changes only the boundary: `ResponseStream` still has its socket and timers.
+
+**No rebuilding of the reply path can reach 600.** Of the 1,025 calls, `api/reply` has 155, `api/http` 69, `api/resume` 19 and `scheduler/streams` 85. With none of those, about 700 would remain, of which the records have 193, the pods' state 103 and routing 100.
+
 ## Not built
 
 - **Sending from C, straight to the socket.** The event loop's own `write` is 1.1% of a scheduler. A descriptor that had been closed and reused would send one tenant's tokens to another.
-- **A reply core that returns batches of events, from a frozen request.** Each event would be one more cold object and call. A reply must also ask its socket whether it is alive between saving and writing. The core still has its callbacks.
+- **A `ResponseStream` with no I/O.** A reply must ask its socket whether it is alive between saving and writing, and each write that it returned would be one more cold object and call.
 - **The resolver as one state machine.** No request of `make bench` reaches it. Its waits are for the records' coroutines, so each state would still need a task.
 
 ## Short turns in a flood

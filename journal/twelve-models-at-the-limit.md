@@ -73,6 +73,23 @@ These are on 216 servers at load 0.95, for 300 s after 180 s, before the two rul
 
 With those rules, from 180 s to about 320 s, seed 7101 missed 1.53% where it had missed 1.21%, and seed 7102 missed 1.24% where it had missed 1.22%. We kept them for the sake of large fleets. We did not run 40 or 200 models again.
 
+## Other mixes
+
+The dealer's weights were chosen on `target` alone. We later tried others on three more mixes, with `lanternfall_lab.studies.sizing.dealing_mixes --load 0.85 --seed 9101`, at `73a16748`.
+That is the fluid model, which has no queues inside a pool and misses more than the simulator, so only differences count. Each figure is the share missed, as a mean of three seeds.
+
+| Weights | Shares as in `target` | Nearly equal shares | One dominant model | Bursts 4.5 times as often |
+|---|--:|--:|--:|--:|
+| **The defaults** | 2.26% | 3.12% | 0.92% | 8.79% |
+| A pool costs twice as much | 2.52% | 4.41% | 0.99% | 10.14% |
+| Half as much | 2.24% | 2.82% | 0.89% | 8.10% |
+| Twice the spare lanes | 2.82% | 2.79% | 1.02% | 8.89% |
+| A change costs half as much | 2.33% | 2.76% | 0.98% | 9.31% |
+| Twice as much | 2.29% | 2.63% | 1.03% | 7.71% |
+
+The mix matters far more than the weights: frequent bursts make four times the misses, and no setting removes more than a sixth of any mix's. Cheaper pools were slightly better on all four, but this model does not charge a small pool for its queueing.
+We did not try them in the simulator, and left the defaults.
+
 ## The first deal
 
 A live drill of 8,640 servers restarted about 2,000 of them. `--models` guesses shares of 1/n, where `target` falls as n to the power 1.3 to 1.7. A drill now declares each model's first share.
@@ -96,7 +113,18 @@ These are from the fluid model: `day` on 216 servers, for 24 hours.
 | That with `v=0.15` (on seed 4001, ten times the `miss_weight` in its place) | 4001; 4002; 4003 | 2,857; 2,907; 2,914 | 96.0%; 97.8%; 100.0% |
 
 The minute at 82.8% followed two reclaims 85 s apart, which took 63 of 168 servers and the replacements that were booting. A day has about 30 such overlaps (calculated), where a benchmark's hour has one.
-**So the two aims conflict:** 95% in every minute costs about $2,900, and the smaller reserve that a calm week would teach saves 10% but does not hold the day. We left the defaults, and did not build that learning.
+**So the two aims conflict:** 95% in every minute costs about $2,900, and the smaller reserve that a calm week would teach saves 10% but does not hold the day. We left the defaults.
+
+**Learning the reserve from past days** was built later, as `lanternfall_lab.studies.sizing.learned_reserve`. After its first day it keeps room only for the largest surge that it has seen. These are hour-long fluid days on new seeds, at `73a16748`, with mean dollars for a million good requests and the worst minute of any day.
+
+| Days | `dpp` | Learning |
+|---|---|---|
+| 12 of `day` | 2,548; 99.9% | 2,331; 98.8% |
+| 6 of `spikes`, whose surges are of one region, and at most 17% of all requests | 2,532; 100.0% | 2,282; 98.5% |
+| 6 with a surge of about 23% everywhere | 2,675; 99.9% | 2,456; 96.1% |
+| 3 with a first surge of about 45% everywhere | 2,583; 96.8%, and all held | 2,455; **87.7%, and none held** |
+
+It saves 9%, which is still short of $2,250, and it loses the first large surge. Holding surges comes first, so it stays in the lab.
 
 **Probes.** A link that KV cache cannot afford now gets a full probe once a minute, and not every 5 s, unless it has fallen or a transfer has asked for it. That takes it from 0.5% of the link to under 0.1%.
 Doing so on every idle link left the estimates of cheap ones stale, and failed their tests.

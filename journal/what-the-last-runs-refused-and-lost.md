@@ -69,25 +69,12 @@ These are shares of the requests that 179 sampled schedulers had been offered, a
 
 We did not trace two other misses of [one region](one-region-and-the-racks.md), whose logs are lost: 82% of its usual goodput at twice the load, and 16% good for 80 s after every node was killed.
 
-## Each aim for trouble at peak, and for more from the same GPUs
+## The SDKs' retries, and a region's loss, live
 
-Rows marked *now* were measured for this entry, live, in two runs each, on three cores of a full machine with no steal time. The others are the latest figures of the entries that they link to.
+Each has two runs, on three cores of a full machine with no steal time. [Another entry](what-the-round-reached.md) sets these and the other figures beside their aims.
 
-| Aim | Measured | Verdict, and the cause of a miss |
-|---|---|---|
-| Under the SDKs' retries, keep 80% at five times the capacity, and 50% at ten | *Now.* Capacity was 307 and 317 good a second, of 800 offered. From 5 s into each surge: 353 and 317 at five times, and 215 and 234 at ten | **Met, after the first 5 s.** In those, while retries are still allowed, ten times left 62 and 15. That capacity is low, since the best 5 s served 401. Against 401, the surges were four and eight times, and kept 79 to 88% and 54 to 58% |
-| A p99 pause under 1.5 s after a freeze | [0.84 s after 0.5 s; 2.5 to 3.2 s after 8 s](leaving-in-a-crowd.md) | Met for a short freeze, and missed for a long one, as for a kill |
-| The same after a kill | [2.1 to 2.4 s](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them), with one survivor | **Missed.** A survivor takes over 450 streams a second |
-| Under 3 s after a region's loss | *Now.* Of 198 and 229 resumed streams: 1.2 and 1.1 s at the median, and **5.1 and 6.1 s** at p99. For prompts under 20,000 tokens, 2.6 and 2.8 s | **Missed.** The KV cache is lost too, and those streams' own prefill takes 6.7 and 4.8 s at p99 |
-| A p99 gap of at most 230 ms with a fifth of the nodes on half their CPU | [226 ms](trouble-at-peak.md#nodes-that-stutter) | Met in one run. Hosts that withheld 15% gave 257 ms |
-| 95% good from 10 s after a surge | [100% after twice the load, 92 to 97% after five times, and 87 to 98% after ten](trouble-at-peak.md#letting-go-after-a-surge), simulated | Met for twice. After more, the surge's own streams still fill the fleet |
-| 95% good within 45 s of a cold start, at load 0.85 | [After 40 to 45 s](trouble-at-peak.md#a-cold-start) on 36 live servers | Met there. **Missed on 1,440 at load 1,** where the contexts alone take 20 s to compute, and the rest is not traced |
-| A pod joins without the store's majority | [It does](trouble-at-peak.md#a-new-pod-without-the-stores-majority) | Met |
-| A scrape takes under 20 ms with 200 models | [14 ms](trouble-at-peak.md#scrapes) | Met |
-| Limits follow the largest window | [They do](limits-on-a-body.md) | Met |
-| Twelve models on 216 servers hold load 0.95 for all | [97.9 and 98.4% good](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them), simulated | **Missed.** Models rise faster than servers change model, and each pool's last decode server is part empty |
-| The same on 1,440 servers at 1.05, for 120 s | [99.2% for 70 s](twelve-models-at-the-limit.md#on-1440-servers), with a trial dealer | **Not measured as asked** |
-| 40 models are held; of 200, the busy ones are 99% good | [99.4% on one seed; 99.3% together, and 94.7% for the worst](twelve-models-at-the-limit.md#each-aim-and-its-runs) | Met on one seed over ten minutes; met only together |
-| Agents are 99% good as a region goes with notice | [99.99 and 99.84%](evacuating-a-region.md#the-result), simulated | Met |
-| The worst minute of 24 hours is 95% good | [83 and 91%](twelve-models-at-the-limit.md#a-real-day-and-dollars), in the fluid model | **Missed** by default, when two reclaims overlap. `v=0.15` meets it, for 10% more dollars |
-| $2,250 for a million good requests | [$2,629](keeping-the-whole-reserve.md), in the fluid model | **Missed.** The reserve that holds a surge costs the difference |
+**Under the SDKs' retries,** one scheduler's capacity was 307 and 317 good a second, of 800 offered. From 5 s into each surge, it served 353 and 317 at five times that, and 215 and 234 at ten.
+In the first 5 s, while retries are still allowed, ten times left 62 and 15. That capacity is low, since the best 5 s served 401. Against 401, the surges were four and eight times, and kept 79 to 88% and 54 to 58%.
+
+**After a region's loss,** 198 and 229 streams resumed. They paused for 1.2 and 1.1 s at the median, and **5.1 and 6.1 s** at p99. For prompts under 20,000 tokens, p99 was 2.6 and 2.8 s.
+The KV cache is lost too, and those streams' own prefill takes 6.7 and 4.8 s at p99.

@@ -21,6 +21,7 @@ from lanternfall_lab.policies.mutants.defences import MUTANTS
 from lanternfall_lab.policies.mutants.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall_lab.policies.noise import NOISE, with_noise
 from lanternfall_lab.policies.planners import planner_with
+from lanternfall_lab.policies.rejected.event_batches import EVENT_BATCHES
 from lanternfall_lab.policies.rejected.late_binding import LATE_BINDING_POLICIES
 from lanternfall_lab.policies.rejected.prefix_indexes import PREFIX_INDEX_POLICIES
 from lanternfall_lab.policies.rejected.recovery import RECOVERY_POLICIES
@@ -33,6 +34,7 @@ POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
     **{name: cores_of(name) for name in RULES},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=planner_with(PlacementFirst))),
+    "event-batches": EVENT_BATCHES,
     **ABLATIONS,
     **SERVER_ABLATIONS,
     **LATE_BINDING_POLICIES,
