@@ -27,7 +27,7 @@ from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
 from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
-from lanternfall.runtime.store import Table, table_config
+from lanternfall.runtime.store import StoreAway, Table, table_config
 from tests.cluster.store.archive.conftest import make_room, until
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
@@ -471,6 +471,21 @@ async def test_an_empty_archive_is_filled_with_no_pause_between_looks(rig, monke
     async with asyncio.TaskGroup() as group:
         archiving = group.create_task((await rig.start(0)).keep_archiving())
         await until(lambda: not without([hole], rig.archives[0].shelf("log").accounted_for))
+        archiving.cancel()
+
+
+async def test_a_filling_log_is_archived_while_every_flush_fails_at_a_table(rig, monkeypatch):
+    async def too_slow(*_):
+        failures.append(1)
+        raise StoreAway
+
+    failures, node = [], rig.archivers[0]
+    monkeypatch.setattr(node, "_timings", archiver.Timings(copy_every_s=0, look_every_s=0.01))
+    monkeypatch.setattr(node, "_read_table", too_slow)
+    await rig.append(110)
+    async with asyncio.TaskGroup() as group:
+        archiving = group.create_task(node.keep_archiving())
+        await until(lambda: failures and rig.archives[0].shelf("log").last == max(rig.written))
         archiving.cancel()
 
 

@@ -109,11 +109,11 @@ class Archiver:
         while True:
             self._has_more_to_fetch = False
             try:
-                if time.monotonic() < copy_at_s:
-                    await self.look()
-                else:
-                    await self.flush()
-                    copy_at_s = time.monotonic() + self._timings.copy_every_s
+                if time.monotonic() >= copy_at_s:
+                    with suppress(StoreAway, Unreadable):  # Each flush may fail, while a live log fills.
+                        await self.flush()
+                        copy_at_s = time.monotonic() + self._timings.copy_every_s
+                await self.look()
             except (StoreAway, Unreadable):
                 pass
             except OSError as error:
