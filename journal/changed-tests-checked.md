@@ -71,7 +71,7 @@ The changes that the check above did not cover were read in the same way, up to 
 | `test_a_long_prompt_is_tokenised_aside...` | Yes. It held up another tenant's encoder | The same assertions, without the race | Planted: tokenising on the event loop fails |
 | `test_a_node_that_grows_with_its_load...` | Yes. It depended on earlier tests' garbage | The same assertion and sizes | After 300,000 dead cycles, the old form fails and the new one passes. Planted: with no allowance for objects, it fails |
 | The audit's opening id (d0f4ff8) | Yes. It wanted an id from streams that must have none | As strict for every stream that asks for ids | By reading |
-| The audit's null `cached_tokens` (505f094) | In part. The guarantees wants an unknown figure to be reported as unknown | **Weaker than the documents.** Tightened | It excused every resume, even one that forgot a hit that was known. It now excuses only a resume from before the first token, and later resumes of that request. A new test shows both sides |
+| The audit's null `cached_tokens` (505f094) | In part. The guarantees want an unknown figure to be reported as unknown | **Weaker than the documents.** Tightened | It excused every resume, even one that forgot a hit that was known. It now excuses only a resume from before the first token, and later resumes of that request. A new test shows both sides |
 | The reshaping and rewording, with 24105e0 and 36a2afd | No. Names and labels changed | As strict | The edits of those two commits were read. A comparison of syntax trees with 505f094 found no number or operator changed in any test but those above |
 
 The live audit passed with the tighter rule, in one run. The overload in which 2 of 998 completions had a null hit was not run again, so it is not shown that the rule excuses those two.

@@ -1,12 +1,15 @@
 """A stream that has been accepted goes before new work, and to the pod that would really finish it soonest."""
 
+from functools import partial
 from random import Random
 
 import numpy as np
 import pytest
 
 from lanternfall.protocol.serving import Offer, Urgency
-from lanternfall.scheduler.admission.fair_share import QuotaStatus
+from lanternfall.protocol.tenants import EVERYONE, Usage, Work
+from lanternfall.scheduler.admission.fair_share import FairShareLimiter, QuotaStatus
+from lanternfall.scheduler.admission.usage import sum_of
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "memory_bytes": 516 * 10**9}
@@ -143,13 +146,17 @@ def test_a_tenants_share_goes_to_its_resumes_first():
     assert urgencies and Urgency.BEST_EFFORT not in urgencies
 
 
-@pytest.mark.parametrize(("others_agree", "outcome"), [(True, "busy"), (False, "length")])
-def test_a_resume_that_is_held_back_stops_its_tenant_wherever_the_fleet_looks_full(
-    monkeypatch, others_agree, outcome
-):
-    if others_agree:
-        monkeypatch.setattr("lanternfall.scheduler.admission.fair_share._NEARLY_SCARCE", 0)
+@pytest.mark.parametrize(("fill", "outcome"), [(0.65, "busy"), (0.5, "length")])
+def test_a_resume_that_is_held_back_stops_its_tenant_wherever_the_fleet_looks_full(fill, outcome):
+    """At neither fill would the far schedulers refuse that tenant of their own accord."""
+
+    def review_with_more_streams(far, own, others):
+        streams = Usage({EVERYONE: Work(decode=fill * far._lanes)})
+        FairShareLimiter.review(far, own, sum_of([others, streams]))
+
     rig, client, fair_share = dominant_tenant()
+    for far in {each.pool.fair_share for each in rig.schedulers()} - {fair_share}:
+        far.review = partial(review_with_more_streams, far)
     status = fair_share.quota_status
     fair_share.quota_status = lambda *_, **__: QuotaStatus.FULL
     rig.clients.reconnect(client)
