@@ -710,3 +710,21 @@ It also skimmed the removed lines of all other tests and checkers since `88526b6
 | The campaign allows no continuation from any token for a reply about an image, and judges an offer's pieces as a whole | Stricter |
 | The test of when a Kubernetes notice began is no longer expected to fail | Stricter |
 | `test_leaks.py` no longer exempts the records' stores in memory, and `tests/providers/metadata.py` is gone | As strict. Both moved to the lab |
+
+## Since be52114d
+
+A model that had written none of them read every removed or changed line of the tests, the audit, the campaign's checks and the load generator's judge. The audit did not change.
+
+| Change | Verdict |
+|---|---|
+| The test of a held resume set the new threshold to zero, in order to see its tenant refused elsewhere | **Looser, and restored.** Its whole file passed with the rule switched off. The far schedulers now see the lanes 65% or 50% full, and the test fails with a threshold of 0.4, 0.7 or 99. Nobody else has read that |
+| A resume from before the first token, with logprobs, is no longer expected to fail | Stricter. Both cases fail without the fix. If pods start afresh for every resume, another test fails |
+| A look-up beside a retired trio must be `unknown` before it is final, too | Stricter. It fails without the fix |
+| The window for catching up is two round trips of the quota, where it was one | It follows the product, within the same 10%, and fails for three. A new test keeps the window within the pacer's queue. **Nothing tests that the widest link now sets it,** and nothing had tested the narrowest |
+| The pacer's tests of order and quota also run as a server's route | Stricter. The old cases remain |
+| A stalled link may carry 1.2 times the usual summaries, where it could carry 4, and a changing cell twice, where it could carry 3 times | Stricter |
+| A drill cuts deadlines to 70 s after its load, where it judged all open streams after 120 s | As strict about loss: a stream with no ending by its deadline is lost, and the test also demands its description. A stream that is only very slow now ends with an error |
+| The first machine of a drill listens to the others, where it gathered from them for a bounded time | As strict about machines that left or are silent. It **covers less,** since the bound on the wait has moved to code that no test runs with a silent machine |
+| A drill's rolling restart takes every pod, where it took as many as there was time for | Stricter about pods. It **covers less** of the store in a large fleet, where it restarts one store node for each 120 s, and not all |
+| The tests of the front's uploads, the dashboard's view and real images pass other arguments | As strict. No assertion changed |
+| Two cases of the campaign through the API are new expected failures | They loosen no test, and the campaign has no excuse for them. The limits describe both |

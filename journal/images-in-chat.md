@@ -71,10 +71,23 @@ Each figure is from one run on a busy machine. The first three rows are from Smo
 | A pod counted only tokens. Each stream with 31 MB of images took its agent about 68 MB, so 30 would pass the chart's 2 GiB | It holds 512 MiB, and half of that for one tenant. Of 28 such streams two pods took 16 |
 | A request that no pod had room for was offered again every 30 ms, images and all | It stops waiting once 256 MiB have been offered |
 
+## No whole copy on an event loop
+
+With six clients sending 31 MB at once, the scheduler's longest wait was 103-168 ms and a pod's 134-356 (two runs, on shared cores). The waits were single calls that hold the GIL over 31 MB: decoding the body's JSON took 31 ms and was done twice, a call's key took 60 ms, and a pod copied the chat at least three times.
+Images now leave a body before its JSON is decoded, travel beside their message, and are written to the engine in parts.
+
+A model that had not written that ran `studies.image_crowd` for 25 s a row, once each, on four cores of a full machine with at most 1% of steal time. The quiet tenant's pod sends it tokens every 200 ms.
+
+| Clients that send 31 MB | The quiet tenant's gaps, ms: p99, longest | The longest wait, ms: scheduler or front, pod | Uploads: served, refused with `429` |
+|---|---|---|---|
+| None | 204, 240 | 7, 8 | |
+| Six | 211, 216 | 35, 24 | 88, 45 |
+| Six, through the front | 221, 249 | 24, 49 | 78, 35 |
+
+It also sent 90 chats with images of up to 19 MB to real processes, in each dialect and six spellings of JSON, some chunked, gzipped or through the front. Every file that reached the engine had its checksum. One chat was refused, by the limit on inflated gzip.
+
 ## What stands in the way
 
-- The waits that are left are single calls that hold the GIL over 31 MB: decoding the body's JSON takes 31 ms, and is done twice, and a call's key takes 60 ms.
 - A chat's images go to a pod twice, and to an engine two or three times. The pod that rendered them could keep them for the offer, if plans preferred that pod.
 - The cost model has no term for the encoder, so plans and SLOs take an image for as many tokens of text.
 - No pixels are decoded. A file that is slow to decode costs the engine that time, within the limit on pixels. Other images wait behind it, and once in two runs its pod took no new work for a while, since a health check was slow.
-- With six clients sending 31 MB at once, the scheduler's longest wait was 103-168 ms and a pod's 134-356 (two runs, on shared cores). A pod copies such a chat at least three times without yielding.
