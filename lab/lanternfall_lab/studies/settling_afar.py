@@ -317,7 +317,6 @@ def main() -> None:
         "--schedulers", type=int, default=40, help="In each region. Fewer suit a small machine."
     )
     parser.add_argument("--live-gib", type=int, default=8, help="Of each store node's live log.")
-    parser.add_argument("--archive-gib", type=float, help="Of each store node's archive.")
     parser.add_argument("--link-mbps", type=float, help="Narrows every link from the fault on.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
@@ -340,8 +339,7 @@ def main() -> None:
         async with (connection := access.connection(FULL_SIZE.stores)).kept():
             return await watch(cluster, connection, players, options)
 
-    archive = [f"--archive-gib={options.archive_gib}"] if options.archive_gib else []
-    with Cluster.start(hosting_fleet(), options.state, options=archive) as cluster, ExitStack() as stack:
+    with Cluster.start(hosting_fleet(), options.state) as cluster, ExitStack() as stack:
         disks = stack.enter_context(tempfile.TemporaryDirectory(dir=options.recorder_disks))
         players = Players(cluster, Path(disks), options)
         for number, process in enumerate(players.processes):
