@@ -50,6 +50,8 @@ None of the rejected options was built, except as that planted bug, so they have
 | Unbound seeds 240,000,000 to 240,000,015, before and after | The same faults, outcomes and counts of messages |
 | `sim` of `peak` on `lanternfall` at 0.025, before and after | The same requests were good. Egress differed by two parts in a million, for the new fields' bytes |
 | `tests.api.test_request_cost`, before and after | 848 and 848 calls for a chat; 977 and 982 on a real engine; 10,941 and 10,953 for an idle second |
+| Instructions for an unbound chat, at `681f624f` and its parent | 8.78 million before and 8.74 after on simulated servers; 30.73 and 30.77 on stand-in engines. Cachegrind counted 400 chats less 100 in that test's world, whose clients and engines are included. Blocks were hashed in Python in both |
+| `sim` of `peak` likewise, for 30 s after 15 s, on new seeds 8501 to 8503 | 17,902, 17,910 and 18,577 were good before, and 17,907, 17,910 and 18,580 after. The runs took 49.5, 48.4 and 48.4 s of CPU, and then 49.8, 48.4 and 47.2, side by side on a busy machine |
 
 ## What it promises
 

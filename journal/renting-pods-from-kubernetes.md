@@ -63,4 +63,8 @@ the watch has never shown a pod that the book calls made. It does the same for o
 That slows a large order: with no pause between rounds, on crowded cores, 1,440 pods took 12.5 and 14.3 s, against 8.3 s without it.
 It also lists while the watch is down, which covers a Role that lacks the right to watch. Each list starts the watch anew. At first the watch had lists of its own, which doubled the cost under such a Role.
 
+**A quiet round was under 20 ms only on average.** One in five reads the book, and one in thirty also compares each pod with its template. That last kind now stops once no pod differs, and only booting pods are timed.
+With the watch's campaign as the API server, so without HTTP, and with cold caches, the slowest of 125 rounds fell from 22, 23 and 22 ms to 14, 14 and 16 (three alternate runs on a busy machine). The other full rounds fell from 11 ms to 9.
+Skipping even those while nothing changes was not built: 1,440 spot pods lose one every 6 s, so such a region is never at rest.
+
 Seeing a Node's taint and deleting its eight pods took 0.6 s, to which the wait for the next round adds up to 1 s.

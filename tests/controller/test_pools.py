@@ -1,7 +1,9 @@
 """The controller chooses among a region's pools, on a fluid fleet."""
 
+import os
 from collections import Counter
 from dataclasses import replace as replace_fields
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from lanternfall.config.loader import checked
 from lanternfall.config.pools import Pool
 from lanternfall.dashboard import snapshot
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
+from lanternfall_lab.studies.sizing.pools import REGIONS, fleet_with
 from tests.controller.rig import Rig
 
 OWNED = Pool(name="owned", market="reserved", pods=3)
@@ -144,3 +147,40 @@ def test_the_metric_of_a_regions_rent_is_what_status_adds_up():
     rig.run(80)
     assert pods(rig)["owned"] == 0 and "noticed" in {each.state for each in rig.cloud.listing().instances}
     assert len(set(rents())) == 1
+
+
+def rig_of_servers(demand_pods: float, regions: int = 3, seed: int = 0, **first_region) -> Rig:
+    fleet = fleet_with(("large", "small"))
+    kept = {key: getattr(fleet, key) for key in ("profiles", "sizing", "boot_s")}
+    kept["regions"] = replace(fleet.regions[0], **first_region), *fleet.regions[1:regions]
+    kept["links"] = tuple(link for link in fleet.links if {link.source, link.target} <= {*REGIONS[:regions]})
+    return Rig(demand_pods=demand_pods, seed=seed, stores=3, **kept)
+
+
+def worst_minute_after_a_reclaim(rig: Rig, region: str, price_factor: float, fraction: float) -> float:
+    rig.cloud.apply(SetPrice(region=region, factor=price_factor))
+    rig.run(900)
+    rig.cloud.apply(Reclaim(region=region, fraction=fraction, notice_s=30))
+    rig.run(300)
+    minutes = [rig.seconds[-start:][:60] for start in range(60, 301, 10)]
+    return min(sum(s.good for s in each) / sum(s.offered for s in each) for each in minutes)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("RECLAIM_SEEDS", 6))))
+def test_a_fleet_with_one_cheap_region_holds_its_load_when_most_of_that_is_reclaimed(seed):
+    rng = Random(seed)
+    rig, region = rig_of_servers(rng.uniform(6, 12), seed=seed), rng.choice(REGIONS)
+    assert worst_minute_after_a_reclaim(rig, region, rng.uniform(0.3, 0.8), rng.uniform(0.5, 0.7)) >= 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing spreads the spot pods of two regions.")
+def test_so_does_a_fleet_of_two_regions():
+    assert worst_minute_after_a_reclaim(rig_of_servers(12.0, regions=2), "us-east", 0.4, 0.67) >= 0.95
+
+
+def test_no_idle_pod_is_rented_only_to_lower_another_regions_share():
+    rig = rig_of_servers(0.5, decode_pods=40, min_decode_pods=40)
+    for region in REGIONS:
+        rig.cloud.apply(SetPrice(region=region, factor=0.3))
+    rig.run(900)
+    assert rig.rented() == {"us-east": 40, "asia-east": 4, "eu-north": 4}

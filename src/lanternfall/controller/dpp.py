@@ -105,6 +105,8 @@ class Objective:
     unhealthy_pods: Vector  # By region: rented, but carrying nothing.
     local_pods: Vector  # Each region's demand, plus its queue spread over one slot.
     forwarding_weight: Vector
+    safe_spot_pods: Vector  # The most usable spot capacity that each region holds at its plain price.
+    exposure_cost: float  # Of each pod's worth beyond that.
     surge_pods: float  # Any capacity short of this counts as missed.
     shortfall: Shortfall
     debt_weight: float  # What a pod's worth of missed requests costs.
@@ -119,6 +121,9 @@ class Objective:
         )
         spot = (fleets * self.pools.is_spot) @ self.pools.sizes
         capacity = (fleets @ self.pools.sizes - self.unhealthy_pods).clip(min=0) * self.usable_pods
+        penalty += self.exposure_cost * (spot * self.usable_pods - self.safe_spot_pods).clip(min=0).sum(
+            axis=1
+        )
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
         missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
@@ -216,6 +221,9 @@ _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this s
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
 _LOCAL_SLACK = 1.1  # Spot pods retire only this far above a region's floor, or noise would move them.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
+# A large reclaim is too rare to outweigh a low price, but leaves the fleet short for minutes. So spot pods count as
+# dearer once a region has more than its own demand needs, and this share of what the fleet needs.
+_SAFE_SPOT_SHARE = 0.42
 
 
 @dataclass(frozen=True)
@@ -450,6 +458,9 @@ class DriftPlusPenalty:
             unhealthy_pods=pools.of(lambda each: each.unhealthy) @ pools.sizes,
             local_pods=in_a_surge + queues / self._slot_s,
             forwarding_weight=fleet.sizing.v * kept.capacity.forwarding_cost / local.clip(min=1),
+            safe_spot_pods=in_a_surge.clip(min=_SAFE_SPOT_SHARE * in_a_surge.sum()),
+            # Two regions could not keep to that share, and it is safe only if there is room for a surge.
+            exposure_cost=fleet.sizing.v if len(local) > 2 and fleet.sizing.surge_share else 0.0,
             surge_pods=surge_pods,
             shortfall=Shortfall.expected(
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
