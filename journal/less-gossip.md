@@ -85,6 +85,20 @@ The term was lost again after 274 s. So pods were dealt in about 12 of the 120 s
 A model that waits for a turn inside its geography may lose its only pod elsewhere, so that two such models can trade places. That rule did not spare a pod whose own turn had just begun. Now it does.
 With eight bound models on six servers, three of 40 loads in half an hour were thrown away after 6 s, and now none of 37 is. A model's second pod can still go that soon, once its pod inside is on its way.
 
+## On real processes
+
+A second tester ran 14 schedulers in seven cells and three regions, with no load, and asked each about three times a second which pods it saw. The mixed cluster had nine new schedulers and five of 0.3.1. These are single runs, and they found no fault.
+
+| Trouble | Seconds from its end until all saw every region | Mixed |
+|---|--:|--:|
+| Two watchers frozen for 8 s; for 25 s | 0; 4.1 | 0; 0.7 |
+| All of a region's schedulers killed; both of its gates | 1.0; 0 | 1.0; 0 |
+| A region cut off for 40 s; one way for 12 s | 3.1; 0 | 3.4; 0 |
+| One direction of a link at 100 kb/s for 40 s; stopped for 8 s | 0; 0 | 0; 0.3 |
+
+The 4.1 s were the thawed schedulers' own. They probably took the summaries that had waited in their sockets for a slow link's, and held back.
+A summary's age includes the time that its follower's question took, so a region whose *outbound* link has collapsed also loses sight of the other end.
+
 ## What is left
 
 - Half of a digest is its own region's keys, which every scheduler must read. Their cost grows with a region's requests, and only an index that is divided among schedulers would end that.

@@ -62,3 +62,22 @@ No node was admitted until 4 s after the thaw. That run's 4 GB, on a host that w
 
 The drill's roll had looked only at the node that it had just restarted, and `roll` only at writes, which a node that lags still gets confirmed. Now both first ask every other node whether its copy of the record log is current.
 In this run the roll began once all five were in, and took 40 s. Usage was 6 s behind within 20 s of the thaw. We did not reproduce the further 200 s for which it had stood still.
+
+## What a second tester found
+
+These are single runs of real processes, on six cores of a busy machine. No confirmed write was lost. Three faults are fixed.
+
+- **A partition was handed to a node that was catching up.** The rule that spreads leaders looked only at when a node was last heard, and a new leader gives 0 s for one that it has never heard.
+  That node loses the election, so the partition had no leader for 5 to 9 s. With one node behind a narrow link, the rule asked six times in 95 s. It now passes over a node that lacks 200 entries of any partition, and in the same run it asked for no move.
+- **On Python 3.14, each late failure of a call by the records logged an error.** A drill of 330 s had 5,372 tracebacks from `asyncio.shield`. The test for it can fail only on that Python.
+- **A flush that failed stopped all other archiving,** until one succeeded. [The records' study](../lab/lanternfall_lab/studies/settling_afar.py) found that, when a slow store's live log filled.
+
+| What we tried | Result |
+|---|---|
+| A store of 0.3.1 with a limit of 16 GiB, and 286 MiB in a partition that the new release would limit to 32. We opened it, wiped one node, and went back | Every node had all 1,240 entries, and the limit stayed. We did not write 8 GiB |
+| 3 to 7 MB/s of appends, with one route of 1 to 1.7 MB/s, while nodes were killed, frozen and cut off. Three runs, two with TLS and one with five nodes | Each node had all 29,020 confirmed entries. One replica fell 180 MB behind, which is more than a flow holds |
+| A drill of 24 servers, 16 schedulers and five store nodes, with the thresholds for a large fleet lowered to fit: a dark region, a store node's restart and a roll | Usage was exact for 6,022 requests, and at most 28 s behind |
+| That drill at a third more load, before the first two fixes, while other work starved the disk and the cores | Exact for 7,879 requests, but 228 s behind. Two nodes took over three minutes to return, and a partition was offered to one of them four times. We cannot separate those causes |
+| That fleet with 24 of its 30 links at 1 Mb/s for 90 s, while store nodes, gates, controllers and schedulers were killed and frozen | Exact for 4,269 requests. Usage was up to 98 s behind, and 11 s at the end |
+
+**With one of three nodes far behind, the restart of another stops all writes** until the first has caught up. That took about 100 s behind a route with a quarter of the room that it needed. `roll` now asks first, but a crash does not.

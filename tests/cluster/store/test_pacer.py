@@ -64,6 +64,13 @@ def test_a_node_that_is_given_the_fleet_keeps_to_the_narrowest_link(tmp_path, mo
     assert 0.9 * least < sites[0].catch_up_bytes / 0.08 <= least
 
 
+def test_the_longest_link_sets_the_window_for_catching_up():
+    far = two_regions(10, 10, 200)
+    uneven = replace(far, links=(replace(far.links[0], rtt_ms=10), *far.links[1:]))
+    assert quota.catch_up_bytes_in(uneven) == quota.catch_up_bytes_in(far)
+    assert quota.catch_up_bytes_in(far) > 10 * quota.catch_up_bytes_in(two_regions(10, 10, 10))
+
+
 def test_what_is_sent_to_catch_up_fits_in_the_pacers_queue():
     assert quota.catch_up_bytes_in(two_regions(1000, 1000, 300)) < pacer.MAX_FLOW_BYTES
 
