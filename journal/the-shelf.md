@@ -36,6 +36,10 @@ These are seconds to the first token over that device, for 145 MB and a prefill 
 
 At first an estimate could fall only 16-fold at a time, and a 50-fold collapse then cost two transfers.
 
+Later the real test of that collapse lost a second transfer again, in one run of four. A parcel then took 1.25 s, and the gate judged each half second by itself. So it read either next to nothing or 2.5 times the truth,
+and kept whichever came last. Now a period in which nothing arrives is counted with the next. In virtual time, the highest reading after the first fell from 2.5 to 1.2 times the truth, and from 5.0 to 1.2 after a 100-fold collapse.
+Readings that are far too low remain, and cost only recomputes until they fade.
+
 ## The first token
 
 The aim was 15% over the longer of the prefill and the wire time. The wire time is at the gate's pace, which is under 60% of the share. The model has 24 layers and 24 KB a token, and the prompt 6,000 tokens.

@@ -41,6 +41,12 @@ def test_a_slow_link_is_measured_and_later_trusted_again(fall):
     assert link.measured_bytes_per_s == SHARE_BYTES_PER_S
 
 
+@pytest.mark.parametrize("fall", [250, 300])
+def test_a_link_that_takes_seconds_for_a_parcel_is_not_judged_by_the_moment_when_one_arrives(fall):
+    estimates = [send_for(n / 4, SHARE_BYTES_PER_S / fall)[0].measured_bytes_per_s for n in range(14, 32)]
+    assert 0.5 < max(estimates) * fall / SHARE_BYTES_PER_S < 2  # The first parcel is timed from mid-ramp.
+
+
 def test_probes_have_no_padding_and_show_a_cut():
     link = ThroughputEstimator(SHARE_BYTES_PER_S, RTT_S)
     link.sent(0, 1, 0.0)

@@ -24,7 +24,7 @@ class ThroughputEstimator(CapacityEstimator):
         self.measured_bytes_per_s, self.needs_measuring = ceiling_bytes_per_s, False
         self._late_s = 2 * round_trip_s + _QUEUE_S  # TCP may spread a parcel over a whole round trip.
         self._ramp_s = max(_RAMP_ROUND_TRIPS * round_trip_s, _MIN_RAMP_S)
-        self._reviewed_s = self._counts_from_s = 0.0
+        self._reviewed_s = self._counts_from_s = self._judged_s = 0.0
         self._counted_bytes = 0
 
     @property
@@ -68,9 +68,11 @@ class ThroughputEstimator(CapacityEstimator):
         if now_s < sent_s + self._late_s:
             rate *= 2 ** (passed_s / _DOUBLING_S)
             self._counts_from_s, self._counted_bytes = now_s + self._ramp_s / 2, 0
-        elif now_s > self._counts_from_s + self._ramp_s / 2:
+        elif now_s > max(self._counts_from_s, self._judged_s) + self._ramp_s / 2:
             rate = max(
                 self._counted_bytes / (now_s - self._counts_from_s), self.sizing_bytes_per_s / _MAX_FALL
             )
-            self._counts_from_s, self._counted_bytes = now_s, 0
+            self._judged_s = now_s
+            if self._counted_bytes:  # Otherwise this time belongs to the parcel that arrives next.
+                self._counts_from_s, self._counted_bytes = now_s, 0
         self.measured_bytes_per_s = min(rate, self._ceiling_bytes_per_s)
