@@ -29,7 +29,7 @@ def text_of(content: Any) -> str:
     if not (isinstance(content, list) and any(map(_is_image, content))):
         return str(content)
     return " ".join(
-        [f"{PLACEHOLDER} " * PLACEHOLDERS if _is_image(part) else part["text"] for part in content]
+        [f"{PLACEHOLDER} " * PLACEHOLDERS if _is_image(part) else part["text"] or "" for part in content]
     )
 
 
