@@ -8,6 +8,9 @@ started again on a copy of the directory. The script uses only the release's com
 
 A release that has `lanternfall tenants` also has aliases, usage and backups, so its directory holds those too.
 If it was stopped in good order, the archive has its `backup/` as well.
+
+The streams of `09c286b` drop a record after 48 hours, whichever release opens them. So its archives were made with
+that release's `RETENTION_S` set to 50 years, and with no other change.
 """
 
 import hashlib
