@@ -112,4 +112,5 @@ Twenty of about 3,400 seeds from 706,000,000 failed. The few hundred that ran wh
 - **One told a reserved pod to leave.** For one slot the pod seemed to have changed its model already, while the change was still among the controller's intents. Its drain then named neither a role nor a model, which a pod reads as a retirement. That could happen without pools too. No such drain is sent now.
 
 With those fixes, 6,497 of 6,500 seeds from 707,000,000 passed. Two failures were the first fault again, where the only decoder was a lone server beside racks of another kind, and are fixed. In the third, 707,002,729, one pod
-was left, with room for one such stream at a time, and 43 streams waited for it. One ran out of time, which the checker counts because it assumes that there is room.
+was left, with room for one such stream at a time, and 43 streams waited for it. One ran out of time, which the checker counts because it assumes that there is room. A trace confirmed that. The idle pod beside it served another model, and the controller had been
+frozen for good. Since 6dc0b103 that seed takes another course and passes, which is chance and no fix.

@@ -19,7 +19,10 @@ from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_a
 
 @pytest.mark.parametrize(("counts", "ending"), [(True, "completed"), (False, "resume_mismatch")])
 def test_only_a_client_that_counts_its_tries_may_go_back_behind_its_latest_event(counts, ending):
-    """The API forbids that, since such a resume cannot be told from an earlier try that has arrived late."""
+    """The API forbids that, since such a resume cannot be told from an earlier try that has arrived late.
+
+    The campaign excuses it only after a fault, and so fails on it with seeds 713100223 and 714000199.
+    """
 
     async def story(world):
         client, (one, *others) = long_client(world), world.schedulers
@@ -70,7 +73,7 @@ def test_so_does_a_latest_resume_that_could_not_be_saved_for_long():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its error disputes the completion.")
 def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_doubt():
-    """The campaign has no excuse for this, and fails on it with seed 12000050."""
+    """The campaign has no excuse for this, and fails on it with seeds 12000050 and 713200291."""
 
     async def story(world):
         client, (one, other, _) = long_client(world), world.schedulers
