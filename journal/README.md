@@ -211,6 +211,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Measuring and checking
 
+- [the-promises-checked-for-0.4](the-promises-checked-for-0.4.md): an independent check of clients' records, with residency and real engines.
 - [the-new-records-under-faults](the-new-records-under-faults.md): what 16 live scenarios found.
 - [cpu-across-releases](cpu-across-releases.md): what `make bench` cost in earlier releases.
 - [what-a-record-can-know](what-a-record-can-know.md): settling a request whose scheduler died, and the wrong endings that no system can avoid.
