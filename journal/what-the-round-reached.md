@@ -16,7 +16,7 @@ These are live, unless they say otherwise.
 | Under 3 s after a region's loss | 5.1 and 6.1 s | [Two runs](what-the-last-runs-refused-and-lost.md#the-sdks-retries-and-a-regions-loss-live) | **Missed.** The KV cache is lost too, and the longest prompts take that long to prefill |
 | The simulator charges a resume its CPU | 1.1 ms, and more for a long prompt | `lanternfall_lab/sim/api_server.py` | Met |
 | A p99 gap of at most 230 ms, with a fifth of the nodes on half their CPU | 226 ms, and 245 ms in the first 5 s | [One run](trouble-at-peak.md#nodes-that-stutter) | Met in that run. [Large fleets](../docs/benchmarks.md#large-fleets-live) on hosts that withhold CPU time still miss 250 ms |
-| 95% good from 10 s after a surge | 100% after twice the load, 92 to 97% after five times, and 87 to 98% after ten | [Simulated](trouble-at-peak.md#letting-go-after-a-surge), on 18 servers and four seeds | Met after twice the load. **Missed** after more, since the surge's own streams still fill the fleet |
+| 95% good from 10 s after a surge | 100% after twice the load, 96 to 97% after five times, and 90 to 94% after ten | *New.* [Simulated on 18 servers](trouble-at-peak.md#letting-go-after-a-surge), from 10 to 20 s after each surge | Met after twice the load, and after five times on these seeds, though earlier ones had 92 to 97%. **Missed** after ten times, since the surge's own streams still fill the fleet |
 | 95% good within 45 s of killing every node, at load 0.85 | Reached 40 and 45 s after the kill | [Two runs](trouble-at-peak.md#a-cold-start) of `peak` on 36 servers | Met there. `target` has more context to compute again, and 1,440 servers at load 1 were [16% good for 80 s](holding-a-region-live.md#the-cold-start-and-the-preemption-simulated) |
 | A new pod serves without the store's majority | It does | [A live test](../tests/cluster/test_joining_without_a_majority.py) | Met |
 | A scrape takes under 20 ms with 200 models | 14 to 19 ms, and 24 ms for the first | *New.* The CPU time of nine [renderings](trouble-at-peak.md#scrapes), without the socket's writes | Met, but for a scheduler's first scrape |
@@ -26,9 +26,9 @@ These are simulated, with `+noise` and `--shed 0`. Streams that still ran 20 s a
 
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
-| Twelve models on 216 servers hold load 0.95 for all | 97.9 and 98.4% good | [Two seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) | **Missed.** A small pool's shortage is over before a server can change model, which takes 13 s, and each pool's last decode server is part empty. [Load 0.9](more-from-small-pools.md#the-final-figures) was held on two seeds of three |
+| Twelve models on 216 servers hold load 0.95 for all | 97.03, 96.79 and 97.13% good, and 90 to 95% for the worst model | *New.* 240 s after 180 s. [Four earlier seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) had 97.6 to 98.4% | **Missed.** 2 to 2.5% were refused while 15 to 17% of lane time was idle. [A small pool's shortage is over](twelve-models-at-the-limit.md#where-the-misses-and-the-idle-time-are) before a server can change model, which takes 13 s. [Load 0.9](more-from-small-pools.md#the-final-figures) was once held on two seeds of three |
 | The same on 1,440 servers at 1.05, for 120 s after 240 s | 99.2% good for 70 s | [A trial form of the dealer](twelve-models-at-the-limit.md#on-1440-servers) | **Not measured as asked** |
-| 40 models are held for all at load 0.6 | 99.4% good | [One seed](holding-a-region-live.md#forty-models), for ten minutes | Met on that seed |
+| 40 models are held for all at load 0.6 | 99.76, 99.64 and 99.79% good, and 98.9% or more for the worst model | *New.* Three regions of 72 servers, for 600 s after 180 s | Met on all three. [Over three minutes](holding-a-region-live.md#forty-models), a surging model can miss |
 | Of 200 models, those with 90% of the requests stay 99% good | 99.3% together, and 94.7% for the worst | [One seed](more-from-small-pools.md#the-final-figures) | Met only together |
 | Agents stay 99% good as one region of three goes, with notice | 99.96, 99.94 and 99.91% | *New.* `--workload evacuation`, for 240 s after 420 s. [With no crossing](evacuating-a-region.md#the-result), an earlier seed was 97.3% | Met, and held for all |
 | The worst minute of 24 hours is 95% good | 83 and 91% | The fluid model. [Two seeds](twelve-models-at-the-limit.md#a-real-day-and-dollars) | **Missed** on days when two reclaims overlap. `v=0.15` meets it, for 10% more dollars |
@@ -77,9 +77,9 @@ All of this is live, on vLLM 0.32's CPU build with small models. No GPU was trie
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
 | 100 cut streams with tools, schemas, reasoning and penalties complete validly in bfloat16, after SIGTERM and after `kill -9` | 107 of 107, and 108 of 108 | [A test](../tests/real/test_continuing.py) at `73a16748` | Met |
-| In float32, continued greedy and seeded replies equal undisturbed ones | All 24 did, of which 22 were continued | [The same file](continuing-a-reply.md#results) | Met |
+| In float32, continued greedy and seeded replies equal undisturbed ones | All 24 did, of which 22 were continued | [The same file](continuing-a-reply.md#results) | Met. On crowded cores that test once failed, because four streams were made again on its stock engine, and not continued |
 | Two regions use each of the four transports where it is cheapest, and give one engine's tokens | They do | [A test](../tests/real/test_shelf.py), over an emulated link | Met |
-| No second is over the link's share, through a collapse, a flipped bit and a sender's death | None was | The same | Met |
+| No second is over the link's share, through a collapse, a flipped bit and a sender's death | None was | The same | Met. The last run found that a gate could overrate a collapsed link, and lose a second transfer, which is mended |
 | A continued stream pauses for at most its prefill and 1 s | 0.07 to 0.81 s with up to 2,000 tokens delivered, and **3.8 s** for a tool call with 7,000 | [`continued_pause`](continuing-a-reply.md#results), one run each | **Missed** for long chats. Each delivered token goes through the parsers again, at 0.4 to 0.5 ms, so the limit is about 2,000 tokens. A crowd of 36 on shared cores paused for up to 4.8 s |
 | A layered first token comes within 15% of the longer of prefill and wire time | 3 to 9% in three settings, and **12 to 35%** with a short prefill on a fast link | [`layered_first_token`](the-shelf.md#first-tokens-by-model-and-share). One of the three was up to 54% over by another yardstick | **Missed** in that setting. The round trip, the load and the last block take 12%, and the saving shares the engine's only core |
 | `calls` takes at most 1.2 times smg's CPU | 1.05, 1.23 and 1.26 | [Three alternating runs](the-race-on-vllm.md#the-race-by-seed) at `07b02300` | **Missed** in two runs of three, though their mean is 1.18. Our own processes take 25 to 32 ms to smg's 8, probably in wake-ups |
