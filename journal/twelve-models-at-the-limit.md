@@ -131,6 +131,8 @@ Doing so on every idle link left the estimates of cheap ones stale, and failed t
 
 ## Each aim and its runs
 
+[Later runs on three more seeds](what-the-round-reached.md) replace the first three rows, and the run on 1,440 servers.
+
 These are single simulated runs on 216 tiered servers, with `+noise`, for 90 to 300 s, on seeds that nothing was tuned on. The floods are from `9c0b9911`, with default shedding.
 The [costs](dealing-servers-to-models.md#the-final-figures) are from `37eebaf1`, and the [loads](more-from-small-pools.md#the-final-figures) from `20671627`, with none.
 

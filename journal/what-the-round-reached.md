@@ -29,10 +29,10 @@ These are simulated, with `+noise` and `--shed 0`. Streams that still ran 20 s a
 | Twelve models on 216 servers hold load 0.95 for all | 97.03, 96.79 and 97.13% good, and 90 to 95% for the worst model | *New.* 240 s after 180 s. [Four earlier seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) had 97.6 to 98.4% | **Missed.** 2 to 2.5% were refused while 15 to 17% of lane time was idle. [A small pool's shortage is over](twelve-models-at-the-limit.md#where-the-misses-and-the-idle-time-are) before a server can change model, which takes 13 s. [Load 0.9](more-from-small-pools.md#the-final-figures) was once held on two seeds of three |
 | The same on 1,440 servers at 1.05, for 120 s after 240 s | 99.2% good for 70 s | [A trial form of the dealer](twelve-models-at-the-limit.md#on-1440-servers) | **Not measured as asked** |
 | 40 models are held for all at load 0.6 | 99.76, 99.64 and 99.79% good, and 98.9% or more for the worst model | *New.* Three regions of 72 servers, for 600 s after 180 s | Met on all three. [Over three minutes](holding-a-region-live.md#forty-models), a surging model can miss |
-| Of 200 models, those with 90% of the requests stay 99% good | 99.3% together, and 94.7% for the worst | [One seed](more-from-small-pools.md#the-final-figures) | Met only together |
+| Of 200 models, those with 90% of the requests stay 99% good | Those 30, 52 and 35 models were 97.6, 92.8 and 97.1% good together, and the worst of them 90%, 0% and 84%. All requests were 85 to 91% good, where 39% had been | *New.* The same fleet, for 180 s after 330 s. [An earlier seed](more-from-small-pools.md#the-final-figures) had 99.3% together, over 90 s | **Missed.** About 45% of lane time was idle. We infer that rare models' servers hold it, and did not trace it. On the second seed, the 90% reaches into models that take turns |
 | Agents stay 99% good as one region of three goes, with notice | 99.96, 99.94 and 99.91% | *New.* `--workload evacuation`, for 240 s after 420 s. [With no crossing](evacuating-a-region.md#the-result), an earlier seed was 97.3% | Met, and held for all |
-| The worst minute of 24 hours is 95% good | 83 and 91% | The fluid model. [Two seeds](twelve-models-at-the-limit.md#a-real-day-and-dollars) | **Missed** on days when two reclaims overlap. `v=0.15` meets it, for 10% more dollars |
-| $2,250 for a million good requests of `day`, with surges held as often | $2,524, as before | The fluid model at `73a16748`, on the aim's own seeds, 4001 to 4004 | **Missed, with no gain.** The reserve that holds a first surge costs the difference |
+| The worst minute of 24 hours is 95% good | 80.9 and 89.1% on the two seeds that had missed, and 91.0, 99.5 and 97.2% on the new ones | The fluid model at `6220c825`. Before the sizer spread its spot pods, those were 82.8, 90.7, 95.7, 99.3 and 97.2% | **Missed** on three days of five. In [the one that we traced](twelve-models-at-the-limit.md#a-real-day-and-dollars), two reclaims overlapped |
+| $2,250 for a million good requests of `day`, with surges held as often | $2,525, where it was $2,524 | The fluid model at `6220c825`, on the aim's own seeds, 4001 to 4004 | **Missed, with no gain.** The reserve that holds a first surge costs the difference |
 
 | Part of the plan | What became of it |
 |---|---|
@@ -77,9 +77,9 @@ All of this is live, on vLLM 0.32's CPU build with small models. No GPU was trie
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
 | 100 cut streams with tools, schemas, reasoning and penalties complete validly in bfloat16, after SIGTERM and after `kill -9` | 107 of 107, and 108 of 108 | [A test](../tests/real/test_continuing.py) at `73a16748` | Met |
-| In float32, continued greedy and seeded replies equal undisturbed ones | All 24 did, of which 22 were continued | [The same file](continuing-a-reply.md#results) | Met. On crowded cores that test once failed, because four streams were made again on its stock engine, and not continued |
+| In float32, continued greedy and seeded replies equal undisturbed ones | All 24 did, of which 22 were continued | [The same file](continuing-a-reply.md#results) | Met. On crowded cores that test once failed, because four streams were made again on its stock engine, and not continued. It passes at `663cf525` |
 | Two regions use each of the four transports where it is cheapest, and give one engine's tokens | They do | [A test](../tests/real/test_shelf.py), over an emulated link | Met |
-| No second is over the link's share, through a collapse, a flipped bit and a sender's death | None was | The same | Met. The last run found that a gate could overrate a collapsed link, and lose a second transfer, which is mended |
+| No second is over the link's share, through a collapse, a flipped bit and a sender's death | None was | The same | Met. One run found that a gate could overrate a collapsed link, and lose a second transfer. That is mended, and the test passes at `663cf525` |
 | A continued stream pauses for at most its prefill and 1 s | 0.07 to 0.81 s with up to 2,000 tokens delivered, and **3.8 s** for a tool call with 7,000 | [`continued_pause`](continuing-a-reply.md#results), one run each | **Missed** for long chats. Each delivered token goes through the parsers again, at 0.4 to 0.5 ms, so the limit is about 2,000 tokens. A crowd of 36 on shared cores paused for up to 4.8 s |
 | A layered first token comes within 15% of the longer of prefill and wire time | 3 to 9% in three settings, and **12 to 35%** with a short prefill on a fast link | [`layered_first_token`](the-shelf.md#first-tokens-by-model-and-share). One of the three was up to 54% over by another yardstick | **Missed** in that setting. The round trip, the load and the last block take 12%, and the saving shares the engine's only core |
 | `calls` takes at most 1.2 times smg's CPU | 1.05, 1.23 and 1.26 | [Three alternating runs](the-race-on-vllm.md#the-race-by-seed) at `07b02300` | **Missed** in two runs of three, though their mean is 1.18. Our own processes take 25 to 32 ms to smg's 8, probably in wake-ups |
