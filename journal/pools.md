@@ -88,21 +88,50 @@ On seed 7328 neither the mix nor the small kind alone was held (worst minutes of
 - **A longer `tenure` should make `dpp` switch more readily, and so save.** At 6 in place of 3 it cost 1,720 against 1,710 (fluid, 12 seeds).
 - **`dpp` at its defaults does not beat a tuned threshold,** since it keeps 45% for a surge that `day` never brings. On seeds 7301 to 7303 it cost 1.02 times `target=0.76`. With `surge_share=0.2` it cost 0.83 times, but held only two days of the three (first code).
 
+## Spreading spot pods
+
+On seed 7328 the sizer had nearly every rented pod in one region. It does count large reclaims, but they are too rare to outweigh a low price. Now a region's spot pods count as dearer by the list price, beyond
+its own need and 42% of the fleet's. Three quarters of that share is about the room that is kept for a surge. No other share was measured here.
+
+| Days | Dollars for a million good, before and after | Worst minute, before and after |
+|---|---|---|
+| Seed 7328, for which it was made, simulated | 1,809; 1,595 | 94.8%; 99.4% |
+| Six new simulated days, 8401 to 8406 | 1,753; 1,765 | 99.7%; 98.2%. All were held, and three did not change |
+| Ten new fluid days of three hours, from 8601 | 1,675; 1,711 | 96.0% in both. Four days were better, and none worse |
+| 24 seeds of `test_pools.py`, fluid: one cheap region loses 50 to 70% of its pods | 1.3% more dollars | Three were 73 to 88% good; all are 99% or more |
+| `day` for 24 hours on 216 servers in six regions, fluid, 4001 to 4003 | 2,624; 2,625 | 82.8, 90.7 and 99.1%; **80.9, 89.1** and 99.1% |
+| The same on 9101 to 9103 | Unchanged | 95.7, 99.3 and 97.2%; **91.0,** 99.5 and 97.2% |
+
+**It is insurance for a fleet of few regions, at 1 to 2% of the rent, and no gain on six.** There no region had over 49% of the pods anyway (4001 to 4003), and the bad minutes that were traced before came from overlapping reclaims. Three of those six days got worse, and we did not trace why.
+We kept the rule because the loss that it prevents is far deeper. Where the other regions' spot costs three times as much, it rents on demand there, and one such case cost 59% more.
+
+- **The first form took 42% of the fleet that was rented.** That pays the sizer to rent idle pods elsewhere: beside a region with a large minimum, at low prices, it rented 25 and doubled the bill. A test now has that case.
+- **Two regions are left alone,** since one must hold half, and losing most of that is more than the reserve. That is a known issue. The rule is also off with `surge_share = 0`, which leaves no reserve to fit.
+- The campaign with pools reaches the rule, on 4 of its first 24 seeds.
+
 ## Two kinds against one
 
-    python -m lanternfall_lab.studies.sizing.pools out --seed 7321 --seeds 8    # simulated, at 6950530d
+    python -m lanternfall_lab.studies.sizing.pools out --seed 8401 --seeds 6    # simulated, with the sizer of 9a1e0a30
 
-Three regions each have four reserved servers, and [pools](../docs/controller.md#pools) of a large and a small spot server whose prices move apart. A day lasts 20 minutes, and nothing was tuned on these. The table gives the mean cost of `dpp` on both kinds,
-for a good request, as a multiple of each rival's. It leaves out the reserved servers.
+Three regions each have four reserved servers, and [pools](../docs/controller.md#pools) of a large and a small spot server whose prices move apart. A day lasts 20 minutes, and nothing was tuned on these.
+The figures are dollars for a million good requests, without the reserved servers. Every day was held.
 
-| Rival | 8 days | The first 3 |
+| Seed | 8401 | 8402 | 8403 | 8404 | 8405 | 8406 | Mean |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Both kinds | 1,980 | 1,763 | 1,869 | 1,663 | 1,424 | 1,887 | 1,765 |
+| Only large | 1,779 | 1,739 | 1,979 | 1,843 | 1,552 | 1,737 | 1,771 |
+| Only small | 2,698 | 2,239 | 1,884 | 1,733 | 1,742 | 1,842 | 2,023 |
+| Threshold on both | 2,036 | 2,093 | 2,142 | 1,891 | 1,713 | 1,940 | 1,969 |
+| Both kinds, before that rule | 1,951 | 1,751 | 1,869 | 1,636 | 1,424 | 1,887 | 1,753 |
+
+| The mix's cost, as a multiple of | These 6 days | The 8 days at `6950530d` |
 |---|--:|--:|
-| The best single kind over all days | 0.95 | 1.06 |
-| Each day's best kind, chosen in hindsight | 1.03 | 1.06 |
-| `threshold`, at its default, on the same pools | 0.90 | 0.86 |
+| The best single kind over all days | 1.00 | 0.95 |
+| Each day's best kind, chosen in hindsight | 1.02 | 1.03 |
+| `threshold`, at its default, on the same pools | 0.90 | 0.90 |
 
-**A second kind insures against choosing the wrong one, and eight days are too few to prove the 5%.** The mix failed to hold one day, with a minute that was 93.6% good, as did the small kind alone.
-A tuned threshold is about as cheap as `dpp`: see [the journal](pools.md).
+**The mix beats the threshold, but is not shown to beat the best single kind.** It insures against choosing the wrong kind, which was the large one on those eight days, and the small one on these six.
+A tuned threshold is [about as cheap](#wrong-guesses) as `dpp`.
 
 ## What 3,400 more seeds found
 

@@ -65,6 +65,7 @@ It also lists while the watch is down, which covers a Role that lacks the right 
 
 **A quiet round was under 20 ms only on average.** One in five reads the book, and one in thirty also compares each pod with its template. That last kind now stops once no pod differs, and only booting pods are timed.
 With the watch's campaign as the API server, so without HTTP, and with cold caches, the slowest of 125 rounds fell from 22, 23 and 22 ms to 14, 14 and 16 (three alternate runs on a busy machine). The other full rounds fell from 11 ms to 9.
+**On a real API server the aim is still missed** by the rounds that read the book: they took 18 to 22 ms and once 39, where they took 30 to 34 (one run each, on busy cores). The mean of all rounds was 8.1 ms, and 6.8 before, since more of them were full.
 Skipping even those while nothing changes was not built: 1,440 spot pods lose one every 6 s, so such a region is never at rest.
 
 Seeing a Node's taint and deleting its eight pods took 0.6 s, to which the wait for the next round adds up to 1 s.
