@@ -24,4 +24,4 @@ This was checked after a pod began to leave out a stopped attempt's tokens for a
 Each run had 120 requests. One had only new nodes, one had schedulers and pods of both releases, and neither had a client that read two connections at once. No token changed, each look-up had exactly the tokens that its client had read, and the usage totals were their sum.
 About half ended with `resume_mismatch` in both, since a token that was written must be repeated even if it was never read.
 
-**Two resumes that are read at once get different replies even without that header,** if the first attempt had not begun. Of 36 such pairs, 27 both completed and differed from the first token, and with only 0.3.1's schedulers 25 did. Each was billed once.
+**Two resumes that are read at once get different replies even without that header.** We infer that the first attempt had not begun. Of 36 such pairs, 27 both completed and differed from the first token, and with only 0.3.1's schedulers 25 did. Each was billed once.
