@@ -717,10 +717,10 @@ A model that had written none of them read every removed or changed line of the 
 
 | Change | Verdict |
 |---|---|
-| The test of a held resume set the new threshold to zero, in order to see its tenant refused elsewhere | **Looser, and restored.** Its whole file passed with the rule switched off. The far schedulers now see the lanes 65% or 50% full, and the test fails with a threshold of 0.4, 0.7 or 99. Nobody else has read that |
+| The test of a held resume set the new threshold to zero, in order to see its tenant refused elsewhere | **Looser, and restored.** Its whole file passed with the rule switched off. The far schedulers now see the lanes 65% or 50% full, and the test fails with a threshold of 0.4, 0.7 or 99. A third model read that, and found it stricter |
 | A resume from before the first token, with logprobs, is no longer expected to fail | Stricter. Both cases fail without the fix. If pods start afresh for every resume, another test fails |
 | A look-up beside a retired trio must be `unknown` before it is final, too | Stricter. It fails without the fix |
-| The window for catching up is two round trips of the quota, where it was one | It follows the product, within the same 10%, and fails for three. A new test keeps the window within the pacer's queue. **Nothing tests that the widest link now sets it,** and nothing had tested the narrowest |
+| The window for catching up is two round trips of the quota, where it was one | It follows the product, within the same 10%, and fails for three. A new test keeps the window within the pacer's queue. Nothing tested that the widest link now sets it. A later test does, and fails if the narrowest does |
 | The pacer's tests of order and quota also run as a server's route | Stricter. The old cases remain |
 | A stalled link may carry 1.2 times the usual summaries, where it could carry 4, and a changing cell twice, where it could carry 3 times | Stricter |
 | A drill cuts deadlines to 70 s after its load, where it judged all open streams after 120 s | As strict about loss: a stream with no ending by its deadline is lost, and the test also demands its description. A stream that is only very slow now ends with an error |
@@ -728,3 +728,7 @@ A model that had written none of them read every removed or changed line of the 
 | A drill's rolling restart takes every pod, where it took as many as there was time for | Stricter about pods. It **covers less** of the store in a large fleet, where it restarts one store node for each 120 s, and not all |
 | The tests of the front's uploads, the dashboard's view and real images pass other arguments | As strict. No assertion changed |
 | Two cases of the campaign through the API are new expected failures | They loosen no test, and the campaign has no excuse for them. The limits describe both |
+| The bound of a half on served bound requests is an ordinary test on its two seeds, and an expected failure on a third | Stricter. The bound and those seeds are the same, and each seed is now judged by itself |
+| The three frozen states of `09c286b` were made again with a retention of 50 years, since their 48 hours had passed | As strict. No assertion changed, and each has as many keys, requests and answers of each status as before. A new test of every archive's retention fails on the three old ones. They are no longer quite what that release writes, so **nothing tests opening a log that still has its limit of 48 hours.** The changelog warns of that limit |
+| The stand-in for vLLM skips a null text beside an image | As strict. No assertion changed |
+| A reclaim in a fleet of two regions is a new expected failure | It loosens no test. The new test for three regions passed on 60 seeds, where it runs 6 |
