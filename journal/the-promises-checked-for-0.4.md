@@ -45,4 +45,21 @@ no completion was lost, every total matched, and no bound content left. These br
 | P119, `roll` succeeds | 1 | A store node was behind at the highest load, so `roll` stopped before the store and said so. No stream was cut |
 | P121, the front carries a call | 2 | `503 ledger_unavailable` before a deadline of 2 s, once with two trios down |
 
+## On starved cores
+
+An earlier check on a machine that was short of CPU had left five kinds of alarm untraced, and its records are gone. So four runs
+were made at once on four shared cores, at `663cf525` on the seed 910003. In one, `up` took longer to start than the check's 90 s. The other three
+sent 7,556 requests. Their recorders stalled for up to 13 s at a time, and needed about 300 s to send 90 s of load. Still no reply, final answer
+or total was wrong, and no completion was lost. 19 promises broke, and those of the earlier alarms were traced:
+
+| The earlier alarm | Now | What the records show |
+|---|--:|---|
+| A tenant exceeded `max_streams` | 13 | The rule goes by when the client read its tokens. By the schedulers' own timelines, at most two of those streams ever overlapped, which is the limit |
+| A look-up named a decode pod that was down | 2 | Each reply had been made by the time its pod was struck, and the client read it 4 to 8 s later |
+| Calls got no answer | 120 | The recorder was stalled for at least 73% of each wait, and nearly always for all of it. 22 were never sent |
+| Calls failed during a roll | 10 | Eight such calls, and two of `503 ledger_unavailable`. `roll` itself refused to begin, since it took a controller for down |
+| Replies were billed without an ending | 0 | A scheduler now [withdraws such completions](withdrawing-after-a-crash.md), which it did not then. That this was the cause is a guess, so the known issue stays |
+
+So a starved checker raises the first four by itself. That does not prove that it raised the earlier ones.
+
 The final pass, on the release's last commit and a quiet machine, is still to be made.
