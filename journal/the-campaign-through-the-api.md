@@ -78,3 +78,47 @@ Each of these began as a failing seed. None is a bug in the code, and the first 
 
 It has no restore or trimming of the store, no change of trios, no second machine under one name, and never two lost disks. The models
 cover the first three as designs, and `tests/records` has the code's own tests. Its store is a stand-in that never loses a write.
+
+## The seeds for 0.4
+
+The aim was 5,000 new seeds of each campaign with no failure. **Both missed it:** 12 of 6,359 seeds through the API failed, and 3 of 8,873 on the cores. None showed a wrong token,
+a request with no ending, or content outside its geography. No checker was changed, and none of these failures is fixed.
+
+| Campaign | Commit | Seeds from | Run | Failed |
+|---|---|---|--:|--:|
+| API | be52114d | 712,000,000, an earlier run that the totals leave out | 2,500 | 6 |
+| API | 73a16748 | 713,000,000 | 774 | 0 |
+| API | bfecdbc5 | 713,100,000 (603) and 713,200,000 (790) | 1,393 | 2 |
+| API | 32b1a50c | 714,000,000 (2,620), 714,100,000 (746) and 714,200,000 (826) | 4,192 | 10 |
+| Cores | 73a16748 | 715,000,000 | 1,741 | 0 |
+| Cores | bfecdbc5 | 715,100,000 | 2,047 | 0 |
+| Cores | 32b1a50c | 715,200,000 | 512 | 0 |
+| Cores | 6220c825 | 715,300,000 | 4,573 | 3 |
+
+Of the seeds on the cores, 7,094 had bound requests, and all three failures were among them. Each run was stopped by the clock, so it lacks up to six seeds near its end. The runs at 73a16748 used Python 3.11. The others used an optimised 3.14, which took 27% less CPU on six seeds.
+
+### Faults that were not known
+
+- **A restart that the scheduler had not heard of (714001534, 714200463).** A pod restarted, and answered a latest resume's claim with no tokens. The resolver compares the pod's incarnation with the one in the event id, and its scheduler
+  still had the old one. So the pod seemed to have stopped the attempt by itself, which a tenant can arrange. The resume was then held to all that had been sent, which the engine could not repeat. `Replay` should name the pod's incarnation.
+- **A gap in the marks after a regrouping (714002562).** A region changed its trios while the store was away and one recorder was killed. The old trio's marks lack 9.6 s, and one of its recorders has no closing mark. We did not find out why.
+  Two requests were left in doubt, and one was final late. Both bills are what their clients received.
+- **A hedge that keeps its own successor out (715303614).** A recovery was granted, and its first token never came. It was kept as a hedge, which held three quarters of the memory of the only decode pod. Its successor was declined for memory until the deadline, 47 s later.
+- **Deferred work beside an idle pod (715303307).** The planner drew only prefill pods of one kind, whose only running decoder had been slowed. An idle pod of another kind could have done it all, but was considered only as a decoder, to which no cache could go.
+
+We ran the first of those at be52114d, and the last two at 73a16748, where they fail too. Seed 714200463 passes at be52114d, and we did not find out whether that is chance.
+
+### Known bugs and limits, for which the campaign has no excuse
+
+| Seeds | Cause |
+|---|---|
+| 714001927, 714200274 | A retired trio came back, and its region was regrouped at once. Verdicts wait until it is retired again, which the campaign does not do |
+| 713200291 | A completed reply lost every kept copy, and a resume got `resume_mismatch` before the completion was final. It is `unknown`, and billed |
+| 714000955, 714001482 | A reply completed, and another connection of a client that sends neither `X-Is-Latest` nor `X-Sent-Before` got an error. It is `unknown`, and billed |
+| 713100223, 714000199, 714002454 | A client went back after `X-Is-Latest` without counting its tries, which the API forbids. The campaign excuses that only after a fault, and these seeds had none |
+
+### Where the checker asks too much
+
+- In 714002295 one try of a call completed, and so a second that its client had given up was waived. The client had missed the first one's end, and its resume failed, so it was billed for the 29 tokens that it read.
+  One rule of the checker allows that waiver, and another wants the only completed try to be billed.
+- In 715302819 a deferred request was bound to a geography with one decode pod for its model, whose memory other streams had filled. The controller was frozen for good. The checker assumes that there is room.
