@@ -1004,6 +1004,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The first `up` after an upgrade dropped a publication](bugs/bug-upgraded-up-drops-published-tenants.md)
 - [`lanternfall usage` did not say how far it had counted](bugs/bug-usage-command-omits-counted-through.md)
 - [`usage` left a short CSV](bugs/bug-usage-csv-stops-at-a-name.md)
+- [Usage stood still at full size](bugs/bug-usage-stood-still-at-full-size.md) (**open**)
 - [A verdict made in a partition omitted the first plan](bugs/bug-verdict-in-a-partition-omits-the-first-plan.md)
 - [Recovery is slow after every node is killed](bugs/bug-waiting-recoveries-flood-their-scheduler.md) (**open**)
 - [A waiting stream had no event](bugs/bug-waiting-stream-has-no-event.md)
