@@ -14,7 +14,7 @@ This time we start 24 spare machines, time all of them under load, and give up t
 One [drill](../docs/drills.md) of `9a1e0a30` on Python 3.14, seed 7601, with default shedding and 150 s of warm-up. It had 540 schedulers on 180 machines of 8 cores, and 20 more for the links and the store.
 
 **It was not held: 74.5% of 22,042 requests a second were good.** No reply was wrong or lost, and no node was over a limit. Three streams ended with `resume_timed_out`, at deadlines that the drill had cut to 70 s after the load.
-**Usage fell behind, then stood still, and was never compared.**
+**Usage fell behind, then [stood still](bugs/bug-usage-stood-still-at-full-size.md), and was never compared.**
 
 | Phase | Seconds | Good | p99 first token, s | p99 gap, ms | Cores | Usage behind, at most, s |
 |---|--:|--:|--:|--:|--:|--:|
@@ -24,7 +24,7 @@ One [drill](../docs/drills.md) of `9a1e0a30` on Python 3.14, seed 7601, with def
 | A quarter of us-east's decode servers preempted | 60 | 66.2% | 7.0 | 337 | 890 | 418 |
 | A flood, with eu-west dark: other tenants in other regions | 60 | 72.0% | 7.3 | 341 | 833 | 476 |
 | Calm | 30 | 72.1% | 6.5 | 367 | 875 | 541 |
-| A rolling restart, which **failed**: 9,004 nodes came back, but neither of its two store nodes | 240 | 55.4% | 6.9 | 405 | 1,002 | 779 |
+| A rolling restart, which **failed**: 9,004 nodes came back, but its two store nodes were not restarted in time, since others were behind | 240 | 55.4% | 6.9 | 405 | 1,002 | 779 |
 | Calm | 30 | 72.4% | 6.9 | 335 | 928 | 812 |
 
 In the scored time, 11.9% of requests were refused, 6.8% fell behind, 6.3% had a late first token and 0.5% stalled. Regions were from 62.7% good (us-east) to 86.7%, and minutes from 64.7 to 84.2%. Lanes were 14% idle.
