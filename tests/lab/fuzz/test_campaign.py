@@ -203,3 +203,13 @@ def test_a_failure_prints_the_command_that_replays_it():
 
 def test_a_resume_that_goes_back_to_the_first_attempt_is_not_told_the_hit_of_an_abandoned_one():
     assert not run_seed(15_011_394).breaches
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its own hedge holds the memory.")
+def test_a_stalled_recovery_is_made_again_on_the_only_decode_pod():
+    assert run_seed(715_303_614).breaches == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The idle pod is never drawn to prefill.")
+def test_deferred_work_starts_on_an_idle_pod_beside_a_slow_one_of_another_kind():
+    assert run_seed(715_303_307).breaches == []

@@ -11,6 +11,7 @@ from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import Shipper
 from lanternfall_lab.emulation.fake_vllm import EOS
 from lanternfall_lab.emulation.memory_log import MemoryLog
+from lanternfall_lab.fuzz.api.run import run_api_seed
 from lanternfall_lab.fuzz.api.world import STORE, World, engine_url, run_in_virtual_time
 from tests.api.test_across_regions import world_of
 from tests.api.test_resumes_after_restarts import long_client
@@ -21,7 +22,7 @@ from tests.engine.vllm.test_rival_replies import TOKEN_S, forget_replies, last_a
 def test_only_a_client_that_counts_its_tries_may_go_back_behind_its_latest_event(counts, ending):
     """The API forbids that, since such a resume cannot be told from an earlier try that has arrived late.
 
-    The campaign excuses it only after a fault, and so fails on it with seeds 713100223 and 714000199.
+    The campaign excuses it only after a fault, and so fails on it with seeds 713100223, 714000199 and 714002454.
     """
 
     async def story(world):
@@ -172,3 +173,14 @@ def test_a_request_that_a_lone_scheduler_dated_by_a_fast_clock_is_final_in_time(
         assert is_final
 
     run_in_virtual_time(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The pod seems to have stopped the attempt.")
+@pytest.mark.parametrize("seed", [714_001_534, 714_200_463])
+def test_a_latest_resume_goes_on_though_its_scheduler_has_not_heard_that_its_pod_restarted(seed):
+    assert run_api_seed(seed).breaches == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trio's marks have a gap.")
+def test_a_regrouping_while_the_store_is_away_leaves_no_doubt():
+    assert run_api_seed(714_002_562).breaches == []
