@@ -112,3 +112,22 @@ Each seed draws a small fleet, traffic and faults, runs them in virtual time, an
 | `python -m tools.audit.market` | Streams and `status`, while machines are taken back and prices rise or go wrong |
 | `python -m tools.audit.readers` | Clients that stall or reset their connections |
 | `python -m tools.audit.tenants` | Hostile callers beside an honest tenant |
+
+## What proves a drill's events
+
+[A drill](../docs/drills.md#phases) fails a phase that lacks this proof, or for which over a tenth of the pods that were asked did not say whether they decode.
+
+| Phase | The proof |
+|---|---|
+| `flood-cold-prompts`, `flood-long-replies`, `flood-tiny-calls` | Each link's emulator shows the cut, early and late |
+| `preemption`, `preemption-with-notice` | Each process is gone |
+| `preemption-mid-transfer` | It had 80% of them, and KV cache that had partly arrived |
+| `herding` | The emulator's reading, with what it carried |
+| `stale-directory` | Counts of dropped blocks and late updates |
+| `store-restart` | A new process |
+| `cell-loss` | New processes |
+| `cold-start` | New processes |
+| `rolling-restart` | New processes, before the load ends or a later phase kills any |
+
+Two more programs help to trace a drill. `python -m lanternfall_lab.studies.drill.time_table drill.json` shows where the time went: by step, by kind of process, and for the slowest tenth of the machines beside the rest.
+During the load, `python -m lanternfall_lab.studies.drill.packets eth0` sorts what one machine sends by the kind of message.
