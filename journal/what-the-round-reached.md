@@ -26,12 +26,12 @@ These are simulated, with `+noise` and `--shed 0`. Streams that still ran 20 s a
 
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
-| Twelve models on 216 servers hold load 0.95 for all | 97.03, 96.79 and 97.13% good, and 90 to 95% for the worst model | *New.* 240 s after 180 s. [Four earlier seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) had 97.6 to 98.4% | **Missed.** 2 to 2.5% were refused while 15 to 17% of lane time was idle. [A small pool's shortage is over](twelve-models-at-the-limit.md#where-the-misses-and-the-idle-time-are) before a server can change model, which takes 13 s. [Load 0.9](more-from-small-pools.md#the-final-figures) was once held on two seeds of three |
+| Twelve models on 216 servers hold load 0.95 for all | 97.03, 96.79 and 97.13% good, and 90 to 95% for the worst model | *New.* 240 s after 180 s. [Four earlier seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) had 97.6 to 98.4%. One of them gives 98.10% at `6220c825`, for 97.94%, so the drop is probably the seeds' | **Missed.** 2 to 2.5% were refused while 15 to 17% of lane time was idle. [A small pool's shortage is over](twelve-models-at-the-limit.md#where-the-misses-and-the-idle-time-are) before a server can change model, which takes 13 s. [Load 0.9](more-from-small-pools.md#the-final-figures) was once held on two seeds of three |
 | The same on 1,440 servers at 1.05, for 120 s after 240 s | 99.2% good for 70 s | [A trial form of the dealer](twelve-models-at-the-limit.md#on-1440-servers) | **Not measured as asked** |
 | 40 models are held for all at load 0.6 | 99.76, 99.64 and 99.79% good, and 98.9% or more for the worst model | *New.* Three regions of 72 servers, for 600 s after 180 s | Met on all three. [Over three minutes](holding-a-region-live.md#forty-models), a surging model can miss |
 | Of 200 models, those with 90% of the requests stay 99% good | Those 30, 52 and 35 models were 97.6, 92.8 and 97.1% good together, and the worst of them 90%, 0% and 84%. All requests were 85 to 91% good, where 39% had been | *New.* The same fleet, for 180 s after 330 s. [An earlier seed](more-from-small-pools.md#the-final-figures) had 99.3% together, over 90 s | **Missed.** About 45% of lane time was idle. We infer that rare models' servers hold it, and did not trace it. On the second seed, the 90% reaches into models that take turns |
 | Agents stay 99% good as one region of three goes, with notice | 99.96, 99.94 and 99.91% | *New.* `--workload evacuation`, for 240 s after 420 s. [With no crossing](evacuating-a-region.md#the-result), an earlier seed was 97.3% | Met, and held for all |
-| The worst minute of 24 hours is 95% good | 80.9 and 89.1% on the two seeds that had missed, and 91.0, 99.5 and 97.2% on the new ones | The fluid model at `6220c825`. Before the sizer spread its spot pods, those were 82.8, 90.7, 95.7, 99.3 and 97.2% | **Missed** on three days of five. In [the one that we traced](twelve-models-at-the-limit.md#a-real-day-and-dollars), two reclaims overlapped |
+| The worst minute of 24 hours is 95% good | 80.9 and 89.1% on the two seeds that had missed, and 91.0, 99.5 and 97.2% on the new ones | The fluid model at `6220c825`. Before the sizer spread its spot pods, those were 82.8, 90.7, 95.7, 99.3 and 97.2% | **Missed** on three days of five. In [the one that we traced](twelve-models-at-the-limit.md#a-real-day-and-dollars), two reclaims overlapped. With `v=0.15` those three days had 97.3, 96.5 and 98.4%, for 7 to 11% more dollars |
 | $2,250 for a million good requests of `day`, with surges held as often | $2,525, where it was $2,524 | The fluid model at `6220c825`, on the aim's own seeds, 4001 to 4004 | **Missed, with no gain.** The reserve that holds a first surge costs the difference |
 
 | Part of the plan | What became of it |
