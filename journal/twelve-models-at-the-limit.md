@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twelve models on 216 servers should hold load 0.95 for all, and 1.05 on 1,440 servers in one region. **The first is missed, and the second was held only in one short run.** [The last attempt](more-from-small-pools.md) had retuned the dealer,
+Twelve models on 216 servers should hold load 0.95 for all, and 1.05 on 1,440 servers in one region. **Both are missed.** [The last attempt](more-from-small-pools.md) had retuned the dealer,
 so we meant to redesign it: to price idle servers against refusals, and to use fewer pools. We built both, and neither helped.
 
 Every figure is from one simulated run of `target`, with `+noise` and no shedding. Differences of 0.2 points may be chance. Only `target` was tried, on seeds whose bursts differ.
@@ -59,7 +59,15 @@ We changed the dealer inside that run, at 116 s and 126 s, to an earlier form of
 From 130 s to 200 s it was then **held for all: 99.20% good,** and 97.2% for the worst model. That is 70 s, where we meant to score 120 s after 240 s, and it covers only the first half of the surge's climb.
 By then it refused 0.02%, and 0.7% were late, so lateness is the limit there.
 
-That earlier form was worse on 216 servers, by 0.3 and 0.8 points from 180 s to 315 s, probably because it took servers from the largest model. The form that we kept leaves small fleets' shares almost as they were. It has not been simulated on 1,440 servers.
+That earlier form was worse on 216 servers, by 0.3 and 0.8 points from 180 s to 315 s, probably because it took servers from the largest model. The form that we kept leaves small fleets' shares almost as they were. It was simulated on 1,440 servers only later.
+
+### The whole run
+
+At `73a16748`, seed 9101 ran load 1.05 with 40 schedulers, for 120 s after 240 s. That took 90 minutes of a core and 9 GB. Streams that still ran 19 s after the last request were judged on their tokens so far.
+**It was not held: 97.16% were good,** and 93.4% for the worst model. The p99 gap was 205 ms, and no reply was wrong or lost.
+
+Of 461,376 requests, 8,172 were refused and 4,911 were late. Two bursts of about 15 s took the rate from 3,650 a second to about 4,500, and left 5 to 7% of lane time idle. The two half-minutes that held them had seven eighths of the refusals, and missed 3.4 and 4.6%.
+The other two missed 1.9 and 1.2%, mostly by lateness, with about 12% idle. So the 99.20% above does not carry over to another seed and the dealer that ships, and this load leaves no slack.
 
 ## On new seeds
 

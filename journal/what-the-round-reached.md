@@ -27,7 +27,7 @@ These are simulated, with `+noise` and `--shed 0`. Streams that still ran 20 s a
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
 | Twelve models on 216 servers hold load 0.95 for all | 97.03, 96.79 and 97.13% good, and 90 to 95% for the worst model | *New.* 240 s after 180 s. [Four earlier seeds](holding-a-region-live.md#measured-again-with-no-change-aimed-at-them) had 97.6 to 98.4%. One of them gives 98.10% at `6220c825`, for 97.94%, so the drop is probably the seeds' | **Missed.** 2 to 2.5% were refused while 15 to 17% of lane time was idle. [A small pool's shortage is over](twelve-models-at-the-limit.md#where-the-misses-and-the-idle-time-are) before a server can change model, which takes 13 s. [Load 0.9](more-from-small-pools.md#the-final-figures) was once held on two seeds of three |
-| The same on 1,440 servers at 1.05, for 120 s after 240 s | 99.2% good for 70 s | [A trial form of the dealer](twelve-models-at-the-limit.md#on-1440-servers) | **Not measured as asked** |
+| The same on 1,440 servers at 1.05, for 120 s after 240 s | 97.16% of 461,376 requests were good, and 93.4% for the worst model | *New.* [One region, on seed 9101](twelve-models-at-the-limit.md#the-whole-run) | **Missed.** Two bursts in all traffic filled the fleet. Between them 1.2 to 1.9% still missed, most of them late |
 | 40 models are held for all at load 0.6 | 99.76, 99.64 and 99.79% good, and 98.9% or more for the worst model | *New.* Three regions of 72 servers, for 600 s after 180 s | Met on all three. [Over three minutes](holding-a-region-live.md#forty-models), a surging model can miss |
 | Of 200 models, those with 90% of the requests stay 99% good | Those 30, 52 and 35 models were 97.6, 92.8 and 97.1% good together, and the worst of them 90%, 0% and 84%. All requests were 85 to 91% good, where 39% had been | *New.* The same fleet, for 180 s after 330 s. [An earlier seed](more-from-small-pools.md#the-final-figures) had 99.3% together, over 90 s | **Missed.** About 45% of lane time was idle. We infer that rare models' servers hold it, and did not trace it. On the second seed, the 90% reaches into models that take turns |
 | Agents stay 99% good as one region of three goes, with notice | 99.96, 99.94 and 99.91% | *New.* `--workload evacuation`, for 240 s after 420 s. [With no crossing](evacuating-a-region.md#the-result), an earlier seed was 97.3% | Met, and held for all |
