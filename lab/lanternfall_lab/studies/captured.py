@@ -27,7 +27,7 @@ from lanternfall.records.facts import Fact, Plan, RequestRef, Resumes, decode_fa
 from lanternfall.records.jetstream import StoreLog
 from lanternfall.records.log import PARTITIONS, Kind, Pages, Table
 from lanternfall.records.outcome import is_receipt
-from lanternfall.records.usage import Query, export_usage, read_time_s
+from lanternfall.records.usage import Query, Row, export_usage, read_time_s
 from lanternfall.records.writer import Writer
 from lanternfall.runtime.process import write_atomically
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -230,12 +230,35 @@ def by_page(facts: Iterable[Fact]) -> dict[int, list[Fact]]:
     return pages
 
 
-async def exported_tokens(table: Table) -> Counter[str]:
-    tokens, query = Counter[str](), Query()
+async def exported_rows(table: Table) -> list[Row]:
+    """Reads every page. A busy hour fills one."""
+    rows, query = list[Row](), Query()
     while True:
         page = await export_usage(table, query)
-        for row in page.data:
-            tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
+        rows += page.data
         if not page.next_from:
-            return tokens
+            return rows
         query = Query(from_s=read_time_s(page.next_from, "next_from"))
+
+
+def tokens_in(rows: Iterable[Row]) -> Counter[str]:
+    tokens = Counter[str]()
+    for row in rows:
+        tokens[row.tenant] += row.prompt_tokens + row.completion_tokens
+    return tokens
+
+
+async def exported_tokens(table: Table) -> Counter[str]:
+    return tokens_in(await exported_rows(table))
+
+
+def difference(rows: Sequence[Row], requests: int, tokens: Counter[str]) -> str:
+    """Says how the rows differ from what was played. It is empty if they are exact."""
+    billed, extra = tokens_in(rows), sum(row.requests for row in rows) - requests
+    over, under = billed - tokens, tokens - billed
+    if not (extra or over or under):
+        return ""
+    return (
+        f"{extra:+,} requests. {len(over):,} tenants are over by {over.total():,} tokens, "
+        f"and {len(under):,} under by {under.total():,}."
+    )

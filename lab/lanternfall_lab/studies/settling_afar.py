@@ -11,6 +11,9 @@ facts. All keep to their quotas. Those processes reach each other and their near
 A fault comes after a minute. The study fails unless usage is at most 60 s behind, but for the fault and five
 minutes after it, and is exact in the end. Each of the five store nodes keeps 0.9 KB for a request in its live log,
 and as much in its archive. Each report gives every stage's cores, with the most CPU and memory of any one process.
+
+One request in 200 is hung up on, and is billed only after its deadline, a minute after the load. So the totals are
+short until then. Once all has been played, each report says by how much they are over or under.
 """
 
 import argparse
@@ -45,7 +48,6 @@ from lanternfall.records.live import live_records
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.service import Records
 from lanternfall.records.trios import planned_trios
-from lanternfall.records.usage import Query, export_usage
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection
@@ -55,7 +57,8 @@ from lanternfall_lab.studies.captured import (
     ALLOWED_MS,
     TICK_MS,
     Traffic,
-    exported_tokens,
+    difference,
+    exported_rows,
     keep_capture,
     write,
 )
@@ -131,8 +134,8 @@ class Players:
             ]
         count = len(self._groups)
         self.began_s = multiprocessing.Value("d", 0.0)
-        self.is_ready, self.completed, self.unshipped_bytes = (
-            multiprocessing.RawArray("q", count) for _ in range(3)
+        self.is_ready, self.begun, self.completed, self.unshipped_bytes = (
+            multiprocessing.RawArray("q", count) for _ in range(4)
         )
         self.tokens: Queue[Counter[str]] = (
             multiprocessing.Queue()
@@ -192,6 +195,7 @@ class Players:
             for records, traffic in traffics:
                 traffic.begin(begun - before, now_ms := records.clock.now_ms(), allowed_ms)
                 write(records.writer, traffic.due(now_ms), lambda: None)
+            self.begun[number] = begun * len(traffics)
             self.completed[number] = sum(traffic.completed for _, traffic in traffics)
             await asyncio.sleep(TICK_MS / 1000)
         self.tokens.put(sum((traffic.tokens for _, traffic in traffics), Counter[str]()))
@@ -259,10 +263,6 @@ async def _make_fault(cluster: Cluster, options: argparse.Namespace) -> None:
         await asyncio.sleep(options.outage)
 
 
-async def _billed(table: UsageTable) -> int:
-    return sum(row.requests for row in (await export_usage(table, Query())).data)
-
-
 async def watch(
     cluster: Cluster, connection: StoreConnection, players: Players, options: argparse.Namespace
 ) -> bool:
@@ -275,16 +275,18 @@ async def watch(
     fault = asyncio.create_task(_make_fault(cluster, options))
     excused_until_s = _FAULT_AT_S + options.outage + _CATCH_UP_S if options.outage or options.kill else 0
     billed, worst_s, is_exact = 0, 0.0, False
+    differs = ""  # Known once all has been played.
     while not is_exact and (at_s := time.monotonic() - began_s) < options.seconds + options.patience:
         await asyncio.sleep(_REPORT_S - at_s % _REPORT_S)
         at_s, completed = time.monotonic() - began_s, sum(players.completed)
         while not players.tokens.empty():
             played.append(players.tokens.get())
         with suppress(StoreAway):
-            billed = await _billed(table)
-            is_exact = len(played) == len(players.processes) and await exported_tokens(table) == sum(
-                played, Counter[str]()
-            )
+            rows = await exported_rows(table)
+            billed = sum(row.requests for row in rows)
+            if len(played) == len(players.processes):
+                differs = difference(rows, sum(players.begun), sum(played, Counter[str]()))
+                is_exact = not differs
         machine = psutil.cpu_times_percent()
         lag_s = max(completed - billed, 0) / options.rate
         if not _FAULT_AT_S < at_s < excused_until_s:
@@ -296,6 +298,8 @@ async def watch(
             *(f"{name} {getattr(machine, name, 0):.0f}%" for name in ("idle", "iowait", "steal")),
             flush=True,
         )
+        if differs:
+            print(f"{at_s:.0f} s: {differs}", flush=True)
     fault.cancel()
     for partition in range(PARTITIONS):
         with suppress(StoreAway, KeyError):  # A jammed store may not answer, or have no leader.
@@ -305,7 +309,7 @@ async def watch(
             print(f"Partition {partition}, led by {leader}, holds {size_bytes:.0f} bytes a request.")
     violations = cluster.violations()
     print(f"Usage was at worst {worst_s:.0f} s behind, and links exceeded their shares {violations} times.")
-    print("Every tenant's total is exact." if is_exact else "The totals are behind, or wrong.")
+    print("Every tenant's total is exact." if is_exact else f"The totals are behind, or wrong. {differs}")
     return is_exact and worst_s <= _MAX_LAG_S and not violations
 
 
