@@ -12,8 +12,8 @@ A fault comes after a minute. The study fails unless usage is at most 60 s behin
 minutes after it, and is exact in the end. Each of the five store nodes keeps 0.9 KB for a request in its live log,
 and as much in its archive. Each report gives every stage's cores, with the most CPU and memory of any one process.
 
-One request in 200 is hung up on, and is billed only after its deadline, a minute after the load. So the totals are
-short until then. Once all has been played, each report says by how much they are over or under.
+One request in 200 is hung up on, and is billed only after its deadline, a minute after the load. The longest
+replies end later still. Once all has been played, each report says by how much they are over or under.
 """
 
 import argparse
@@ -134,8 +134,8 @@ class Players:
             ]
         count = len(self._groups)
         self.began_s = multiprocessing.Value("d", 0.0)
-        self.is_ready, self.begun, self.completed, self.unshipped_bytes = (
-            multiprocessing.RawArray("q", count) for _ in range(4)
+        self.is_ready, self.has_played, self.begun, self.completed, self.unshipped_bytes = (
+            multiprocessing.RawArray("q", count) for _ in range(5)
         )
         self.tokens: Queue[Counter[str]] = (
             multiprocessing.Queue()
@@ -199,6 +199,7 @@ class Players:
             self.completed[number] = sum(traffic.completed for _, traffic in traffics)
             await asyncio.sleep(TICK_MS / 1000)
         self.tokens.put(sum((traffic.tokens for _, traffic in traffics), Counter[str]()))
+        self.has_played[number] = True
 
 
 def _families(cluster: Cluster, *roles: str) -> list[psutil.Process]:
@@ -274,19 +275,24 @@ async def watch(
     players.began_s.value = began_s = time.monotonic()
     fault = asyncio.create_task(_make_fault(cluster, options))
     excused_until_s = _FAULT_AT_S + options.outage + _CATCH_UP_S if options.outage or options.kill else 0
-    billed, worst_s, is_exact = 0, 0.0, False
-    differs = ""  # Known once all has been played.
+    billed, worst_s, is_exact, differs = 0, 0.0, False, ""
     while not is_exact and (at_s := time.monotonic() - began_s) < options.seconds + options.patience:
         await asyncio.sleep(_REPORT_S - at_s % _REPORT_S)
         at_s, completed = time.monotonic() - began_s, sum(players.completed)
-        while not players.tokens.empty():
+        # The queue's pipe has room for few of them, so it may seem empty while others wait to be sent.
+        while len(played) < sum(players.has_played):
             played.append(players.tokens.get())
-        with suppress(StoreAway):
+        differs = ""
+        try:
             rows = await exported_rows(table)
             billed = sum(row.requests for row in rows)
             if len(played) == len(players.processes):
                 differs = difference(rows, sum(players.begun), sum(played, Counter[str]()))
                 is_exact = not differs
+            elif at_s > options.seconds:
+                differs = "Some replies are still being played."
+        except StoreAway:
+            differs = "The export failed, so the count is old."
         machine = psutil.cpu_times_percent()
         lag_s = max(completed - billed, 0) / options.rate
         if not _FAULT_AT_S < at_s < excused_until_s:
