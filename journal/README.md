@@ -163,7 +163,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
 - [records-at-full-load](records-at-full-load.md): shipping each fact once, settling plain requests in bulk, and studies that play captured facts.
 - [records-under-overload](records-under-overload.md): what each stage costs on 32 cores, a storm of retries, and why 50,000 requests/s still misses.
-- [records-at-the-targets-shape](records-at-the-targets-shape.md): 540 schedulers, an outage and a kill on 32 cores, and two tunings that showed no gain.
+- [records-at-the-targets-shape](records-at-the-targets-shape.md): 540 schedulers, an outage and a kill on 32 cores, two tunings that showed no gain, and whether late totals were wrong.
 - [a-log-that-never-worked](a-log-that-never-worked.md): why streams never ended at full size, and a refusal that was built and removed.
 - [a-cheaper-settler](a-cheaper-settler.md): a settler waits for memory, and what did and did not help.
 - [settling-from-afar](settling-from-afar.md): why usage stopped at full size, and a settler that overlaps its round trips.
