@@ -58,3 +58,13 @@ If pytest is still running two minutes after its last hook, it now prints every 
 A dozen tests copy a frozen server's disk, and one failed when the keeper, which was not frozen, renamed the draft of its file `synced`. The keeper now writes that file in place.
 
 `test_purged_logs.py` got "temporarily unavailable" for a purge just after it had frozen the store's leader, as the logs of the election show. It now asks again after that one error, with the same assertions. Nobody else has read that change.
+
+## A store node that met its own pacer
+
+In one full run, a store node started again 70 ms after its server had stopped, and found its route's port taken. The kernel kills the pacer and the monitor when the server dies, and on a busy machine they can still hold their ports by then.
+That it was the pacer is inferred from those times. The supervisor's next try succeeded, but the node had logged an exception. A node now waits up to 3 s for a port that is in use.
+
+## A test that ran out of days
+
+Eight tests of `09c286b`'s frozen states began to fail with no change in the code. That release's streams drop records after 48 hours, and the archives had become that old.
+Changing the limit inside them would mean rewriting compressed Raft snapshots, and new dates on the records would change what the migration reads. So we made them again with a limit of 50 years, and a test now checks every archive's limit.

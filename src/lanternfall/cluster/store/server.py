@@ -6,6 +6,7 @@ gives a node its ports, and a probe that writes answers for its health.
 
 import asyncio
 import ctypes
+import errno
 import fcntl
 import json
 import math
@@ -21,7 +22,7 @@ from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, sleep
 from typing import Any, NoReturn
 
 import aiohttp
@@ -54,6 +55,7 @@ _GO_SETTINGS = {"GOGC": "25"}
 # has one, and Go's monitor thread, which asks to sleep for 20 µs at a time, is let sleep for longer.
 _MAX_THREADS, _MAX_LANES_FOR_ONE_THREAD = 4, 1000
 _PR_SET_TIMERSLACK, _TIMER_SLACK_NS = 29, 2_000_000
+_AWAIT_PORT_S = 3.0  # The last server's pacer and monitor die just after it, and hold their ports until then.
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
 _SYSTEM_USER, KEEPER_USER = "admission", "keeper"
 ROUTES_ABOVE = 2000  # Its clients' port, by hand, as NATS's usual 6222 is above its 4222.
@@ -126,7 +128,14 @@ def _environment(site: StoreSite) -> dict[str, str]:
 
 def _listen(host: str, port: int) -> socket.socket:
     """Python's default queue holds 128 connections, and each one beyond it waits a second or more to try again."""
-    return socket.create_server((host, port), backlog=socket.SOMAXCONN)
+    give_up_s = monotonic() + _AWAIT_PORT_S
+    while True:
+        try:
+            return socket.create_server((host, port), backlog=socket.SOMAXCONN)
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE or monotonic() > give_up_s:
+                raise
+            sleep(0.02)
 
 
 def end_only_with(server_pid: int) -> None:
