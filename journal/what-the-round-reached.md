@@ -51,8 +51,8 @@ Ratios are of the medians of three alternating live runs against `130ed6e0`, on 
 
 | Aim | Figure | Method | Verdict, and the cause of a miss |
 |---|---|---|---|
-| A scheduler's CPU a request: 0.55 | 0.80, and 0.85 in the only quiet pair | [`make bench`](where-the-time-goes.md#make-bench-again) at `ebcf4e7b` | **Missed.** A quarter is writes that the limit on gaps forces. The rest is flat, and runs [seven times slower after a sleep](what-sleeping-costs.md#the-limit) than in a loop |
-| The whole cluster's cores: 0.55 | 0.70, and 0.73 in that pair | The same | **Missed,** for the same reasons |
+| A scheduler's CPU a request: 0.55 | 0.89 | [`make bench`](where-the-time-goes.md#make-bench-for-the-release) at `2c8e7698` | **Missed.** A quarter is writes that the limit on gaps forces. The rest is flat, and runs [seven times slower after a sleep](what-sleeping-costs.md#the-limit) than in a loop |
+| The whole cluster's cores: 0.55 | 0.77 | The same | **Missed,** for the same reasons |
 | One cell's CPU a request: 0.55 | 0.74 | [`one_cell`](what-sleeping-costs.md#each-run-against-031) at `0762df35` | **Missed.** A pod wakes for each step of a request, at 150 µs or more a time |
 | Its idle cores: 0.33 | 0.38 | The same | **Missed.** Idle schedulers and the store take two thirds of what is left |
 | Its internal packets a request: 0.5 | 0.56 | The same | **Missed.** It sends 37, and the promises need 26. Linux will not delay acknowledgements until the next frame |

@@ -204,3 +204,17 @@ Three alternating runs of `make bench` at `7c00cd5` and `be52114d`, on 32 quiet 
 | The p99 gap, ms | 213, 213, 214 | 213, 215, 212 | 1.00 |
 
 So 0.3.1 took twice the cores of the first version, and we take 1.37 times as many. The aim would have been about 1.1.
+
+## `make bench` for the release
+
+Three alternating runs of `130ed6e0` and `2c8e7698`, on 32 cores. All six were held for all, and no reply was wrong or lost. The host was busy during the second run of ours and the third of the old one.
+
+| | `130ed6e0` | `2c8e7698` | Ratio of the medians |
+|---|---|---|--:|
+| A scheduler's CPU a request, ms | 5.31, 5.34, 6.24 | 4.76, 5.46, 4.64 | 0.89 |
+| The cluster's cores | 9.91, 10.05, 11.78 | 7.69, 8.82, 7.52 | 0.77 |
+| The median first token, ms | 196, 197, 196 | 202, 204, 201 | 1.03 |
+| The p99 first token, ms | 3,688, 3,687, 3,689 | 3,709, 3,737, 3,709 | 1.01 |
+| The p99 gap, ms | 211, 210, 211 | 212, 216, 214 | 1.01 |
+
+These ratios are worse than [the earlier 0.80 and 0.70](#make-bench-again), and replace them. Our own quiet runs took the same CPU both times. It is the old release that took less on this quieter host, so a busy host had flattered us.
