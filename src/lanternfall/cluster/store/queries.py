@@ -36,27 +36,32 @@ async def list_streams(connection: StoreConnection) -> set[str]:
     async def names(query: bytes) -> set[str]:
         return set((await _ask_leader(connection, _NAMES, query)).get("streams") or ())
 
-    unopened = await names(msgspec.json.encode({"subject": f"{UNOPENED}.*"}))
-    return await names(b"") - unopened
+    # In this order, one that is made between the two questions does not pass for open.
+    return await names(b"") - await names(msgspec.json.encode({"subject": f"{UNOPENED}.*"}))
 
 
 async def commit_to_all(
     connection: StoreConnection, on_waiting: Callable[[str], None], but: Collection[str] = ()
 ) -> set[str]:
-    """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
-    committed = set[str]()
+    """Returns the names of the streams, once each has confirmed a write that was sent during this call.
 
-    async def commit(name: str) -> None:
-        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
-        committed.add(name)
-
+    It lists them again while it waits, since a stale list may name a stream that cannot commit without this node.
+    """
+    commits: dict[str, asyncio.Task[object]] = {}
     on_waiting("a majority to elect a leader")
-    while True:
-        # It is the list after the commits that counts: an earlier one may be a deposed leader's.
-        if not (left := (await list_streams(connection)).difference(committed, but)):
-            return committed
-        on_waiting(f"a majority to commit to {', '.join(sorted(left))}")
-        await asyncio.gather(*map(commit, left))
+    async with asyncio.TaskGroup() as group:
+        while True:
+            committed = {name for name, commit in commits.items() if commit.done()}
+            # It is the list after the commits that counts: an earlier one may be a deposed leader's.
+            if not (left := (await list_streams(connection)).difference(committed, but)):
+                for commit in commits.values():
+                    commit.cancel()
+                return committed
+            on_waiting(f"a majority to commit to {', '.join(sorted(left))}")
+            for name in left - commits.keys():
+                purge = _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
+                commits[name] = group.create_task(purge)
+            await asyncio.wait([commits[name] for name in left], timeout=TIMEOUT_S)
 
 
 async def others_have_any(connection: StoreConnection, stream: str, gap: range) -> bool:
