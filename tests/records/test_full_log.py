@@ -1,5 +1,7 @@
 """A settler whose live log is full, against a real NATS server. No archiver makes room, as on full disks."""
 
+import asyncio
+import os
 from contextlib import suppress
 from itertools import count
 
@@ -10,9 +12,10 @@ from lanternfall.records.facts import body_of, pack
 from lanternfall.records.jetstream import StoreLog, UsageTable, stream_name
 from lanternfall.records.log import Kind
 from lanternfall.records.marks import Mark, encode_mark
+from lanternfall.records.room import FactLog
 from lanternfall.records.settling import Pace, PartitionRunner, Progress
 from lanternfall.records.usage import Query, export_usage, read_settled
-from lanternfall.runtime.archive import released_before
+from lanternfall.runtime.archive import LiveLog, released_before
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.store import StoreAway, open_stream, table_config
 from tests.records.rig import NOON_MS, ended, request
@@ -29,13 +32,13 @@ class FullLog:
         self.runner = PartitionRunner(self.log, self.table, 0, Progress(), Pace(usage_s=0, idle_s=0))
         self.completed = self.last = 0
 
-    async def fill(self):
+    async def fill(self, writer):
         await open_stream(self.store, table_config(CONTROL_TABLE))
         await self.log.append(Kind.MARKS, 0, encode_mark(Mark("a", "a", 0, 0, 0, MARKED_MS)))
         await self.resize(32 * 1024)
         with suppress(StoreAway):
             for number in count():
-                self.last = await self.log.append(Kind.FACTS, 0, body_of([pack(ended(request(number)))]))
+                self.last = await writer.append(Kind.FACTS, 0, body_of([pack(ended(request(number)))]))
                 self.completed += 1
 
     async def resize(self, size_bytes):
@@ -53,7 +56,7 @@ class FullLog:
 
 @pytest.fixture
 async def full(connection):  # noqa: F811
-    await (full := FullLog(connection)).fill()
+    await (full := FullLog(connection)).fill(StoreLog(connection))
     assert full.completed > 50
     return full
 
@@ -67,7 +70,24 @@ async def test_a_settler_reads_a_full_log_to_its_end_and_counts_it_exactly_once_
     assert await released_before(full.store, stream_name(0)) > full.last
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Facts take the room that its verdicts need.")
-async def test_a_settler_releases_a_log_that_completed_requests_have_filled(full):
+async def test_a_settler_releases_a_log_that_completed_requests_have_filled(connection):  # noqa: F811
+    await (full := FullLog(connection)).fill(FactLog(connection, share=1 / 2))
     await full.settle()
+    assert await full.billed() == full.completed > 50
     assert await released_before(full.store, stream_name(0)) > full.last
+
+
+async def test_many_recorders_leave_room_for_marks_and_go_on_once_the_log_is_trimmed(connection):  # noqa: F811
+    async def fill(log):
+        with suppress(StoreAway):
+            while True:
+                await asyncio.gather(*(log.append(Kind.FACTS, 0, os.urandom(2000)) for _ in range(8)))
+
+    await FullLog(connection).resize(size_bytes := 4 * 2**20)
+    logs = [FactLog(connection, size_bytes, share=1 / 2 / 9) for _ in range(9)]
+    await asyncio.gather(*map(fill, logs))
+    state = await LiveLog(connection, stream_name(0)).state()
+    assert 7 / 8 * size_bytes <= state.size_bytes < 15 / 16 * size_bytes
+    assert await logs[0].append(Kind.MARKS, 0, b"")
+    await connection.ask(f"$JS.API.STREAM.PURGE.{stream_name(0)}", b'{"keep": 1000}')
+    assert all([await log.append(Kind.FACTS, 0, b"") for log in logs])

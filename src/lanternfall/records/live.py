@@ -16,9 +16,10 @@ from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
 from lanternfall.records.apart import LogAccess, SettlersApart, StoreRoute
 from lanternfall.records.disk import FolderDisk
-from lanternfall.records.jetstream import BURST_S, StoreLog, UsageTable, live_bytes
+from lanternfall.records.jetstream import BURST_S, UsageTable, live_bytes
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
+from lanternfall.records.room import FactLog
 from lanternfall.records.service import Records
 from lanternfall.records.settling import (
     SETTLING_ROLES,
@@ -41,6 +42,7 @@ FOLDER = "recorder"
 _DRAIN_S = 2.0
 # The parts of a region's link quota for records. The rest is for the burst by which a pace may overshoot.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
+_RECORDERS_SHARE, _WRITERS_SHARE = 1 / 2, 1 / 8  # Of the room that is kept for verdicts (see `room`).
 # A settler's store node may be far away, so reads are large. But Raft's messages queue behind them.
 _READ_S = 0.15
 _MANY_SCHEDULERS = 100  # A few hundred racks serve as many requests as thousands of servers.
@@ -55,18 +57,20 @@ def live_records(node: Node, connection: StoreConnection, disk: Path, relieves: 
     """An interim names the scheduler that it `relieves`, whose disk lies beside its own."""
     fleet = node.config.fleet
     region = fleet.region_named[node.io.me.region]
-    trios = [trio for trio in planned_trios(fleet) if trio.region == region.name]
-    recorders = [name for trio in trios for name in trio.recorders]
+    trios = planned_trios(fleet)
+    recorders = [name for trio in trios if trio.region == region.name for name in trio.recorders]
     if node.io.me.name in recorders:
         part = _RECORDERS_PART / len(recorders)
+        share = _RECORDERS_SHARE / sum(len(trio.recorders) for trio in trios)
     else:
         part = _WRITERS_PART / max(region.schedulers + region.guests, 1)
+        share = _WRITERS_SHARE / max(sum(each.schedulers + each.guests for each in fleet.regions), 1)
     bytes_per_s = part * _quota_bytes_per_s(node)
     folder = disk / FOLDER
     lasting_disk = disk.with_name(relieves) if relieves else disk
     records = Records(
         node,
-        StoreLog(connection, live_bytes(fleet), bytes_per_s),
+        FactLog(connection, live_bytes(fleet), bytes_per_s, share=share),
         UsageTable(connection),
         lambda trio: FolderDisk(folder / trio),
         _trios_in(folder),
