@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from copy import deepcopy
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.records.log import Kind
 from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.reach import Reach
+from lanternfall.records.reading import MarkReader
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.writer import packed_fact
@@ -86,6 +88,46 @@ def test_a_backlog_is_shipped_once_under_load_and_the_marks_follow_it(rig):
     rig.wait(8.0)
     assert set(rig.stored()) == set(facts) and len(rig.stored()) < 1.02 * len(facts)
     assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO.recorders)
+
+
+def test_a_batch_that_its_first_holder_missed_is_shipped_while_that_holder_stays_behind(rig):
+    serve(rig, 20, size_bytes=8000)
+    rig.cut_off = {TRIO.recorders[2]}
+    missed = serve(rig, 1, sorted(set(rig.schedulers) - rig.cut_off), size_bytes=8000)
+    rig.cut_off = set()
+    serve(rig, 45, size_bytes=8000)
+    assert all(rig.records[name].recorder.unshipped_bytes > LIMITS.memory_bytes for name in TRIO.recorders)
+    assert set(missed) <= set(rig.stored())
+    assert rig.coverage().covered_through_ms(missed[0].at_ms) > missed[-1].at_ms
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_marks_move_while_reading_them_all_times_out(monkeypatch, fails):
+    async def slow(*_):
+        await asyncio.sleep(2 if fails else 30)
+        raise StoreAway
+
+    with running() as rig:
+        monkeypatch.setattr(MarkReader, "coverage", slow)
+        began_ms = rig.now_ms()
+        rig.wait(60.0)
+        assert rig.coverage().covered_through_ms(began_ms) > began_ms + 54_000
+
+
+def test_a_recorder_that_cannot_read_the_marks_vouches_for_nothing_in_a_log_that_has_gone_back(monkeypatch):
+    async def away(*_):
+        raise StoreAway
+
+    with running() as rig:
+        backup = deepcopy(vars(rig.store))
+        monkeypatch.setattr(MarkReader, "coverage", away)
+        rig.wait(10.0)
+        rig.cut_off = {STORE}
+        rig.wait(3.0)
+        rig.store.partitions, rig.store.pages = backup["partitions"], backup["pages"]
+        rig.cut_off, restored = set(), rig.coverage().marks
+        rig.wait(20.0)
+        assert rig.coverage().marks == restored
 
 
 TOO_WEAK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Retries have no back-off.")

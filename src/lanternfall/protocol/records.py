@@ -40,6 +40,9 @@ class FactsShipped(Message, tag="FactsShipped"):
 
     batches: list[Id]
     is_behind: bool = False  # The sender has more that it is about to ship, so nobody need stand in for it.
+    behind_s: float | None = (
+        None  # The age of the oldest of those. It lacks any older batch, or has shipped it.
+    )
 
 
 class FactsStranded(Message, tag="FactsStranded"):

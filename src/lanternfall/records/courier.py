@@ -1,7 +1,8 @@
 """Gets a recorder's batches into the log, so that each is shipped once by all its holders together.
 
 A batch's first holder ships it, and sends the others a receipt. Each further holder stands in after a longer wait,
-which starts again whenever an earlier one says that it is behind. So a backlog is divided as fresh batches are.
+which starts again whenever an earlier one says that it is behind, and has yet to get to that batch. So a backlog is
+divided as fresh batches are.
 
 None of this decides whether a fact is safe. A holder forgets a batch only once the log has it, and a batch that is
 shipped twice changes no verdict.
@@ -13,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from functools import cache
-from itertools import groupby
+from itertools import chain, groupby
 from math import inf
 from operator import attrgetter
 from typing import TypeVar
@@ -21,7 +22,7 @@ from typing import TypeVar
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.records import FactsShipped, PackedFact
 from lanternfall.records.shipping import Shipper
-from lanternfall.records.spool import Batch, Contents, Parcel, Spool
+from lanternfall.records.spool import Batch, Contents, Parcel, Spool, SpoolLimits
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
@@ -32,6 +33,8 @@ _PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.06, 1.0
 # For the first that stands in for a batch's shipper. Each further one waits longer.
 AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5
+# A holder that has got this far beyond a batch will not ship it. A file's batches all count as old as its last.
+_PASSED_S = SpoolLimits.segment_s + AWAIT_RECEIPT_S
 _LATE_AFTER_S = 1.2 * _LONGEST_PAUSE_S
 # Compressed, a shipment takes under a second of its sender's quota, so that receipts keep coming.
 _ENTRIES_IN_A_SHIPMENT = 24
@@ -70,15 +73,17 @@ class Courier:
         self._slowness_s = 0.0  # How long its last shipment took.
         self._on_their_way: set[int] = set()  # Batches from memory.
         self._has_more_batches = self._has_more_parcels = self._is_late = False
-        self._behind_s: dict[str, float] = {}  # When each other holder last said that it was behind.
+        # When each other holder last said that it was behind, and when it had taken the oldest that it had left.
+        self._behind: dict[str, tuple[float, float]] = {}
 
     @property
     def is_overloaded(self) -> bool:
         """Whether writers should name another shipper, which pools a trio's quotas."""
         return not self._is_store_away and (self._has_more_parcels or self._is_late)
 
-    def note_behind(self, holder: str) -> None:
-        self._behind_s[holder] = self._io.now_s()
+    def note_behind(self, holder: str, behind_s: float | None) -> None:
+        now_s = self._io.now_s()
+        self._behind[holder] = now_s, -inf if behind_s is None else now_s - behind_s
 
     async def keep_shipping(self) -> None:
         """Memory does not wait for the backlog, or all that is new would have to go through the disk too."""
@@ -166,8 +171,18 @@ class Courier:
         if not turn:
             return inf
         before_s = self._io.now_s() - AWAIT_RECEIPT_S - self._slowness_s - (turn - 1) * _NEXT_STAND_IN_S
-        excused_s = max(self.failed_s, *(self._behind_s.get(name, -inf) for name in holders[:turn]))
-        return before_s if excused_s < before_s else -inf
+        if self.failed_s >= before_s:
+            return -inf
+        words = (self._behind.get(name, (-inf, -inf)) for name in holders[:turn])
+        return min([before_s, *(oldest_s - _PASSED_S for said_s, oldest_s in words if said_s >= before_s)])
+
+    def _behind_s(self) -> float | None:
+        """Returns the age of the oldest that is due, or `None` if that is of an earlier run."""
+        spool, now_s, due_before_s = self._spool, self._io.now_s(), cache(self._due_before_s)
+        parcels = (each for file in spool.backlog for each in file.parcels)
+        loads: Iterable[Batch | Parcel] = chain(parcels, spool.batches.values())
+        oldest_s = next((each.taken_s for each in loads if each.taken_s < due_before_s(each.holders)), now_s)
+        return now_s - oldest_s if oldest_s > -inf else None
 
     async def ship_batches(self, batches: list[Batch]) -> None:
         """It may raise `StoreAway`, as may the next."""
@@ -222,6 +237,9 @@ class Courier:
                 by_holder[holder].append(batch_id)
         by_holder.pop(self._io.me.name, None)
         is_behind = self._has_more_batches or self._has_more_parcels
+        behind_s = self._behind_s() if is_behind else None
         for holder, ids in by_holder.items():
             for first in range(0, len(ids), _RECEIPTS_AT_ONCE):
-                self._io.send(holder, FactsShipped(ids[first : first + _RECEIPTS_AT_ONCE], is_behind))
+                self._io.send(
+                    holder, FactsShipped(ids[first : first + _RECEIPTS_AT_ONCE], is_behind, behind_s)
+                )

@@ -27,7 +27,7 @@ from lanternfall.protocol.node import POD_ROLES, NodeIO
 from lanternfall.protocol.records import RecorderBeat
 from lanternfall.records.closures import Closures
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
-from lanternfall.records.marks import FOREVER_MS, OPERATOR, Mark, recorders_of
+from lanternfall.records.marks import FOREVER_MS, OPERATOR, Coverage, Mark, recorders_of
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
 
@@ -41,7 +41,7 @@ _HAND_OVER_MS = 2 * CLOCK_ERROR_MS
 MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
-_AWAIT_VOTE_S = 1.0
+_AWAIT_VOTE_S = _AWAIT_MARKS_S = 1.0
 _FRESH_BEAT_S = 3 * BEAT_EVERY_S
 
 Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
@@ -116,6 +116,8 @@ class Marker:
         self._writing = asyncio.Lock()
         self._is_pause_witnessed = False
         self._confirmed = _NONE  # This recorder's last mark that the log is known to have.
+        self._last_sent: tuple[Mark, int] | None = None  # By this process, with its sequence number.
+        self._reading: asyncio.Task[Coverage | None] | None = None
         self._run: Mark | None = None  # None until it has caught up.
         self._refuses_through_ms = FOREVER_MS
 
@@ -222,6 +224,13 @@ class Marker:
         await self._closures.keep_saving(self.beat)
 
     async def keep_marking(self) -> None:
+        try:
+            await self._mark_in_turns()
+        finally:
+            if self._reading:
+                self._reading.cancel()
+
+    async def _mark_in_turns(self) -> None:
         while not self._has_stopped:
             self._catch_up_from_peers()
             try:
@@ -393,11 +402,41 @@ class Marker:
         is_intact = kept and kept.confirmed <= _progress(last) <= _progress(kept.mark)
         return kept.mark.intact_from_ms if kept and is_intact else FOREVER_MS
 
+    async def _read_unless_slow(self) -> Coverage | None:
+        """Returns `None` if the marks are slow to read, and a listed run's last mark shows that it may go on.
+
+        Every recorder's marks would otherwise stand still just when there are most to read.
+        """
+        me = self._io.me.name
+        if self._reading and self._reading.done():
+            if late := self._reading.result():
+                self._compare_with_log(late.marks_of(self._trio))
+                self._newest_in_log_ms = late.newest_ms
+            self._reading = None
+        if self._last_sent and self._has_read_log and self.is_caught_up and me in self._listed:
+            if not self._reading:
+                reading = self._reading = asyncio.create_task(self._read_marks())
+                await asyncio.wait([reading], timeout=_AWAIT_MARKS_S)
+                if reading.done() and (coverage := reading.result()):
+                    self._reading = None
+                    return coverage
+            if await self._shipper.has_kept(*self._last_sent):
+                return None
+        if self._reading:
+            self._reading.cancel()
+        self._reading = None
+        return await self._source.coverage(0)
+
+    async def _read_marks(self) -> Coverage | None:
+        with suppress(StoreAway):
+            return await self._source.coverage(0)
+        return None
+
     async def _check_log(self) -> None:
         """Lists a new run, unless the log lists the present one and has kept its marks."""
         me = self._io.me.name
-        coverage = await self._source.coverage(0)
-        if self._has_stopped:
+        coverage = await self._read_unless_slow()
+        if self._has_stopped or not coverage:
             return
         marks, self._newest_in_log_ms = coverage.marks_of(self._trio), coverage.newest_ms
         was_listed = self._is_known_as_listed() or self.is_caught_up
@@ -468,7 +507,7 @@ class Marker:
     async def _send(self, mark: Mark) -> None:
         """The disk must have a mark first, since a trio that restarts without the store has only its disks."""
         await self._write(_OnDisk(mark, self._confirmed, self._highest_mark_ms))
-        await self._shipper.mark(mark)
+        self._last_sent = mark, await self._shipper.mark(mark)
         self._confirmed = _progress(mark)
         self._inherited = None
 

@@ -201,7 +201,7 @@ class Recorder:
         if self._spool:
             self._drop(self._spool, receipt.batches)
         if self._courier and receipt.is_behind:
-            self._courier.note_behind(sender)
+            self._courier.note_behind(sender, receipt.behind_s)
 
     def _on_stranded(self, sender: str, stranded: FactsStranded) -> None:
         if self._spool and (batch := self._spool.batches.get(stranded.batch)):

@@ -45,9 +45,18 @@ class Shipper:
         )
         return max(numbers, default=0)
 
-    async def mark(self, mark: Mark) -> None:
+    async def mark(self, mark: Mark) -> int:
+        """Returns its sequence number in the first partition."""
         body = encode_mark(mark)
-        await map_concurrently(lambda page: self._log.append(Kind.MARKS, page, body), range(PARTITIONS))
+        numbers = await map_concurrently(
+            lambda page: self._log.append(Kind.MARKS, page, body), range(PARTITIONS)
+        )
+        return numbers[0]
+
+    async def has_kept(self, mark: Mark, sequence: int) -> bool:
+        """Whether the first partition still has that mark there. It has not if the store has gone back."""
+        history = await self._log.read_page(Kind.MARKS, 0, sequence - 1, sequence)
+        return [each.body for each in history.entries] == [encode_mark(mark)]
 
     def _entries(self, facts: Iterable[PackedFact]) -> Iterator[tuple[int, bytes]]:
         """A partition's entries come together, so that the store syncs them together."""
