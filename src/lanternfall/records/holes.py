@@ -14,7 +14,8 @@ from lanternfall.records.tasks import map_concurrently
 
 _YOUNGEST_MS = 60_000  # A later gap is most likely a restart's, or only the lag of the marks.
 _REVISED_FOR_MS = 7 * 24 * 3600_000  # Settlers keep marks for longer than this.
-_decode = msgspec.msgpack.Decoder(list[Gap]).decode
+RESTORED_HOLES = "holes.restored"  # Of the totals that a restore could not make up. Settlers leave it alone.
+decode_holes = msgspec.msgpack.Decoder(list[Gap]).decode
 
 
 def holes_in(coverage: Coverage) -> list[Gap]:
@@ -35,7 +36,7 @@ def _lost_while_retired(coverage: Coverage) -> list[Gap]:
 
 async def save_holes(table: Table, partition: int, holes: list[Gap], now_ms: int) -> None:
     """Replaces the recent holes, and keeps the older ones for good."""
-    stored, since_ms = await _read(table, partition), now_ms - _REVISED_FOR_MS
+    stored, since_ms = await _read(table, f"holes.{partition}"), now_ms - _REVISED_FOR_MS
     revised = [gap for gap in stored if gap[1] < since_ms] + [gap for gap in holes if gap[1] >= since_ms]
     if revised != stored:
         await table.put(f"holes.{partition}", pack(revised))
@@ -43,7 +44,8 @@ async def save_holes(table: Table, partition: int, holes: list[Gap], now_ms: int
 
 async def read_holes(table: Table) -> list[Gap]:
     """Returns those of all partitions, in order, joined where they overlap."""
-    lists = await map_concurrently(lambda partition: _read(table, partition), range(PARTITIONS))
+    keys = [RESTORED_HOLES, *(f"holes.{partition}" for partition in range(PARTITIONS))]
+    lists = await map_concurrently(lambda key: _read(table, key), keys)
     joined: list[Gap] = []
     for after_ms, through_ms in sorted(gap for gaps in lists for gap in gaps):
         if joined and after_ms <= joined[-1][1]:
@@ -53,6 +55,6 @@ async def read_holes(table: Table) -> list[Gap]:
     return joined
 
 
-async def _read(table: Table, partition: int) -> list[Gap]:
-    entry = await table.get(f"holes.{partition}")
-    return _decode(entry.value) if entry.revision else []
+async def _read(table: Table, key: str) -> list[Gap]:
+    entry = await table.get(key)
+    return decode_holes(entry.value) if entry.revision else []

@@ -223,6 +223,17 @@ async def last_counted(table: Table, partition: int) -> Horizon:
     return max((Horizon(each.through, each.begun_ms) for each in totals), default=NOTHING_COUNTED)
 
 
+def key_of(verdict: Verdict, partition: int) -> str:
+    """Returns the key of the total that counts it."""
+    day, hour = divmod(verdict.arrived_ms // _HOUR_MS, 24)
+    return f"totals.{day}.{_group_of(verdict.tenant)}.{hour}.{partition}"
+
+
+def through_in(total: bytes) -> int:
+    """Returns the last entry of the log that a stored total includes."""
+    return _decode_totals(zlib.decompress(total)).through
+
+
 def missing_days(keys: Collection[str]) -> set[str]:
     """Returns the keys that a table of those also needs, or an export would pass over some of its totals."""
     return {f"days.{key.split('.')[1]}" for key in keys if key.startswith("totals.")}.difference(keys)
