@@ -74,6 +74,8 @@ BackgroundJob = Coroutine[None, None, None]  # It runs beside a node's core, unt
 
 
 _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
+# The end of a notice is kept for leaving the membership, writing the log and exiting. A recorder also ships.
+_EXIT_S, _RECORDER_EXIT_S = 3.0, 5.0
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
 # It may be waiting for a quota lease, which takes up to 20 s once the store answers. The port is served meanwhile.
 _AWAIT_INTERIM_S = 90.0
@@ -447,7 +449,10 @@ async def _run_behind_admin_server(
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
         if setup.notices:
-            jobs.append(follow_notices(setup.notices, lambda s: stopping.order(max(s, _MIN_HAND_OVER_S))))
+            exit_s = _RECORDER_EXIT_S if records.has_recorder else _EXIT_S
+            jobs.append(
+                follow_notices(setup.notices, lambda s: stopping.order(max(s - exit_s, _MIN_HAND_OVER_S)))
+            )
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (
