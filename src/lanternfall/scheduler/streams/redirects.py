@@ -7,11 +7,12 @@ can serve nobody breaks its clients' connections.
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from math import ceil, inf
 from typing import NamedTuple
 
+from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.control import AskHealth, Ping, Pong, TellHealth
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.node import Node
@@ -389,8 +390,7 @@ def _step_s(pod: PodState) -> float:
 
 
 _PARTITION_TICK_S = 0.05
-_PING_AFTER_S = 0.08  # Of silence, and between pings.
-_CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
+_PING_AFTER_S = 0.22  # Of silence, and between pings. A pod's frames come every 0.2 s.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
 # A cut that heals at once was a stall, and moved streams for nothing. That link then gets a longer timeout, for a
 # while.
@@ -410,6 +410,9 @@ class _Contact:
     tokens_s: float = -inf
     pinged_s: float = -inf
     unanswered_since_s: float = inf
+    asked: set[str] = field(default_factory=set)  # Who has not answered since `asked_s`.
+    asked_s: float = -inf
+    turn: int = 0  # Chooses the schedulers to ask. It rises when one does not answer.
     is_cut: bool = False
     cut_s: float = -inf
     long_timeout_until_s: float = -inf
@@ -452,7 +455,8 @@ class PartitionDetector:
         }
         self._unreachable: list[RegionOverview] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
-        self._pings = 0
+        self._cells: dict[str, list[list[str]]] = {}  # By region, as of these members.
+        self._cells_of = shared.node.members
         self._witnesses = Witnesses(shared.node)
         self.isolations: dict[str, Isolation] = {}  # By model. The scheduler keeps one for each pool.
 
@@ -513,6 +517,7 @@ class PartitionDetector:
             isolation.on_pong(sender, pong)
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
             contact.hear(self._io.now_s())
+            contact.asked.discard(sender)
 
     def _tick(self) -> None:
         now_s, contacts = self._io.now_s(), self._contacts.values()
@@ -542,13 +547,15 @@ class PartitionDetector:
         region, silent_s = contact.region, now_s - contact.heard_s
         interval_s = _PARTITION_HINT_EVERY_S if contact.is_cut else _PING_AFTER_S
         if silent_s > _PING_AFTER_S and now_s - contact.pinged_s > interval_s:
-            names = self._node.names_of("scheduler", region.spec.name)
-            contact.pinged_s, self._pings = now_s, self._pings + 1
-            if names:
+            contact.pinged_s = now_s
+            if not contact.asked or now_s - contact.asked_s > region.rtt_s + _PONG_SLACK_S:
+                contact.turn += bool(contact.asked)
+                contact.asked, contact.asked_s = self._partners(contact), now_s
+            if names := self._partners(contact):
                 contact.unanswered_since_s = min(contact.unanswered_since_s, now_s)
-                self._io.broadcast(sorted({names[(self._pings + n) % len(names)] for n in (0, 1)}), Ping())
+                self._io.broadcast(sorted(names), Ping())
         is_overdue = now_s - contact.unanswered_since_s > region.rtt_s + _PONG_SLACK_S
-        cut_after_s = _STALL_S if now_s < contact.long_timeout_until_s else _CUT_AFTER_S
+        cut_after_s = _STALL_S if now_s < contact.long_timeout_until_s else _PING_AFTER_S
         if is_overdue and silent_s > cut_after_s and not contact.is_cut:
             contact.is_cut, contact.cut_s, self._hinted_s = True, now_s, -inf
             self._on_cut(region.spec.name)
@@ -561,6 +568,18 @@ class PartitionDetector:
                 ):
                     self._dispatcher.fail_over(stream, stream.pending.plan.route[0].pod)
                     self.watch_admission(stream)
+
+    def _partners(self, contact: _Contact) -> set[str]:
+        """Two schedulers, of two cells if there are several. They stay while they answer, to save connections."""
+        if self._cells_of is not self._node.members:
+            self._cells_of, self._cells = self._node.members, {}
+        if (name := contact.region.spec.name) not in self._cells:
+            self._cells[name] = list(schedulers_by_cell(self._cells_of.values(), name).values())
+        if not (cells := self._cells[name]):
+            return set()
+        first = self._io.me.cell + contact.turn
+        chosen = [cells[(first + n) % len(cells)] for n in (0, 1)]
+        return {names[(first // len(cells) + n) % len(names)] for n, names in enumerate(chosen)}
 
     def _route_around_cuts(self) -> None:
         for request, stream in list(self._sequencer.by_request.items()):
