@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanternfall.protocol.control import Summary
 from lanternfall.protocol.serving import Offer, Urgency
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall_lab.emulation.events import Kill
@@ -86,3 +87,28 @@ def test_a_scheduler_that_wakes_to_a_backlog_of_reports_finds_no_tenant_dominant
     frozen.wake()
     rig.run_for(1.1)
     assert frozen.node.pool.fair_share.quota_status("large") is QuotaStatus.WITHIN_SHARE
+
+
+def test_a_region_that_is_out_of_sight_counts_with_its_lanes_for_as_long_as_with_its_usage():
+    rig = Rig(decode=1, regions=4, lanes=1)
+    shared = rig.ask(20_000, 2, region="r1").ask.prompt
+    fair_share = rig.cluster.hosts["r0-scheduler-0"].node.pool.fair_share
+    seen = set()
+    for second in range(90):
+        if second == 15:
+            rig.tamper = lambda _, to, m: None if type(m) is Summary and to == "r0-scheduler-0" else m
+        rig.ask(100, 2, tenant="small", region="r1")
+        for region in ("r1", "r2", "r3"):
+            rig.ask(shared, 1000, region=region)
+        rig.run_for(1)
+        seen.add(fair_share.quota_status("large", prefill_s=0.1))
+    assert not rig.cluster.hosts["r0-scheduler-0"].node.fleet_state.regions["r1"].pods
+    assert fair_share._granted["large"].decode > 1  # More than all that is in sight.
+    assert seen - {QuotaStatus.UNCONTESTED} == {QuotaStatus.WITHIN_SHARE}
+
+
+def test_the_lanes_of_a_region_whose_pods_are_gone_do_not_count():
+    rig = Rig(decode=1, regions=3, lanes=2)
+    rig.faults.apply(Kill(role="decode", region="r1", for_s=60))
+    rig.run_for(8)
+    assert rig.cluster.hosts["r0-scheduler-0"].node.pool.fair_share._lanes == 4

@@ -47,6 +47,7 @@ class Usage(Struct, array_like=True, gc=False):
     held_back: list[str] = []  # The tenants of resumes that wait for their share of all the pods.
     # The tenant of each resume that waits only for room, with one of the pods among which it looks first.
     waiting_near: list[tuple[str, str]] = []
+    lanes: Quantity = 0.0  # Those of all the regions whose work this is.
 
 
 class SchedulerUsage(Message, tag="SchedulerUsage"):

@@ -13,7 +13,7 @@ from lanternfall.scheduler.admission.floods import Floods, StreamLives
 from lanternfall.scheduler.admission.held_resumes import HeldResumes
 from lanternfall.scheduler.admission.usage import plus, sum_of, trimmed
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
-from lanternfall.scheduler.state.pods import ClusterState, RegionState
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 from lanternfall.scheduler.streams.stream import Stream
 
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
@@ -235,6 +235,7 @@ class FairShareLimiter:
         self._asked = {tenant: asked for tenant, asked in self._asked.items() if asked[1] > since_s}
         rivals = {tenant: weight for tenant, (weight, _) in self._asked.items()}
         usage = trimmed(Usage(self._unreported, rivals, *self.held_resumes.take_report()))
+        usage.lanes = sum([count * pod.profile.lanes for pod, count in _sample(self._cluster_state.local)])
         self._unnamed_lanes = {t: work.decode for t, work in self._unreported.items() if t not in usage.work}
         self._unreported.clear()
         return usage
@@ -251,7 +252,8 @@ class FairShareLimiter:
         self._claimed_pods = {
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }
-        self._measure_pods(sum([usage.work.get(EVERYONE, Work()).decode for usage in (own, others)]))
+        decode_lanes = sum([usage.work.get(EVERYONE, Work()).decode for usage in (own, others)])
+        self._measure_pods(decode_lanes, others.lanes)
         for tenant, work in others.work.items():
             self._granted[tenant] = plus(self._granted[tenant], work)
         backlogs = {
@@ -293,10 +295,13 @@ class FairShareLimiter:
         self._stream_lanes = profile.decode_load_s(1, 0) / objectives.decode_room_s(profile)
         self._token_lanes = profile.decode_load_s(0, 1) / objectives.decode_room_s(profile)
 
-    def _measure_pods(self, decode_lanes: float) -> None:
-        """Usage is that of whole regions, so each pod that is followed here stands for others too."""
+    def _measure_pods(self, decode_lanes: float, reported_lanes: float) -> None:
+        """Usage may come from a region whose summaries do not. The pods in sight then stand for its pods too."""
         regions = self._cluster_state.regions.values()
-        pods = [(pod, region.size / len(region.pods)) for region in regions for pod in region.pods]
+        pods = [each for region in regions for each in _sample(region)]
+        if pods and not all(region.pods for region in regions):
+            scale = max(reported_lanes / sum([count * pod.profile.lanes for pod, count in pods]), 1)
+            pods = [(pod, scale * count) for pod, count in pods]
         decoders = [(pod, count) for pod, count in pods if pod.load.decodes]
         self._lanes = sum([count * pod.profile.lanes for pod, count in pods])
         self._prefill_lanes = max(sum([count * pod.load.prefill_lanes for pod, count in pods]), 1)
@@ -305,3 +310,8 @@ class FairShareLimiter:
         self._memory_lanes = max(memory_fill * self._room_lanes - decode_lanes, 0.0)
         if memory_fill > 0 and decode_lanes:
             self._room_lanes = min(self._room_lanes, decode_lanes / memory_fill)
+
+
+def _sample(region: RegionState) -> list[tuple[PodState, float]]:
+    """Usage is that of whole regions, so each pod that is followed here stands for that many."""
+    return [(pod, region.size / len(region.pods)) for pod in region.pods]

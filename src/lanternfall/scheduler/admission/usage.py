@@ -58,6 +58,7 @@ def sum_of(usages: Iterable[Usage]) -> Usage:
         total.rivals |= usage.rivals
         total.held_back += usage.held_back
         total.waiting_near += usage.waiting_near
+        total.lanes += usage.lanes
     return trimmed(total)
 
 
@@ -66,7 +67,8 @@ def trimmed(usage: Usage) -> Usage:
         tenant: usage.rivals[tenant] for tenant in nlargest(2, usage.rivals, key=usage.rivals.__getitem__)
     }
     held_back = sorted(set(usage.held_back))[:_NAMED_TENANTS]
-    return Usage(_heaviest(usage.work), rivals, held_back, sorted(set(usage.waiting_near))[:_NAMED_TENANTS])
+    waiting_near = sorted(set(usage.waiting_near))[:_NAMED_TENANTS]
+    return Usage(_heaviest(usage.work), rivals, held_back, waiting_near, usage.lanes)
 
 
 def _heaviest(work_of: dict[str, Work]) -> dict[str, Work]:
@@ -143,6 +145,8 @@ class UsageExchange:
         self._counted = {name: self._counted[name] for name in self._from_schedulers}
         self._from_regions = self._fresh(self._from_regions)
         here = summed([own, *(report.usage for report in self._from_schedulers.values())])
+        for model, usage in here.items():  # Each of those reports has the whole region's lanes.
+            usage.lanes = own[model].lanes if model in own else 0.0
         everywhere = summed([here, *(report.usage for report in self._from_regions.values())])
         to_regions = RegionUsage(me.region, me.name, here, self._buckets.take_unreported_s())
         used_s = self._buckets.emptiest()
