@@ -1,8 +1,11 @@
 """A pod reads its cloud's notice. Every test that connects is given the address of a stand-in on loopback."""
 
 import asyncio
+import random
 import sys
 from contextlib import asynccontextmanager
+from itertools import accumulate
+from types import SimpleNamespace
 
 import pytest
 
@@ -141,3 +144,25 @@ def test_a_notice_drains_a_real_pod_whose_streams_all_complete(tmp_path):
                 service.gone_at = None  # Its successor shares the stand-in.
     assert {len(reply.tokens) for _, reply in site.replies} == {150}
     assert '"jobs_left":0' in log.read_text().replace(" ", "")
+
+
+async def test_eight_pods_of_one_machine_all_get_answers_within_azures_limit_on_polls(monkeypatch):
+    pods, polls, pauses_s = 8, 60, []
+
+    async def sleep(seconds):
+        pauses_s.append(seconds)
+        if len(pauses_s) == pods * polls:
+            raise EOFError
+
+    monkeypatch.setattr(notices, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(random, "uniform", random.Random(1).uniform)
+    with metadata_service() as service, pytest.raises(EOFError):
+        await follow_notices(NoticeSource("azure", service.url), print)
+    times = [(at_s, pod) for pod in range(pods) for at_s in accumulate(pauses_s[pod::pods], initial=pod / 9)]
+    answered = []
+    for at_s, pod in sorted(times):
+        if sum(at_s - 1 < earlier_s - 1e-6 for earlier_s, _ in answered) < 5:
+            answered.append((at_s, pod))
+    for start_s in range(0, 50, 10):
+        assert len({pod for at_s, pod in answered if start_s <= at_s < start_s + 10}) == pods
+    assert sum(pauses_s) / len(pauses_s) == pytest.approx(notices.POLL_S, rel=0.05)

@@ -6,6 +6,7 @@ AWS and Azure only publish a notice, and signal no process. So a pod that is tol
 import asyncio
 import logging
 import math
+import random
 import re
 import time
 from collections.abc import Callable
@@ -171,4 +172,5 @@ async def follow_notices(source: NoticeSource, stop_within: Callable[[float], No
                     gone_s = time.monotonic() + left_s
                     log.warning("the cloud is taking this machine back", extra={"within_s": left_s})
                     stop_within(left_s)
-            await asyncio.sleep(POLL_S)
+            # Azure answers five of a machine's polls a second. At a fixed pace, the same pods would always lose.
+            await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5))
