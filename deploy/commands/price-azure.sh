@@ -5,5 +5,5 @@ filter="serviceName eq 'Virtual Machines' and priceType eq 'Consumption' and arm
 az rest --url https://prices.azure.com/api/retail/prices --url-parameters "\$filter=$filter" \
     --skip-authorization-header --output json |
     jq -e --argjson pods "$3" '.Items
-        | map(select((.skuName | endswith(" Spot")) and (.productName | contains("Windows") | not)))
+        | map(select((.skuName | endswith(" Spot")) and (.productName | test("Windows| Win$|Cloud ?Services") | not)))
         | max_by(.effectiveStartDate).retailPrice / $pods'

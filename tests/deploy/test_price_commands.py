@@ -27,6 +27,7 @@ def azure(sku, product, usd):
 
 
 AZURE = [azure("ND96 Spot", "ND", 20.5), azure("ND96 Spot", "ND Windows", 30), azure("ND96", "ND", 98)]
+AZURE += [azure("ND96 Spot", "ND Win", 31), azure("ND96 Spot", "ND Cloud Services", 32)]
 CLOUDS = {
     "aws": ("aws", "SpotPriceHistory", [aws(2, "20.500000"), aws(1, "9.000000")], "--region us-east-1 "),
     "gcp": (
