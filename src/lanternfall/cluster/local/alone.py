@@ -78,6 +78,8 @@ def node(
     is_dynamic = _is_dynamic(layout, name, role, region, rented)
     own_text_digest = _checked_text_digest(bootstrap) if role == "scheduler" else bootstrap.text_digest
     listed = engine_urls(layout.fleet)
+    if engine and name in listed:
+        raise InputError(f"the fleet file already lists the engine of {name}, so leave out --engine")
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
     check_settings(engine or "")
