@@ -91,15 +91,16 @@ def test_a_release_that_cannot_start_leaves_the_cluster_as_it_was(tmp_path):
 
 
 def test_no_release_that_would_ignore_a_tenants_geos_takes_over(tmp_path):
+    """Not even with no tenant bound, since one could be during the roll."""
     builds, fleet = Builds(tmp_path), patient_fleet()
     with running(builds, tmp_path, replace(fleet, regions=(replace(fleet.regions[0], geo="eu"),))) as cluster:
-        run(builds, cluster, "tenants", "add", "acme", "geos=eu")
         before = cluster.nodes()
         builds.install("later")
         reload = tmp_path / "later/src/lanternfall/cluster/local/reload.py"
         reload.write_text(reload.read_text() + '\nKEEPS_RESTRICTIONS = ""\n')  # As 0.3.1, it says nothing.
-        assert "would ignore a tenant's `geos`" in run(builds, cluster, "roll", "--force", status=1)
+        assert "would ignore tenants' `geos`" in run(builds, cluster, "roll", "--force", status=1)
         assert cluster.nodes() == before
+        run(builds, cluster, "tenants", "add", "acme", "geos=eu")
         builds.install("this")
         run(builds, cluster, "roll", "--force")
 

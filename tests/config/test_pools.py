@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from lanternfall.cluster.settings import publish
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
-from lanternfall.config.settings import startup_digest
 from lanternfall.dashboard.snapshot import _pools
 from lanternfall.protocol.node import Member, starting_nodes
 from lanternfall.protocol.sizing import Instance, LaunchOrder, Quote
@@ -83,14 +82,6 @@ def test_a_pod_from_before_the_pools_keeps_its_profile_and_counts_in_a_rented_po
 def test_a_mistake_is_refused_by_its_key(load, old, new, told):
     with pytest.raises(InputError, match=told):
         load(old, new)
-
-
-def test_pools_are_not_published_beside_an_older_node(load):
-    older = Member("old-pod", "decode", "us", 1, fleet_digest="g0123456789abcdef")
-    publish._require_known_restrictions(load_fleet("laptop"), [older])
-    publish._require_known_restrictions(load(), [replace(older, fleet_digest=startup_digest(load()))])
-    with pytest.raises(InputError, match="`pools` would be ignored by old-pod"):
-        publish._require_known_restrictions(load(), [older])
 
 
 @pytest.mark.parametrize(

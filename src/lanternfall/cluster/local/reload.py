@@ -21,11 +21,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import LOOPBACK, Layout, PortsInUse, Setup
 from lanternfall.cluster.local.supervisor import HANDLED, InheritedChild, fork, in_a_child
-from lanternfall.cluster.settings.copies import newest_settings
-from lanternfall.cluster.tenants.copy import SUFFIX, DiskCopy
-from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
-from lanternfall.config.tenant_records import decode_record, first_restriction
 from lanternfall.runtime.process import write_atomically
 
 _VARIABLE = "LANTERNFALL_INHERITANCE"
@@ -33,6 +29,8 @@ _TRIAL_S = 120.0
 RELOAD_S = 2 * _TRIAL_S
 ROLL_LEASE_S = 10.0
 KEEPS_RESTRICTIONS = "keeps restrictions"  # A trial prints this. That of release 0.3.1 does not.
+# Whatever is in force now, since a tenant could be bound at any moment of the roll.
+_TOO_OLD = b"it is older than 0.4.0, and would ignore tenants' `geos`, `models` and `may_act_for`"
 
 
 class Inheritance(Struct, frozen=True, kw_only=True):
@@ -81,7 +79,10 @@ def take_inheritance() -> Inheritance | None:
     if not (name := os.environ.pop(_VARIABLE, "")):
         return None
     try:
-        return msgspec.msgpack.decode(Path(name).read_bytes(), type=Inheritance)
+        inheritance = msgspec.msgpack.decode(content := Path(name).read_bytes(), type=Inheritance)
+        if "kv_crosses_regions" not in msgspec.msgpack.decode(content)["layout"]["fleet"]:  # New in 0.4.0.
+            raise InputError("the running cluster is older than 0.4.0; roll to that first, or stop it")
+        return inheritance
     except msgspec.DecodeError as error:
         raise InputError(f"the running cluster is of no neighbouring release: {error}") from None
     finally:
@@ -97,24 +98,13 @@ async def try_installed_release(inheritance: Inheritance, setup: Setup) -> str:
         trial = subprocess.run(_command(), env=environment, capture_output=True, timeout=_TRIAL_S)
         if trial.returncode:
             return (trial.stderr.strip().splitlines() or [b"it failed"])[-1]
-        key = KEEPS_RESTRICTIONS.encode() not in trial.stdout and _restriction_in_force(setup)
-        return f"it would ignore {key}; lift that first".encode() if key else b""
+        return b"" if KEEPS_RESTRICTIONS.encode() in trial.stdout else _TOO_OLD
 
     try:
         async with in_a_child(run, state / "logs" / "supervisor.stderr") as problem:
             return (await problem).decode(errors="replace").removeprefix("lanternfall: ")
     except InputError as error:
         return str(error)
-
-
-def _restriction_in_force(setup: Setup) -> str:
-    """Goes by the copies that this machine's nodes keep, since those are what they would start from."""
-    settings = newest_settings(setup)
-    fleet = settings.over(setup.config.fleet) if settings else setup.config.fleet
-    tenants = TenantDirectory(fleet)
-    for path in setup.directory("tenants").glob(f"*{SUFFIX}"):
-        tenants.merge(map(decode_record, DiskCopy(path, setup.secret).read() or ()))
-    return first_restriction(tenants.in_force.values(), fleet.served_models)
 
 
 def with_stand_ins(inheritance: Inheritance, state: Path) -> Inheritance:

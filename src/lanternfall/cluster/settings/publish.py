@@ -63,7 +63,6 @@ from lanternfall.config.settings import (
     resized_models,
     startup_digest,
 )
-from lanternfall.config.tenant_records import first_restriction
 from lanternfall.config.tenants import all_but
 from lanternfall.protocol.node import POD_ROLES, Member
 from lanternfall.runtime.members import MemberRecord, read_members
@@ -290,7 +289,7 @@ class _Publisher:
             _require_compatible(wanted, members, obstacle, is_redefined=is_redefined)
             _require_same_pools(old_fleet, fleet, members)
         if not self._force:
-            _require_known_restrictions(fleet, members)
+            _require_no_older_release(members)
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
         publication = Publication(0, changes, members, outdated)
@@ -428,16 +427,9 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
         )
 
 
-def _require_known_restrictions(fleet: Fleet, members: Sequence[Member]) -> None:
-    older = [member.name for member in members if member.ignores_geos]
-    if older and (key := first_restriction(fleet.tenants, fleet.served_models)):
-        raise InputError(
-            f"{key} would be ignored by {min(older)}, which runs an older release; upgrade it first"
-        )
-    if fleet.has_pools and (older := [member.name for member in members if member.ignores_pools]):
-        raise InputError(
-            f"`pools` would be ignored by {min(older)}, which runs an older release; upgrade it first"
-        )
+def _require_no_older_release(members: Sequence[Member]) -> None:
+    if older := [member.name for member in members if member.ignores_geos]:
+        raise InputError(f"{min(older)} runs a release before 0.4.0; upgrade it to that first, or stop it")
 
 
 def _require_same_pools(old: Fleet, new: Fleet, members: Sequence[Member]) -> None:
