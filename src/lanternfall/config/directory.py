@@ -27,6 +27,8 @@ class TenantDirectory:
         self.in_force: dict[str, Tenant] = {}
         self.encoded: dict[str, bytes] = {}  # The records, which take a fifth of the memory in this form.
         self.revoked: set[str] = set()
+        self.geos_edited_ms: dict[str, int] = {}  # By name: when a command last decided that tenant's `geos`.
+        self.serial = 0  # Of the publication that `listed` is from.
         self._owners: dict[str, tuple[str, ...]] = {}  # By a key's digest.
         self._shed_limits: Counter[float] = Counter()  # How many tenants have each as their own.
         self.set_fleet(fleet)
@@ -95,6 +97,8 @@ class TenantDirectory:
             if (content := merged.encode()) != self.encoded.get(name):
                 self._put_in_force(name, merged.over(self.listed.get(name)))
                 self.encoded[name] = content
+                if edited_ms := merged.set_at_ms("geos"):
+                    self.geos_edited_ms[name] = edited_ms
                 self.revoked |= merged.revoked
                 changed.append(name)
                 for path, problem in merged.bad_settings().items():

@@ -63,7 +63,7 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         raise InputError(f"fleet {name_or_path}: No such file or directory; the built-in fleets are {names}")
     fleet = _with_top_level_model(read_settings_file(path, Fleet, f"fleet {name_or_path}"))
     # The file may be a copy of a published fleet.
-    tenants = tuple(replace(tenant, generation=1) for tenant in fleet.tenants)
+    tenants = tuple(replace(tenant, generation=1, later_holders=()) for tenant in fleet.tenants)
     fleet = replace(
         fleet,
         model_digests={},

@@ -5,7 +5,6 @@ revocation and removal of both, and neither depends on a clock. So an old copy, 
 backup, can be merged in at any time and revives nothing.
 """
 
-from collections.abc import Collection
 from contextlib import suppress
 from typing import Literal
 
@@ -13,11 +12,11 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.models import Model
 from lanternfall.config.objectives import TenantObjectives
 from lanternfall.config.tenants import Tenant
 
 NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
+LATER_HOLDERS = "later_holders"  # A command that sets `may_act_for` stores these ids among the settings.
 MODEL_LIMIT = "model_tokens_per_min."
 # Each is a list, which is typed with commas. Release 0.3.1 would ignore them, and let through what they forbid.
 RESTRICTIONS = ("geos", "models", "may_act_for")
@@ -27,14 +26,6 @@ SETTINGS = (
     *RESTRICTIONS,
     *(f"objectives.{key}" for key in TenantObjectives.__struct_fields__),
 )
-
-
-def first_restriction(tenants: Collection[Tenant], models: Collection[Model]) -> str:
-    """Names a setting in use that release 0.3.1 would ignore, if there is one."""
-    keys = [f"a tenant's `{key}`" for key in RESTRICTIONS if any(getattr(each, key) for each in tenants)]
-    keys += ["a model's `regions`" for each in models if each.regions]
-    keys += ["a model's `inputs`" for each in models if "image" in each.inputs]
-    return keys[0] if keys else ""
 
 
 def is_no_value(text: str) -> bool:
@@ -71,9 +62,12 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     revoked: frozenset[str] = frozenset()  # Digests that never work again, for any tenant.
     # These go before the fleet file's. Each is a tenant's key, such as `objectives.shed`, and its value as typed.
     settings: dict[str, str] = {}
-    settings_at_ms: int = 0  # Of two versions, the later has its settings kept.
+    settings_at_ms: int = 0  # Of its last edit.
     generation: int = 1  # Of the tenant that was added, or that was given the settings.
     others_settings: dict[str, dict[str, str]] = {}  # By generation. A rollback may bring such a tenant back.
+    # When each setting was given or withdrawn, by its generation and key. Of two versions, the later holds. The
+    # empty key dates all that are not listed. Release 0.4.0 keeps no dates, so its last edit dates them all.
+    dates_ms: dict[str, int] = {}
 
     def encode(self) -> bytes:
         """Returns the same bytes for equal records. `omit_defaults` would keep only a merge's empty sets."""
@@ -82,20 +76,58 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
         revoked = self.revoked | other.revoked
         return replace(
-            max(
-                self,
-                other,
-                key=lambda r: (
-                    r.settings_at_ms,
-                    sorted(r.settings.items()),
-                    r.generation,
-                    _ENCODER.encode(r.others_settings),
-                ),
-            ),
+            self if other is self else self._with_later_settings(other),
             is_removed=self.is_removed or other.is_removed,
             is_added=self.is_added or other.is_added,
             keys=(self.keys | other.keys) - revoked,
             revoked=revoked,
+        )
+
+    def _with_later_settings(self, other: "TenantRecord") -> "TenantRecord":
+        """Goes key by key, so an edit that was made in ignorance of another key's edit does not undo it."""
+        versions = [(each, each._texts()) for each in (self, other)]
+        oldest_ms = max(self._date_ms(""), other._date_ms(""))
+        settings, dates_ms = dict[str, dict[str, str]](), dict[str, int]()
+        for key in sorted({key for each, texts in versions for key in (*texts, *each.dates_ms)} - {""}):
+            at_ms, text = max((each._date_ms(key), texts.get(key, "")) for each, texts in versions)
+            generation, _, path = key.partition(" ")
+            if text:
+                settings.setdefault(generation, {})[path] = text
+            if at_ms > oldest_ms:
+                dates_ms[key] = at_ms
+        last = max(self, other, key=lambda each: (each.settings_at_ms, each.generation))
+        return replace(
+            last,
+            settings=settings.pop(str(last.generation), {}),
+            others_settings=settings,
+            dates_ms=dates_ms | {"": oldest_ms} if oldest_ms < last.settings_at_ms else {},
+        )
+
+    def _texts(self) -> dict[str, str]:
+        holders = self.others_settings | {str(self.generation): self.settings}
+        return {f"{each} {path}": text for each, its in holders.items() for path, text in its.items()}
+
+    def _date_ms(self, key: str) -> int:
+        return self.dates_ms.get(key, self.dates_ms.get("", self.settings_at_ms))
+
+    def set_at_ms(self, path: str) -> int:
+        """When that setting was last decided, for any holder of the name. It never falls."""
+        dates_ms = [at_ms for key, at_ms in self.dates_ms.items() if key.partition(" ")[2] in ("", path)]
+        return max(dates_ms, default=self.settings_at_ms)
+
+    def with_settings(self, tenant: Tenant, given: dict[str, str], now_ms: int) -> "TenantRecord":
+        """Returns the record with that holder of its name as the one that `settings` are of. No text withdraws."""
+        at_ms = max(now_ms, self.settings_at_ms + 1)
+        others = self.others_settings | {str(self.generation): self.settings}
+        settings = others.pop(str(tenant.generation), {}) | given
+        dates_ms = {f"{tenant.generation} {path}": at_ms for path in given}
+        return replace(
+            self,
+            generation=tenant.generation,
+            settings={path: text for path, text in settings.items() if text},
+            others_settings={generation: its for generation, its in others.items() if its},
+            settings_at_ms=at_ms,
+            dates_ms={"": self.settings_at_ms} | self.dates_ms | dates_ms,
         )
 
     def clashes_with(self, listed: Tenant) -> bool:
@@ -108,20 +140,6 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
             return self.settings
         return self.others_settings.get(str(tenant.generation), {})
 
-    def turned_to(self, tenant: Tenant) -> "TenantRecord":
-        """Returns the record with that holder of its name as the one that `settings` are of."""
-        if tenant.generation == self.generation:
-            return self
-        others = self.others_settings | {str(self.generation): self.settings}
-        settings = others.pop(str(tenant.generation), {})
-        return replace(
-            self,
-            generation=tenant.generation,
-            settings=settings,
-            others_settings=others,
-            settings_at_ms=self.settings_at_ms + 1,
-        )
-
     def over(self, listed: Tenant | None) -> Tenant | None:
         """Returns the tenant in force, given the fleet file's entry of its name. A bad setting is passed over."""
         if self.is_removed or not (listed or self.is_added):
@@ -130,9 +148,11 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
         if self.is_added:
             keys = tuple(sorted(self.keys.union(tenant.key_sha256)))
             tenant = replace(tenant, key_sha256=keys, generation=self.generation)
-        for path, text in self.settings_of(tenant).items():
+        for path, text in (settings := self.settings_of(tenant)).items():
             with suppress(msgspec.ValidationError):
                 tenant = with_setting(tenant, path, text)
+        if "may_act_for" in settings:
+            return replace(tenant, later_holders=tuple(settings.get(LATER_HOLDERS, "").split()))
         return tenant
 
     def bad_settings(self) -> dict[str, str]:
@@ -143,6 +163,7 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
                 with_setting(Tenant(name=self.name), path, text)
             except msgspec.ValidationError as error:
                 problems[path] = str(error)
+        problems.pop(LATER_HOLDERS, None)
         return problems
 
 

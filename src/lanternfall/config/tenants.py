@@ -5,7 +5,7 @@ before it. Keys tell the holders of a name apart.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from hashlib import sha256
 from typing import Annotated, Literal
 
@@ -57,14 +57,31 @@ class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     # those tenants' records. Turn on: for that gateway. See journal/tenants-behind-a-gateway.md.
     may_act_for: bool | tuple[Name, ...] | None = None  # The tenants that `X-Tenant` may name. True is any.
     generation: Count = 1  # Which holder of its name it is. A publication sets this, and no file does.
+    # Likewise. Each name in `may_act_for` means its first holder, unless a later one's id is here.
+    later_holders: tuple[str, ...] = ()
 
     @property
     def id(self) -> str:
         return self.name if self.generation == 1 else f"{self.name}.{self.generation}"
 
+    @property
+    def acted_ids(self) -> list[str]:
+        later = {name_in(each): each for each in self.later_holders}
+        return [later.get(name, name) for name in self.may_act_for] if type(self.may_act_for) is tuple else []
+
+    def granted(self, before: "Tenant | None", holders: Mapping[str, "Tenant"]) -> "Tenant":
+        """Fixes whom `may_act_for` means. A name that it listed before means the same tenant as it did then."""
+        if type(self.may_act_for) is not tuple:
+            return self
+        known = {name_in(each): each for each in before.acted_ids} if before else {}
+        ids = (
+            known.get(name) or (holders[name].id if name in holders else name) for name in self.may_act_for
+        )
+        return replace(self, later_holders=tuple(each for each in ids if each != name_in(each)))
+
     def acts_for(self, other: "Tenant") -> bool:
         """Whether its keys may call as that tenant. That never frees them of its own `geos` or `models`."""
-        is_named = self.may_act_for is True or other.name in (self.may_act_for or ())
+        is_named = self.may_act_for is True or other.id in self.acted_ids
         return is_named and _is_within(other.geos, self.geos) and _is_within(other.models, self.models)
 
 
@@ -100,6 +117,8 @@ def identified(
         return same.generation if same else max((each.generation for each in earlier), default=0) + 1
 
     tenants = tuple(replace(tenant, generation=generation_of(tenant)) for tenant in listed)
+    now, earlier = {each.name: each for each in tenants}, {each.id: each for each in before}
+    tenants = tuple(each.granted(earlier.get(each.id), now) for each in tenants)
     return tenants, all_but(tenants, (*former, *before))
 
 

@@ -1,6 +1,8 @@
 """How commands combine with each other, and with the fleet file."""
 
+from functools import reduce
 from itertools import permutations
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +11,7 @@ from lanternfall.cluster.tenants.edits import edited
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenant_records import TenantRecord, decode_record
-from lanternfall.config.tenants import key_digest
+from lanternfall.config.tenants import Tenant, key_digest
 from tests.api.rig import tenant
 from tests.cluster.tenants.rig import FLEET, edit
 
@@ -143,3 +145,29 @@ def test_a_stored_setting_that_is_bad_is_named_and_passed_over_and_can_be_withdr
     assert "'model_tokens_per_min.' of the tenant 'ada'" in caplog.text
     after(edit("set", "ada", **{"model_tokens_per_min.": ""}), directory=directory)
     assert not directory.record_of("ada").bad_settings()
+
+
+def test_an_edit_after_a_restore_undoes_no_edit_of_another_setting():
+    backup = after(edit("add", "x", "one", max_streams="4")).record_of("x")
+    (kept := TenantDirectory(FLEET)).merge([backup])
+    (restored := TenantDirectory(FLEET)).merge([backup])
+    kept.merge([edited(edit("set", "x", models="lanternfall", max_streams=""), kept, FLEET, now_ms=10)])
+    restored.merge([edited(edit("set", "x", weight="2"), restored, FLEET, now_ms=20)])
+    restored.merge([kept.record_of("x")])
+    assert restored.record_of("x").settings == {"models": "lanternfall", "weight": "2"}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_records_that_were_edited_apart_merge_alike_in_any_order(seed):
+    """Some pass through release 0.4.0, which drops their dates."""
+    rng, records = Random(seed), [TenantRecord(version=1, name="x")]
+    for _ in range(12):
+        holder = Tenant(name="x", generation=rng.choice([1, 1, 2]))
+        given = {rng.choice(["geos", "weight"]): rng.choice(["", "1", "2"])}
+        record = rng.choice(records).with_settings(holder, given, now_ms=rng.randrange(20))
+        records.append(replace(record, dates_ms={}) if rng.random() < 0.2 else record)
+    merged = {reduce(TenantRecord.merged_with, rng.sample(records, 13)).encode() for _ in range(20)}
+    assert len(merged) == 1
+    whole = decode_record(merged.pop())
+    assert all(whole.merged_with(each).encode() == whole.encode() for each in records)
+    assert whole.set_at_ms("geos") == max(each.set_at_ms("geos") for each in records)

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.settings.order import marked_as_restored, with_tenant_ids
+from lanternfall.cluster.settings.order import marked_as_restored, with_common_keys, with_tenant_ids
 from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings
 from lanternfall.config.tenants import Tenant, identified, key_digest
@@ -98,3 +98,53 @@ def test_after_a_restore_only_a_key_shows_that_a_name_has_the_same_holder(keys, 
     restored = msgspec.msgpack.decode(marked_as_restored(backup), type=Settings)
     fleet, _ = with_tenant_ids(replace(FLEET, tenants=(tenant("ada"), bob(*keys))), restored, b"secret")
     assert [each.id for each in fleet.tenants] == ["ada", its_id]
+
+
+def test_a_gateway_of_the_file_acts_for_the_holder_that_it_was_given():
+    listed, former, gateway = (), (), tenant("gateway", may_act_for=("bob",))
+    for tenants, acts in [
+        ((gateway, bob("a")), True),
+        ((gateway,), None),
+        ((gateway, bob("b")), False),
+        ((replace(gateway, may_act_for=("ada", "bob")), bob("b")), False),
+        ((tenant("gateway"), bob("b")), False),
+        ((gateway, bob("b")), True),
+        ((gateway, bob("c")), True),
+        ((gateway, bob("a")), False),
+    ]:
+        listed, former = identified(tenants, listed, former)
+        assert acts is None or listed[0].acts_for(listed[1]) == acts
+
+
+def test_a_gateway_of_a_command_acts_for_the_holder_that_it_was_given():
+    directory = after(edit("add", "gateway", "key", may_act_for="bob"))
+    for generation, names, acts in [
+        (1, "bob", True),
+        (2, "bob", False),
+        (2, "ada,bob", False),
+        (2, "none", False),
+        (2, "bob", True),
+        (3, "bob", False),
+    ]:
+        publish(directory, replace(bob("a"), generation=generation))
+        after(edit("set", "gateway", may_act_for=names), directory=directory)
+        assert directory.in_force["gateway"].acts_for(directory.in_force["bob"]) == acts
+        assert not directory.record_of("gateway").bad_settings()
+
+
+RIVALS = {  # One's settings, the other's, and what holds while their order is in doubt.
+    "a binding of one": ({}, {"geos": ("eu",)}, {"geos": ("eu",)}),
+    "two bindings": ({"geos": ("eu", "us")}, {"geos": ("eu", "uk")}, {"geos": ("eu",)}),
+    "models of one": ({}, {"models": ("a",)}, {"models": ("a",)}),
+    "a gateway of one": ({}, {"may_act_for": True}, {"may_act_for": None}),
+    "a narrower gateway": ({"may_act_for": True}, {"may_act_for": ("bob",)}, {"may_act_for": ("bob",)}),
+    "no common geo": ({"geos": ("us",)}, {"geos": ("eu",)}, {"key_sha256": ()}),
+}
+
+
+@pytest.mark.parametrize(("one", "other", "both"), RIVALS.values(), ids=RIVALS)
+def test_rival_publications_allow_a_tenant_only_what_both_do(one, other, both):
+    for pair in (one, other), (other, one):
+        rivals = [Settings(1, "", (tenant("ada", **each),), FLEET.objectives, history=(1,)) for each in pair]
+        (merged,) = with_common_keys(*rivals).tenants
+        assert {key: getattr(merged, key) for key in both} == both

@@ -34,6 +34,7 @@ from lanternfall.protocol.node import POD_ROLES, Node, StoreEntry
 from lanternfall.protocol.settings import AskSettings, TellSettings
 from lanternfall.runtime.process import rest, rest_in_step, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
+from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
 
@@ -79,6 +80,8 @@ class SettingsFollower:
         # Under `up` the fleet is the file, whose keys may have been revoked, so any publication goes before it.
         serial = 0 if setup.layout.nodes else setup.settings_serial
         self._status = SettingsStatus(serial)
+        if isinstance(core, Scheduler):
+            core.tenants.serial = serial
         self._newest = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
         self._stored: Settings | None = None  # The last that it found in the store, or a successor of those.
         self._followed: Settings | None = None  # The last publication that it took up, before a restart too.
@@ -346,6 +349,8 @@ class SettingsFollower:
         if problem := next(problems(settings.over(setup.layout.fleet)), None):
             raise InputError(problem)
         fleet = with_cluster_key(settings.over(setup.layout.fleet), setup.secret)
+        if isinstance(self._core, Scheduler):  # Its tenants change before anything else can run.
+            self._core.tenants.serial = settings.serial
         if self._reconfigure_api:
             await self._reconfigure_api(fleet)
         self._core.reconfigure(fleet)

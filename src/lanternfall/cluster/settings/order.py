@@ -17,7 +17,7 @@ from lanternfall.cluster.local.layout import with_cluster_key
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import Settings
-from lanternfall.config.tenants import Tenant, all_but, identified
+from lanternfall.config.tenants import Tenant, all_but, identified, name_in
 
 SETTINGS_KEY = "settings"
 _MAX_HISTORY = 1000
@@ -46,15 +46,38 @@ def is_unknown_to(settings: Settings, other: Settings) -> bool:
 
 
 def with_common_keys(newest: Settings, rival: Settings) -> Settings:
-    """Merges two publications into one in which only the keys of both work."""
-    keys = {(tenant.id, key) for tenant in rival.tenants for key in tenant.key_sha256}
+    """Merges two publications into one in which only the keys of both work, and only for what both allow."""
+    rivals = {tenant.id: tenant for tenant in rival.tenants}
+    models = newest.catalog.models if newest.catalog else ()
+    offered = {name for model in models for name in (model.name, *model.adapters)}
+    offered.update(newest.catalog.aliases if newest.catalog else ())
     first, *others = (
-        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if (tenant.id, key) in keys))
+        _allowed_by_both(tenant, rivals.get(tenant.id) or Tenant(name=tenant.name), offered)
         for tenant in newest.tenants
     )
     if rival.tenants[0].has_cluster_key is False or rival.tenants[0].name != first.name:
         first = replace(first, has_cluster_key=False)
     return _following_both(replace(newest, tenants=(first, *others)), rival)
+
+
+def _allowed_by_both(tenant: Tenant, rival: Tenant, offered: set[str]) -> Tenant:
+    """No setting can say "nowhere", so a tenant whose lists have nothing in common has no keys."""
+    geos, models = _common(tenant.geos, rival.geos), _common(tenant.models, rival.models)
+    if models and offered:  # The rival may name one that has gone, for which a node would refuse the merge.
+        models = tuple(each for each in models if each in offered)
+    if geos == () or models == ():
+        return replace(tenant, key_sha256=(), has_cluster_key=False)
+    if tenant.may_act_for is True:
+        tenant = replace(tenant, may_act_for=rival.may_act_for, later_holders=rival.later_holders)
+    elif tenant.may_act_for and rival.may_act_for is not True:
+        names = tuple(name_in(each) for each in tenant.acted_ids if each in rival.acted_ids)
+        tenant = replace(tenant, may_act_for=names or None)
+    keys = tuple(key for key in tenant.key_sha256 if key in rival.key_sha256)
+    return replace(tenant, key_sha256=keys, geos=geos, models=models)
+
+
+def _common(one: tuple[str, ...] | None, other: tuple[str, ...] | None) -> tuple[str, ...] | None:
+    return tuple(each for each in one if each in other) if one and other else one or other
 
 
 def without_cluster_key(newest: Settings, earlier: Settings) -> Settings:
@@ -100,9 +123,10 @@ def with_tenant_ids(fleet: Fleet, last: Settings, secret: bytes) -> tuple[Fleet,
     new, old = (with_cluster_key(each, secret).tenants for each in (fleet, last.over(fleet)))
     keyed, former = identified(new, old, last.former_tenants, is_restored=last.is_restored)
     pairs = zip(fleet.tenants, keyed, strict=True)
-    return replace(
-        fleet, tenants=tuple(replace(each, generation=its.generation) for each, its in pairs)
-    ), former
+    tenants = (
+        replace(each, generation=its.generation, later_holders=its.later_holders) for each, its in pairs
+    )
+    return replace(fleet, tenants=tuple(tenants)), former
 
 
 def require_known_holders(fleet: Fleet, last: Settings, secret: bytes) -> None:

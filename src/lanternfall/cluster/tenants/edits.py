@@ -13,6 +13,7 @@ from lanternfall.config.fields import Name
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import tenant_problems
 from lanternfall.config.tenant_records import (
+    LATER_HOLDERS,
     MODEL_LIMIT,
     NO_VALUE,
     SETTINGS,
@@ -59,7 +60,10 @@ def edited(
     tenant = directory.in_force.get(name)
     if edit.action is Action.ADD and tenant:
         has_its_keys = record.is_added and edit.key_sha256 and edit.key_sha256 <= record.keys
-        if has_its_keys and _with_settings(record, edit, tenant, fleet, now_ms).settings == record.settings:
+        if (
+            has_its_keys
+            and _with_settings(record, edit, tenant, directory, fleet, now_ms).settings == record.settings
+        ):
             return record
         raise InputError(f"the tenant {name} exists already")
     if edit.action is Action.ADD:
@@ -70,7 +74,9 @@ def edited(
                 f"{name} was another tenant's name, and its usage and cache go by it; choose a new one"
             )
         tenant = same or Tenant(name=name)
-        record = replace(record.turned_to(tenant), is_added=True)
+        if tenant.generation != record.generation:
+            record = record.with_settings(tenant, {}, now_ms)
+        record = replace(record, is_added=True)
     if edit.action.only_takes_away and (tenant or name in directory.encoded):
         return _without_keys(record, edit, tenant)
     if not tenant:
@@ -78,7 +84,7 @@ def edited(
     if edit.key_sha256 and not record.is_added:
         # Such a key would outlive the tenant's removal from the file, and work for the next one of its name.
         raise InputError(f"the keys of {name} come from the fleet file; add one there, and publish it")
-    return _with_settings(_with_keys(record, edit, directory), edit, tenant, fleet, now_ms)
+    return _with_settings(_with_keys(record, edit, directory), edit, tenant, directory, fleet, now_ms)
 
 
 def _without_keys(record: TenantRecord, edit: Edit, tenant: Tenant | None) -> TenantRecord:
@@ -105,7 +111,7 @@ def _with_keys(record: TenantRecord, edit: Edit, directory: TenantDirectory) -> 
 
 
 def _with_settings(
-    record: TenantRecord, edit: Edit, tenant: Tenant, fleet: Fleet, now_ms: int
+    record: TenantRecord, edit: Edit, tenant: Tenant, directory: TenantDirectory, fleet: Fleet, now_ms: int
 ) -> TenantRecord:
     given = {path: NO_VALUE if is_no_value(text) else text for path, text in edit.settings.items()}
     before = record.settings_of(tenant)
@@ -113,11 +119,13 @@ def _with_settings(
         is_withdrawn = not text and path in (*SETTINGS, *before)  # Even a bad one that is stored may be.
         if not is_withdrawn and (problem := _problem_of(path, text or NO_VALUE, fleet)):
             raise InputError(f"tenant {record.name}: {problem}")
+    if "may_act_for" in given:
+        gateway = with_setting(Tenant(name=""), "may_act_for", given["may_act_for"] or NO_VALUE)
+        given[LATER_HOLDERS] = " ".join(gateway.granted(tenant, directory.in_force).later_holders)
     settings = {path: text for path, text in (before | given).items() if text}
     if settings == before and not (given and edit.if_revision):
         return record
-    settings_at_ms = max(now_ms, record.settings_at_ms + 1)
-    return replace(record.turned_to(tenant), settings=settings, settings_at_ms=settings_at_ms)
+    return record.with_settings(tenant, given, now_ms)
 
 
 def _problem_of(path: str, text: str, fleet: Fleet) -> str:
