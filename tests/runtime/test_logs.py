@@ -78,3 +78,21 @@ def test_a_call_that_is_given_up_as_its_tls_handshake_ends_logs_no_exception(tmp
     subprocess.run([sys.executable, "-c", GIVES_UP_ON_TLS, tmp_path], timeout=60, check=True)
     lines = (tmp_path / "log").read_text().splitlines()
     assert [json.loads(line)["message"] for line in lines] == ["a bug"] * 3
+
+
+def test_no_line_has_the_text_of_an_exception_that_may_quote_a_request(tmp_path):
+    program = """
+import logging, pathlib, sys
+from lanternfall.runtime.process import log_to
+log_to(pathlib.Path(sys.argv[1]), "ann")
+try:
+    try:
+        int(sys.argv[2])
+    except ValueError as error:
+        raise ExceptionGroup(sys.argv[2], [error])
+except Exception:
+    logging.getLogger("lanternfall.api.server").exception("a request could not be handled")
+"""
+    subprocess.run([sys.executable, "-c", program, tmp_path / "log", "private"], timeout=60, check=True)
+    line = (tmp_path / "log").read_text()
+    assert "private" not in line and "ValueError" in line and "line 7" in line

@@ -29,6 +29,7 @@ from lanternfall.client.silence import MAX_CROWDED_OUT_S, crowded_out_s
 from lanternfall.client.state import Tries
 from lanternfall.front.events import PlainEvents
 from lanternfall.front.upstream import Schedulers, Upstream
+from lanternfall.runtime.process import bare_traceback
 
 log = logging.getLogger(__name__)
 
@@ -100,8 +101,8 @@ class Relay:
             if not self._is_done:
                 is_late = call.left_s <= 0
                 self._fail((errors.DEADLINE if is_late else _NOT_RESUMED) if call.begun else _NO_SCHEDULER)
-        except Exception:
-            log.exception("a request could not be relayed")
+        except Exception as error:
+            log.error("a request could not be relayed\n%s", bare_traceback(error))
             self._client.transport.abort()
 
     async def _try(self, endpoint: Endpoint) -> bool:

@@ -19,6 +19,7 @@ from logging.handlers import RotatingFileHandler
 from pathlib import Path
 from queue import Full, Queue, SimpleQueue
 from threading import Thread
+from traceback import format_tb
 from typing import Any, TypeVar
 
 import msgspec
@@ -30,6 +31,19 @@ T = TypeVar("T")
 _MAX_FILE_BYTES = 16 * 2**20
 _MAX_WAITING_LINES, _FLUSH_S = 10_000, 0.5
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+_LOGGERS_WITHOUT_CONTENT = tuple(
+    f"lanternfall.{package}" for package in ("cluster", "controller", "dashboard", "providers", "records")
+)
+
+
+def bare_traceback(error: BaseException) -> str:
+    """Says where it and its causes were raised, and leaves out their texts, which may quote a request."""
+    chain, cause = list[BaseException](), error
+    while cause not in chain:
+        chain.append(cause)
+        inner = cause.exceptions[0] if isinstance(cause, BaseExceptionGroup) else None
+        cause = inner or cause.__cause__ or cause.__context__ or cause
+    return "\n".join("".join(format_tb(each.__traceback__)) + type(each).__name__ for each in reversed(chain))
 
 
 class _JsonFormatter(logging.Formatter):
@@ -46,8 +60,9 @@ class _JsonFormatter(logging.Formatter):
             "message": record.getMessage(),
         }
         line |= {key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS}
-        if record.exc_info:
-            line["exception"] = self.formatException(record.exc_info)
+        if record.exc_info and (error := record.exc_info[1]):
+            is_safe = record.name.startswith(_LOGGERS_WITHOUT_CONTENT)
+            line["exception"] = self.formatException(record.exc_info) if is_safe else bare_traceback(error)
         return msgspec.json.encode(line, enc_hook=str).decode()
 
 
