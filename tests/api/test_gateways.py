@@ -113,3 +113,34 @@ async def test_an_event_id_does_not_choose_the_model_of_a_count(inside):
     body = BODIES["messages"] | {"model": "lanternfall"}
     answer = await inside.open(body, "few", "/v1/messages/count_tokens", last_event_id=event_id)
     assert answer.response.status_code == 404
+
+
+async def test_no_caller_is_told_a_name_outside_its_models(rig, inside):
+    cards = await rig.http.get(f"{inside.url}/v1/models", headers={"x-api-key": "few"})
+    assert [card.get("alias_for") for card in cards.json()["data"]] == [None, {}]
+    unknown = await rig.http.post(f"{inside.url}/tokenize", json={"model": "any", "prompt": "a"})
+    assert unknown.status_code == 404 and "other" not in unknown.text
+
+
+async def test_health_states_the_binding_of_the_tenant_that_is_named(rig, inside):
+    for key, name, geos in [("gateway", "eve", "eu"), ("eu-gateway", "bob", None)]:
+        answer = await rig.http.get(f"{inside.url}/health", headers={"x-api-key": key, "x-tenant": name})
+        assert (answer.status_code, answer.headers.get("x-geos")) == (200, geos)
+        assert ("x-geos-revision" in answer.headers) == bool(geos)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"tenants": (tenant("ada", models=("other",)), *EVERYONE[1:])},
+        {"models": (Model(name="lanternfall", regions=(FAR,)), Model(name="other"))},
+    ],
+    ids=["models", "regions"],
+)
+async def test_narrower_settings_bind_a_request_that_waits_at_admission(inside, change):
+    waiting = []
+    inside.core.submit = waiting.append
+    answer = asyncio.create_task(inside.open(completion()))
+    await eventually(lambda: waiting)
+    await inside.publish(**change)
+    assert (await answer).response.json()["error"]["code"] == "geos_changed"

@@ -7,6 +7,7 @@ import httpx2
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.errors import ApiError
 from lanternfall.api.options.engines import body_to_render
 from lanternfall.api.options.fields import read_options
 from lanternfall.client.transports import AsyncResumingTransport
@@ -119,7 +120,22 @@ async def test_new_geos_bind_a_request_that_waits_at_admission(rig, region, stat
     answer = asyncio.create_task(site.open(completion()))
     await eventually(lambda: waiting)
     await site.publish(tenants=(replace(BOUND[0], geos=("eu",)), *BOUND[1:]))
-    assert (await answer).response.status_code == status
+    response = (await answer).response
+    assert (response.status_code, response.headers["x-geos"]) == (status, "eu")
+
+
+@pytest.mark.parametrize(
+    ("key", "region", "is_named"),
+    [("ada", "us-east", False), ("ada", FAR, True), ("eve", "us-east", False), ("eve", FAR, True)],
+)
+async def test_a_request_that_is_refused_unread_is_sent_to_no_region_that_it_may_forbid(
+    rig, key, region, is_named
+):
+    (site,) = await start(rig, FAR)
+    site.core.region_with_room = lambda: region
+    site.api_server.listener.gate.admits = lambda _: False
+    response = (await site.open(completion(inference_geo="eu"), key)).response
+    assert (response.status_code, response.headers.get("x-move-to")) == (429, region if is_named else None)
 
 
 async def test_a_bound_reply_is_kept_only_inside(rig):
@@ -157,7 +173,8 @@ def count_bodies(site):
     route = listener.route
 
     def note(http):
-        keys.extend([http.headers[b"authorization"].split()[1].decode()] if http.method == b"POST" else [])
+        if http.headers.get(b"content-length", b"0") != b"0":
+            keys.append(http.headers[b"authorization"].split()[1].decode())
         return route(http)
 
     listener.route = note
@@ -184,10 +201,45 @@ async def test_a_caller_that_began_inside_resumes_inside(rig, through):
     assert calls == [["eve"], [], ["eve"]]
 
 
-async def test_a_caller_with_no_scheduler_inside_hears_why(rig, through):
-    caller = await through(*await start(rig, "us-east", "us-east"))
-    for _ in range(2):
+@pytest.mark.parametrize("count", [1, 2])
+async def test_a_caller_with_no_scheduler_inside_hears_why_and_sends_no_more_content(rig, through, count):
+    sites = await start(rig, *["us-east"] * count)
+    calls, caller = list(map(count_bodies, sites)), await through(*sites)
+    for _ in range(3):
         assert (await caller.open(completion(), "eve", x_resumable="0")).response.status_code == 421
+    assert sum(map(len, calls)) == 1
+    for site in sites:
+        await site.publish(tenants=(*TENANTS, tenant("eve")))
+    assert (await caller.run(completion(), "eve", x_resumable="0")).tokens == expected([1, 2, 3], 20)
+
+
+async def test_a_call_that_waits_while_its_tenant_is_bound_goes_on_inside(rig, through):
+    sites, waiting = await start(rig, "us-east", FAR), []
+    sites[0].core.submit = waiting.append
+    answer = asyncio.create_task((await through(*sites)).run(completion(), x_resumable="0"))
+    await eventually(lambda: waiting)
+    for site in reversed(sites):
+        await site.publish(tenants=(replace(BOUND[0], geos=("eu",)), *BOUND[1:]))
+    assert (await answer).tokens == expected([1, 2, 3], 20)
+
+
+async def test_a_bound_keys_requests_are_spread_over_a_region(rig):
+    sites = await start(rig, FAR, FAR, FAR)
+    calls, transport = (
+        list(map(count_bodies, sites)),
+        AsyncResumingTransport({FAR: [s.url for s in sites]}, PATIENT),
+    )
+    async with httpx2.AsyncClient(transport=transport) as http, asyncio.timeout(30):
+        while not all(calls):
+            await Site(None, None, sites[0].url, http).run(completion(), "eve", x_resumable="0")
+
+
+async def test_no_hint_takes_a_request_out_of_its_inference_geo(rig, through):
+    sites = await start(rig, FAR, "us-east", FAR)
+    calls, caller = list(map(count_bodies, sites)), await through(*sites)
+    sites[0].core.submit = lambda request: request.client.refuse(ApiError(429, "overloaded", "", move_to="*"))
+    assert (await caller.run(completion(inference_geo="eu"), x_resumable="0")).ending == "length"
+    assert calls == [["ada"], [], ["ada"]]
 
 
 async def test_an_alias_sends_a_bound_request_to_a_model_that_runs_inside(rig):

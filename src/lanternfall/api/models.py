@@ -29,12 +29,13 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Aliases, ModelSpec
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.reference import pack_alphabet
-from lanternfall.protocol.residency import residency_of
+from lanternfall.protocol.residency import Residency, residency_of
 
 # A plain prompt has no turns, so this much of its start stands for its conversation.
 _OPENING_CHARACTERS = 2048
 _OPENING_TOKENS = 512
 _MAX_NAMES_IN_ERROR = 8
+_MOVED = ApiError(503, "geos_changed", "`models` or `regions` changed while the request waited. Try again.")
 
 
 @dataclass(slots=True)
@@ -167,7 +168,7 @@ class ModelDirectory:
         allowed: Collection[str] | None = None,
         geos: Collection[str] | None = None,
     ) -> ApiModel:
-        """`allowed` has the only names that the tenant may ask for, here and below."""
+        """`allowed` has the only names that the tenant may ask for, here and below. No tenant is told of none."""
         named, aliases, fleet = self._offering
         name = next(iter(named)) if options.model is None else options.model
         if allowed and name not in allowed:
@@ -183,8 +184,18 @@ class ModelDirectory:
                 }
                 name = model_for(conversation, inside) if inside and name not in inside else name
         if name not in named:
-            raise self._not_found(allowed)
+            raise self._not_found(allowed) if tenant else _not_found_among([])
         return named[name]
+
+    def change_since(
+        self, model: ApiModel, allowed: Collection[str] | None, residency: Residency | None
+    ) -> ApiError | None:
+        """Returns the refusal of a new request whose model is no longer its tenant's, or has lost regions."""
+        named, aliases, fleet = self._offering
+        is_allowed = not allowed or any(model.name in aliases.get(name, (name,)) for name in allowed)
+        regions = residency.regions if residency else fleet.region_named
+        is_inside = all(map(named.get(model.name, model).spec.may_run_in, regions))
+        return None if is_allowed and is_inside else replace(_MOVED)
 
     def for_resume(self, tag: int) -> ApiModel:
         """A model that is unknown here may have just been published, so its client is told to try again."""
@@ -226,29 +237,32 @@ class ModelDirectory:
 
     def cards(self, allowed: Collection[str] | None = None) -> list[dict[str, object]]:
         """Returns the entries of `/v1/models`."""
-        return [self.card(name) for name in self._names(allowed)]
+        return [self.card(name, allowed) for name in self._names(allowed)]
 
     def card(self, name: str, allowed: Collection[str] | None = None) -> dict[str, object]:
         """Has what OpenAI's, vLLM's and Anthropic's clients each look for."""
-        if allowed and name not in self._names(allowed):
+        if allowed and name not in allowed:
             raise self._not_found(allowed)
         card, created = (
-            self._own_card(name),
+            self._own_card(name, allowed),
             time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(self._created_s)),
         )
         anthropics = {"type": "model", "display_name": name, "created_at": created, "lifecycle": "active"}
         return card | anthropics | {"max_input_tokens": card["max_model_len"]}
 
-    def _own_card(self, name: str) -> dict[str, object]:
+    def _own_card(self, name: str, shown: Collection[str] | None) -> dict[str, object]:
         named, aliases, _ = self._offering
         card = {"id": name, "object": "model", "created": self._created_s, "owned_by": "lanternfall"}
         if weights := aliases.get(name):
             shares = {target: weight / sum(weights.values()) for target, weight in weights.items() if weight}
             window_tokens = self._known_window([named[target] for target in shares])
+            shares = {target: share for target, share in shares.items() if not shown or target in shown}
             return card | {"max_model_len": window_tokens, "alias_for": shares}
         if not (model := named.get(name)):
-            raise self._not_found()
-        parent = {"parent": model.spec.name} if model.adapter else {}
+            raise self._not_found(shown)
+        parent = (
+            {"parent": model.spec.name} if model.adapter and (not shown or model.spec.name in shown) else {}
+        )
         return card | parent | {"max_model_len": self._known_window([model])}
 
     def _known_window(self, models: list[ApiModel]) -> int | None:
@@ -264,10 +278,13 @@ class ModelDirectory:
         names = {**self._offering.named, **self._offering.aliases}
         return [name for name in names if not allowed or name in allowed]
 
-    def _not_found(self, allowed: Collection[str] | None = None) -> ApiError:
-        names = self._names(allowed)
-        choices = " or ".join(names) if 0 < len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
-        return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
+    def _not_found(self, allowed: Collection[str] | None) -> ApiError:
+        return _not_found_among(self._names(allowed))
+
+
+def _not_found_among(names: list[str]) -> ApiError:
+    choices = " or ".join(names) if 0 < len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
+    return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
 
 
 def _opening_of(options: RequestOptions) -> object:

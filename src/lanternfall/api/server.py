@@ -63,7 +63,6 @@ from lanternfall.config.catalog import catalog_of
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.interfaces import ANY_OTHER
-from lanternfall.protocol.residency import residency_of
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
 from lanternfall.runtime.tls import key_for, listen
@@ -126,7 +125,7 @@ class ApiServer:
         self._records = records
         self._cors_origins = frozenset(fleet.cors_origins)
         self._clock = records.clock
-        self._geographies = Geographies(scheduler)
+        self._geographies = Geographies(scheduler, scheduler.tenants)
         self._preprocessor = Preprocessor(
             config, self._models, self._id_signer, self._clock.now_s, scheduler.io.me.name, self._geographies
         )
@@ -150,7 +149,6 @@ class ApiServer:
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
-        self._region_header += self._geographies.own_header
         self.listener.on_queued = self._heartbeats.watch
         self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
         self._serves_until_s = self._drain_until_s = inf
@@ -213,6 +211,8 @@ class ApiServer:
             self._scheduler.tenants.set_fleet(fleet)  # A revoked key must not wait for a tokenizer.
             self._models.offer(await asyncio.to_thread(load_offering, fleet, self._models.loaded))
             self._metrics.add_models(fleet.model_named)
+            self._keyring.changes += 1  # So requests that are still being read get another look too.
+            self._on_tenants_changed(())
 
     def _on_tenants_changed(self, names: Collection[str]) -> None:
         """Keys are checked for each request, so only those that wait at admission need another look."""
@@ -222,11 +222,17 @@ class ApiServer:
                 is not stream.parsed.account
             ):
                 stream.refuse(replace(BAD_KEY))
-            elif error := self._geographies.change_since(
-                stream.parsed.account.tenant, stream.parsed.request.residency
-            ):
+            elif error := self._change_since(stream.parsed):
                 stream.refuse(error)
         self.streams.limits.review()
+
+    def _change_since(self, parsed: ParsedRequest) -> ApiError | None:
+        """Returns the refusal of a request that was read under settings which allowed it more."""
+        tenant, residency = parsed.account.tenant, parsed.request.residency
+        error = self._geographies.change_since(tenant, residency)
+        if error or parsed.resume_token:
+            return error
+        return self._models.change_since(parsed.model, tenant.models, residency)
 
     async def wait_until_connected(self) -> None:
         """Waits briefly for the fleet's time, so that even the first requests' deadlines are written in it."""
@@ -360,14 +366,17 @@ class ApiServer:
         authorization = http.headers.get(b"authorization", b"")
         http.keyring_changes = self._keyring.changes
         account = self._keyring.find(authorization)
+        headers = self._geographies.own_header
         if not account and (key := http.headers.get(b"x-api-key")):  # As Anthropic's clients send it.
+            headers += b"X-Passed-Over: Authorization\r\n" * bool(authorization)
             authorization = http.headers[b"authorization"] = b"Bearer " + key
             account = self._keyring.find(authorization)
-        impostor = None
-        if b"x-tenant" in http.headers and route and route.access is not Access.PROBE:
+        impostor, named = None, account
+        if b"x-tenant" in http.headers:
             named = self._keyring.find_caller(authorization, http.headers[b"x-tenant"])
-            impostor = None if named else NOT_ITS_TENANT if account else BAD_KEY
-            account = named or account
+            if route and route.access is not Access.PROBE:
+                impostor = None if named else NOT_ITS_TENANT if account else BAD_KEY
+                account = named or account
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
         quota = (
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
@@ -375,11 +384,10 @@ class ApiServer:
         http.window_tokens = self._models.largest_window_tokens if account else 0
         http.takes_images = self._models.takes_images and account is not None and path != COMPLETIONS.path
         origins = () if route and route.access is Access.OPERATOR else self._cors_origins
-        http.style = route.style if route else PLAIN_STYLE
-        if headers := headers_to_return(http, origins):
-            http.style = ResponseStyle(http.style.errors, headers)
-        if geos := account and account.tenant.geos:
-            http.style = ResponseStyle(http.style.errors, headers + self._geographies.headers_for(geos))
+        about = account if impostor else named
+        binding = partial(self._geographies.headers_for, about.name) if about else bytes
+        spelling = (route.style if route else PLAIN_STYLE).errors
+        http.style = ResponseStyle(spelling, headers + headers_to_return(http, origins), None, binding)
         if route is None:
             return Routed(quota, _NOT_STORED if path.startswith(RESPONSES.path) else _NOT_FOUND)
         if origins and is_preflight(http):
@@ -397,7 +405,8 @@ class ApiServer:
             case Access.PROBE if quota is self.quotas.unauthenticated:
                 quota = self.quotas.probes
         has_body = route.method == b"POST"
-        if account and geos and has_body and (misdirection := self._geographies.misdirection(account.tenant)):
+        is_bound = has_body and account and account.tenant.geos
+        if account and is_bound and (misdirection := self._geographies.misdirection(account.tenant)):
             return Routed(quota, misdirection)
         if account and has_body and (event_id := http.headers.get(b"last-event-id")):
             try:
@@ -442,9 +451,9 @@ class ApiServer:
         account.totals.refused += 1
         self._scheduler.count_refusal()
         region = error.is_local and self._scheduler.region_with_room()
-        if region and (residency := residency_of(self._scheduler.config.fleet, account.tenant.geos)):
-            region = region if residency.allows(region) else ""
-        return replace(error, move_to=region) if region else error
+        if region and self._geographies.suits_any_request(account.tenant, region):
+            return replace(error, move_to=region)
+        return error
 
     def _serve(
         self, route: Route, account: Account | None, connection: HttpConnection, http: HttpRequest
@@ -472,7 +481,7 @@ class ApiServer:
             raise replace(BAD_KEY)
         error = self._geographies.misdirection(account.tenant) if http.method == b"POST" else None
         for each in parsed:
-            error = error or self._geographies.change_since(account.tenant, each.request.residency)
+            error = error or self._change_since(each)
         if error:
             raise error
 

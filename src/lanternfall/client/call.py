@@ -20,6 +20,7 @@ from lanternfall.client.endpoints import (
     ASK_FOR_HEARTBEATS,
     MAX_REDIRECTS,
     Endpoint,
+    Geos,
     HealthProbe,
     Hint,
     ProbeT,
@@ -32,7 +33,7 @@ from lanternfall.client.endpoints import (
     with_patience_s,
 )
 from lanternfall.client.events import DRAINING_CODE, EventSieve, has_events, hint_in
-from lanternfall.client.geos import KEY_HEADERS
+from lanternfall.client.geos import MISDIRECTED, callers_in
 from lanternfall.client.probes import note_answer
 from lanternfall.client.requests import Ask, Headers, seconds_in
 from lanternfall.client.silence import Pulse, Unanswered, after_silences_s, crowded_out_s
@@ -60,11 +61,10 @@ class Call:
     ) -> None:
         self.ask, self.tries, self.sieve = ask, tries, sieve
         self._client, self._endpoints, self._timeouts = client, client.endpoints, client.timeouts
-        self._key = tuple(map(ask.headers.get, KEY_HEADERS))
-        self._geos, self._was_misdirected = client.bindings.of(self._key, client.endpoints), False
-        self.endpoint = client.endpoints.choose(
-            self._geos
-        )  # If there is none, the driver must probe for one.
+        self._callers = callers_in(ask.headers)
+        self._searched = self._geos_to_call  # Those in which a scheduler was last looked for.
+        self._was_misdirected = self._is_bare = False
+        self.endpoint = client.endpoints.choose(self._searched)  # With none, the driver must probe for one.
         is_silent_for_long = ask.is_whole or ask.may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
@@ -125,6 +125,17 @@ class Call:
         return self.sieve.is_last_try if self.ask.is_batch else self.begun and not self.sieve.event_id
 
     @property
+    def _geos(self) -> Geos:
+        """Read at each use, since the answer to any other call may bind its key."""
+        return self._client.bindings.of(self._callers)
+
+    @property
+    def _geos_to_call(self) -> Geos:
+        """If every scheduler is known to be outside, any may be asked why, but is sent no content."""
+        geos = self._geos
+        return geos if geos and any(each.may_be_in(geos) for each in self._endpoints.all) else None
+
+    @property
     def _can_move(self) -> bool:
         return (
             self._timeouts.follows_hints and len(self._endpoints.all) > 1 and not self.ask.resumes_by_itself
@@ -153,8 +164,15 @@ class Call:
         return True
 
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
-        until_s = min(self.last_try_s, self._patient_until_s)
-        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint, self._geos)
+        """No hint takes a request out of its `inference_geo`."""
+        until_s, geos = min(self.last_try_s, self._patient_until_s), self._geos_to_call
+        self._searched = geos
+        if self.hint and self.ask.geo:
+            geos = frozenset({self.ask.geo}).intersection(geos or {self.ask.geo})
+        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint, geos)
+
+    def may_call(self, endpoint: Endpoint) -> bool:
+        return endpoint.takes(self._geos_to_call)
 
     def follow_hint(self, found: Endpoint | None) -> bool:
         """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
@@ -222,6 +240,9 @@ class Call:
             headers[b"X-May-Defer"] = b"1"
         if self._can_move and not self._redirects:
             headers[b"X-Follows-Hints"] = b"1"
+        self._is_bare = bool(ask.body) and not endpoint.takes(self._geos)
+        if self._is_bare:
+            return headers | dict.fromkeys(ask.headers.keys() & {b"x-delivered-text"}, b""), b""
         return headers, self._ask_to_resume(headers) if self.begun and not ask.is_batch else ask.body
 
     def _ask_to_resume(self, headers: dict[bytes, bytes]) -> bytes:
@@ -253,8 +274,10 @@ class Call:
         self.give_turn_back()
         if self.endpoint:
             note_answer(self.endpoint, monotonic() - self.sent_s)
-            if self._must_go_inside(self.endpoint, status, headers):
+            if self._must_try_again(self.endpoint, status, headers):
                 return False
+        if self._is_bare and status in (400, MISDIRECTED):  # The first is from one that has an older binding.
+            return status == MISDIRECTED
         is_from_scheduler = b"x-request-id" in headers and b"json" in headers.get(b"content-type", b"")
         self.tries.unanswered += status >= 500 and not is_from_scheduler
         if status != 200 and is_from_scheduler and not self.begun and monotonic() >= self.last_try_s:
@@ -273,7 +296,7 @@ class Call:
         if self._has_text_in_body and status in (400, 413):  # The text only saves time.
             self._may_add_to_body = False
             return False
-        if self.begun and (status in (408, 429) or status >= 500):
+        if self.begun and (status in (408, MISDIRECTED, 429) or status >= 500):
             return False
         # A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it.
         is_proxys = status in (502, 503, 504) and not is_from_scheduler
@@ -284,15 +307,18 @@ class Call:
         if is_lost and status != 504 and ask.makes_reply:  # A timeout would only come again.
             self._has_proxy_failed = True
             self._start_afresh()
-        if (status == 503 or is_proxys) and self._failures + 1 < len(self._endpoints.all):
+        if (status in (MISDIRECTED, 503) or is_proxys) and self._failures + 1 < len(self._endpoints.all):
             return False
         is_draining = status == 503 and DRAINING_CODE in body
         return not ((is_lost and self._may_ask_proxy_again) or (is_draining and self._start_afresh()))
 
-    def _must_go_inside(self, endpoint: Endpoint, status: int, headers: Headers) -> bool:
-        is_outside = self._client.bindings.note(self._key, endpoint, status, headers)
-        self._geos = self._client.bindings.of(self._key, self._endpoints)
-        self._was_misdirected = is_outside and self._geos is not None
+    def _must_try_again(self, endpoint: Endpoint, status: int, headers: Headers) -> bool:
+        """Learns from an answer. Returns whether that shows a better place for the content than it was sent to."""
+        endpoint.geo = headers.get(b"x-lanternfall-geo", b"").decode("latin-1") or endpoint.geo
+        if status != 403:  # That one is about a gateway's own tenant, and not the one that it named.
+            self._client.bindings.note(self._callers, headers, self.sent_s)
+        is_outside = status == MISDIRECTED and not self.may_call(endpoint)
+        self._was_misdirected = is_outside or (self._is_bare and endpoint.takes(self._geos))
         return self._was_misdirected
 
     def _begin(self, headers: Headers) -> None:
@@ -359,8 +385,7 @@ class Call:
         if self._was_misdirected:  # That scheduler has not failed, and other keys may go on using it.
             self._was_misdirected, self.endpoint = False, None
             return 0.0
-        if self._geos and not (self.endpoint or self._client.bindings.of(self._key, self._endpoints)):
-            self._geos = None  # The search has shown that none is inside.
+        if not self.endpoint and self._searched != self._geos_to_call:  # It has searched the wrong places.
             return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
         self._silences += self.fell_silent
@@ -374,7 +399,7 @@ class Call:
             self._failing_since_s = self._client.quiet_s
         failing_s = self._client.quiet_s - self._failing_since_s
         is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
-        hope = None if self.endpoint else self._endpoints.last_hope(self._geos)
+        hope = None if self.endpoint else self._endpoints.last_hope(self._searched)
         gets_another_round = hope or is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count

@@ -23,7 +23,7 @@ from lanternfall.client.endpoints import (
     finish_search,
     take_turn,
 )
-from lanternfall.client.probes import note_failed_probe, note_probe, probe_request
+from lanternfall.client.probes import GEO_PATH, note_failed_probe, note_geo, note_probe, probe_request
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import unwatched
 
@@ -55,7 +55,7 @@ class Driver(ABC, Generic[ProbeT]):
                 call.endpoint = await self.search(call)
                 if not call.endpoint:
                     await self.move_on(call)
-            elif not await self._waits_for_turn(call, endpoint):
+            elif not (await self._waits_for_turn(call, endpoint) and call.may_call(endpoint)):
                 call.give_turn_back()
                 call.endpoint = None
             else:
@@ -82,7 +82,10 @@ class Driver(ABC, Generic[ProbeT]):
         await self._sleep(call.move_on(error, was_paused=self.pauses.was_paused(monotonic())))
 
     def probe_the_ejected(self) -> None:
-        for endpoint in self.client.endpoints.due_for_probe(monotonic()):
+        """And once a key is bound, those whose geo is unknown, so that its requests are spread."""
+        for endpoint in self.client.endpoints.due_for_probe(
+            monotonic(), needs_geos=bool(self.client.bindings)
+        ):
             self.probe(endpoint)
 
     def probe(self, endpoint: Endpoint) -> ProbeT:
@@ -93,7 +96,10 @@ class Driver(ABC, Generic[ProbeT]):
     async def _ask_health(self, endpoint: Endpoint, tries: int = _PROBES_WHILE_PAUSED) -> bool:
         sent_s = monotonic()
         try:
-            return note_probe(endpoint, await self._fetch(endpoint, probe_request(endpoint)), sent_s)
+            note_geo(endpoint, health := await self._fetch(endpoint, probe_request(endpoint)))
+            if self.client.bindings and not endpoint.geo and health.status_code < 500:
+                note_geo(endpoint, await self._fetch(endpoint, probe_request(endpoint, GEO_PATH)))
+            return note_probe(endpoint, health, sent_s)
         except Exception as error:
             if (was_paused := self.pauses.was_paused(monotonic())) and tries > 1:
                 return await self._ask_health(endpoint, tries - 1)

@@ -165,11 +165,12 @@ class Endpoint:
     geo: str = ""  # Empty until it is known.
 
     def may_be_in(self, geos: Geos) -> bool:
-        return not (geos and self.geo) or self.geo in geos
+        """Whether it is worth a probe."""
+        return not self.geo or self.takes(geos)
 
     def takes(self, geos: Geos) -> bool:
-        """Whether it may be sent content with no probe first. Behind some proxies, no probe shows its geo."""
-        return not geos or (self.geo in geos if self.geo else self.probed_s > float("-inf"))
+        """Whether it may be sent content. Nothing else decides that, and an unknown place is outside."""
+        return geos is None or self.geo in geos
 
     @property
     def alive_s(self) -> float:
@@ -315,14 +316,15 @@ class Endpoints:
             yield order[start : 2 * start + 1]
             start = 2 * start + 1
 
-    def due_for_probe(self, now_s: float) -> list[Endpoint]:
-        """The ejected ones whose time is up. The caller probes each."""
+    def due_for_probe(self, now_s: float, *, needs_geos: bool = False) -> list[Endpoint]:
+        """The ejected ones whose time is up, and those whose geo is needed. The caller probes each."""
         for tier in self.tiers:
             out = [endpoint for endpoint in tier if endpoint.ejected]
             for endpoint in out if _is_mostly_out(tier, len(tier) - len(out)) else ():
                 if (until_s := endpoint.ejected_s + _MIN_EJECTION_S) < endpoint.ejected_until_s:
                     endpoint.ejected_until_s = endpoint.probe_at_s = until_s
-        due = [endpoint for endpoint in self.all if endpoint.ejected and endpoint.probe_at_s <= now_s]
+        in_doubt = [each for each in self.all if each.ejected or (needs_geos and not each.geo)]
+        due = [endpoint for endpoint in in_doubt if endpoint.probe_at_s <= now_s]
         for endpoint in due:
             endpoint.probe_at_s = now_s + PROBE_TIMEOUT_S
         return due
@@ -380,10 +382,13 @@ class Search(Generic[ProbeT]):
         """With a hint, only a scheduler that suits it will do, and with `geos` only one inside them."""
         self.pending: dict[ProbeT, Endpoint] = {}
         self._wanted: Callable[[Endpoint], bool] = lambda each: (
-            each.may_be_in(geos) and (not hint or hint.wants(each))
+            each.takes(geos) and (not hint or hint.wants(each))
         )
-        self._waves = list(endpoints.waves(self._wanted))
-        self.found = endpoints.all[0] if len(endpoints.all) == 1 and not hint else None
+        self._waves = list(
+            endpoints.waves(lambda each: each.may_be_in(geos) and (not hint or hint.wants(each)))
+        )
+        is_only_one = len(endpoints.all) == 1 and not hint and endpoints.all[0].takes(geos)
+        self.found = endpoints.all[0] if is_only_one else None
         if (
             hint and hint.is_refusal
         ):  # There is no stream to lose, and a probe would make the first token late.

@@ -1,33 +1,70 @@
-"""Remembers the geographies to which schedulers have said that each key is bound."""
+"""Remembers the geographies to which schedulers have said that each key is bound.
 
-from collections.abc import Hashable
+Answers overtake each other, and a scheduler may hear of a change late. So each answer states the revision of its
+tenant's `geos`, and one with an older revision changes nothing.
+"""
 
-from lanternfall.client.endpoints import Endpoint, Endpoints, Geos
+from hashlib import sha256
+from time import monotonic
+from typing import NamedTuple
+
+from lanternfall.client.endpoints import Geos
 from lanternfall.client.requests import Headers
 
-KEY_HEADERS = (b"authorization", b"x-api-key", b"x-tenant")  # They say whose request it is.
 MISDIRECTED = 421
 _MAX_KEYS = 100_000
+Caller = tuple[bytes, bytes]  # The digest of a key, and the tenant that it names, if any.
+
+
+class _Binding(NamedTuple):
+    geos: frozenset[str]
+    revision: tuple[int, ...]  # It only rises. A scheduler of release 0.4.0 states none.
+    learnt_s: float
+
+    def is_newer_than(self, revision: tuple[int, ...], asked_s: float) -> bool:
+        """If the revisions do not tell, only an answer that was asked for since is known to be the later."""
+        do_tell = self.revision and revision and self.revision != revision
+        return self.revision > revision if do_tell else asked_s < self.learnt_s
+
+
+def callers_in(headers: Headers) -> list[Caller]:
+    """The keys of a request by their values, in the order in which a scheduler tries them."""
+    scheme, _, bearer = headers.get(b"authorization", b"").strip().partition(b" ")
+    keys = bearer.strip() if scheme.lower() == b"bearer" else b"", headers.get(b"x-api-key", b"").strip()
+    return [(sha256(key).digest(), headers.get(b"x-tenant", b"").strip()) for key in keys if key]
 
 
 class Bindings:
     def __init__(self) -> None:
-        self._geos: dict[Hashable, frozenset[str]] = {}
+        self._known: dict[Caller, _Binding] = {}
 
-    def of(self, key: Hashable, endpoints: Endpoints) -> Geos:
-        """With no choice of scheduler, or none inside, a request goes where it would have, and hears why not."""
-        geos = self._geos.get(key)
-        has_choice = geos and len(endpoints.all) > 1 and any(each.may_be_in(geos) for each in endpoints.all)
-        return geos if has_choice else None
+    def __len__(self) -> int:
+        return len(self._known)
 
-    def note(self, key: Hashable, endpoint: Endpoint, status: int, headers: Headers) -> bool:
-        """Takes an answer's `X-Geos` and `X-Lanternfall-Geo`. Returns whether it refused for being outside."""
-        if not (geos := headers.get(b"x-geos", b"").decode("latin-1")):
-            if status == 200:
-                self._geos.pop(key, None)
-            return False
-        if len(self._geos) >= _MAX_KEYS and key not in self._geos:
-            del self._geos[next(iter(self._geos))]
-        self._geos[key] = inside = frozenset(geo.strip() for geo in geos.split(","))
-        endpoint.geo = headers.get(b"x-lanternfall-geo", b"").decode("latin-1") or endpoint.geo
-        return status == MISDIRECTED and not endpoint.may_be_in(inside)
+    def of(self, callers: list[Caller]) -> Geos:
+        """A key's own `geos` also bind every tenant that it names. Of two that contradict, the later holds."""
+        if not self._known:
+            return None
+        entries = [self._known.get((key, each)) for key, tenant in callers for each in {tenant, b""}]
+        if not (known := [each for each in entries if each]):
+            return None
+        common = frozenset.intersection(*[each.geos for each in known])
+        return common or max(known, key=lambda each: each.learnt_s).geos
+
+    def note(self, callers: list[Caller], headers: Headers, asked_s: float) -> None:
+        """Takes an answer's headers. One that states no geos and no revision, as a proxy's, lifts nothing."""
+        stated, counts = headers.get(b"x-geos", b""), headers.get(b"x-geos-revision", b"")
+        if not (callers and (stated or (counts and self._known))):
+            return
+        caller = callers[-1 if b"x-passed-over" in headers else 0]
+        revision = tuple([int(each) for each in counts.split(b".") if each.isdigit() and len(each) <= 20])
+        if (known := self._known.get(caller)) and known.is_newer_than(revision, asked_s):
+            return
+        if not stated:
+            self._known.pop(caller, None)
+            return
+        geos = frozenset([geo.strip() for geo in stated.decode("latin-1").split(",")])
+        if not known or known[:2] != (geos, revision):
+            if not known and len(self._known) >= _MAX_KEYS:
+                self._known.pop(next(iter(self._known)), None)
+            self._known[caller] = _Binding(geos, revision, monotonic())

@@ -7,6 +7,7 @@ import httpx2
 
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, PROBE_TIMEOUT_S, Endpoint, is_running
 
+GEO_PATH = b"/v1/models"  # For a proxy that passes on only `/v1`. With no key, its `401` names the geo.
 _MAX_PROBE_TIMEOUT_S = 8.0
 
 
@@ -15,12 +16,16 @@ def root_of(endpoint: Endpoint) -> bytes:
     return quote(urlsplit(endpoint.url).path.rstrip("/").removesuffix("/v1"), safe="/%:@!$&'()*+,;=").encode()
 
 
-def probe_request(endpoint: Endpoint) -> httpx2.Request:
+def probe_request(endpoint: Endpoint, path: bytes = b"/health") -> httpx2.Request:
     timeout = httpx2.Timeout(endpoint.probe_timeout_s).as_dict()
-    url = httpx2.URL(endpoint.url).copy_with(raw_path=root_of(endpoint) + b"/health")
+    url = httpx2.URL(endpoint.url).copy_with(raw_path=root_of(endpoint) + path)
     return httpx2.Request(
         "GET", url, headers={"Connection": ASK_FOR_HEARTBEATS}, extensions={"timeout": timeout}
     )
+
+
+def note_geo(endpoint: Endpoint, response: httpx2.Response) -> None:
+    endpoint.geo = response.headers.get("x-lanternfall-geo", endpoint.geo)
 
 
 def note_probe(endpoint: Endpoint, response: httpx2.Response, sent_s: float) -> bool:
@@ -29,7 +34,6 @@ def note_probe(endpoint: Endpoint, response: httpx2.Response, sent_s: float) -> 
     endpoint.probe_timeout_s = max(min(2 * (monotonic() - sent_s), endpoint.probe_timeout_s), PROBE_TIMEOUT_S)
     endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
     hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
-    endpoint.geo = response.headers.get("x-lanternfall-geo", endpoint.geo)
     answered = is_running(response.status_code, hint)
     return endpoint.note_probe(
         monotonic(), answered=answered, hint=hint, region=region, can_serve=response.status_code < 500

@@ -29,6 +29,7 @@ class Ask(NamedTuple):
     is_batch: bool = False  # It has several prompts, so it cannot be resumed. It can be repeated.
     may_be_deferred: bool = False
     resumes_by_itself: bool = False  # The front's caller does, so its request is passed on as it is.
+    geo: str = ""  # Its `inference_geo`.
 
     @classmethod
     def for_reply(cls, headers: Headers, body: bytes, options: Mapping[str, object]) -> "Ask":
@@ -48,7 +49,8 @@ class Ask(NamedTuple):
         may_be_deferred = may_wait and options.get("service_tier") == "flex"
         if is_batch and not is_streamed and deadline_ms is None:
             allowed_s = math.inf  # Its `200`, which states its deadline, comes only with its end.
-        return cls(headers, body, allowed_s, True, is_streamed, is_batch, may_be_deferred)
+        geo = given if isinstance(given := options.get("inference_geo"), str) and given != "global" else ""
+        return cls(headers, body, allowed_s, True, is_streamed, is_batch, may_be_deferred, geo=geo)
 
     @property
     def is_whole(self) -> bool:

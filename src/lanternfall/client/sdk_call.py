@@ -125,7 +125,7 @@ class SdkCall(Call):
         headers = first.headers.copy()
         headers.update(own)
         del headers["host"]
-        if self._has_text_in_body:
+        if content is not self.ask.body:
             headers.pop("content-length", None)
         return httpx2.Request(
             first.method,

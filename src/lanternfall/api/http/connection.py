@@ -210,7 +210,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (
             STATUS_LINES[status],
             name,
-            self.limit_headers + self._style.headers + headers,
+            self.limit_headers + self._style.headers + self._style.late_headers() + headers,
             close,
         )
 

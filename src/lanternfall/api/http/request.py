@@ -22,6 +22,7 @@ class ResponseStyle(NamedTuple):
     headers: bytes = b""
     # For a resume: spells an error that `ends_stream_of` its request, before it has become a stream.
     last_event: Callable[[ApiError], bytes] | None = None
+    late_headers: Callable[[], bytes] = bytes  # Those that may change while the request waits.
 
 
 PLAIN_STYLE = ResponseStyle()

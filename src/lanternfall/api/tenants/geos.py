@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from lanternfall.api.errors import ApiError, invalid, unsupported
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.models import ModelSpec
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Node
@@ -12,8 +13,8 @@ _REBOUND = ApiError(503, "geos_changed", "This tenant's `geos` changed while the
 
 
 class Geographies:
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(self, node: Node, tenants: TenantDirectory) -> None:
+        self._node, self._tenants = node, tenants
         self._fleet = node.config.fleet  # Its regions change only at a restart.
         self._region = node.io.me.region
         geo = self._fleet.region_named[self._region].geo
@@ -21,9 +22,25 @@ class Geographies:
         # `/tokenize` needs no key, so its text may be a bound tenant's. Only real engines are sent that text.
         self._keyless_geos = (geo,) if geo and self._fleet.has_real_engines else None
 
-    def headers_for(self, geos: tuple[str, ...]) -> bytes:
-        """Every answer to a bound tenant has these, so its client knows where not to go if this one fails."""
-        return f"X-Geos: {', '.join(geos)}\r\n".encode() + self.own_header
+    def headers_for(self, tenant_id: str) -> bytes:
+        """What an answer says of its tenant's binding as it is now, so that the client knows where not to go."""
+        if not (tenant := self._tenants.with_id(tenant_id)):
+            return b""
+        edited_ms = self._tenants.geos_edited_ms.get(tenant.name, 0)  # First, since it overrides the file.
+        revision = b"X-Geos-Revision: %d.%d\r\n" % (edited_ms, self._tenants.serial)
+        return revision + f"X-Geos: {', '.join(tenant.geos)}\r\n".encode() if tenant.geos else revision
+
+    def suits_any_request(self, tenant: Tenant, region: str) -> bool:
+        """Whether a hint may name that region for a request whose model and `inference_geo` have not been read."""
+        models = self._node.config.fleet.served_models
+        narrowed = (
+            residency_of(self._fleet, tenant.geos, geo, model.regions)
+            for geo in ("", *(tenant.geos or self._fleet.geos))
+            for model in models
+        )
+        return region == self._region or all(
+            each.allows(region) for each in narrowed if each and each.regions
+        )
 
     def misdirection(self, tenant: Tenant) -> ApiError | None:
         """Returns the refusal of a tenant whose content this scheduler may not read."""

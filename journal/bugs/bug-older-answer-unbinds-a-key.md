@@ -1,0 +1,15 @@
+# An older answer unbound a key
+
+**Status:** fixed
+
+**Found by:** a model that checked clients' records against the promises.
+
+**How it showed.** A tenant was bound while a long call ran. The client learnt the binding from a later call, forgot it at the long call's `200`, and sent the next prompt abroad.
+
+**Cause.** `X-Geos` was fixed when a request arrived, and the client took any `200` without it for a lifted binding. A scheduler that heard of the edit late, or `/health` with `X-Tenant`, did the same.
+
+**Fix.** The headers are made as the answer is written, and state a revision. Only a later revision changes a binding. [The design](../one-gate-for-a-clients-content.md) has the options.
+
+**Test.** `tests/api/test_leaks.py`, of whose 20 stories 14 failed before the fixes.
+
+**Cost.** Each answer to a tenant has about 60 more bytes of headers. Against schedulers of 0.4.0, a client keeps a lifted binding until it restarts.
