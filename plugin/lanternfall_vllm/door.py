@@ -3,6 +3,7 @@ route, so the server's key and middleware guard it as they guard any other call.
 
 - With `ASK_HEADER`, an answer names the process that made it, so its caller need not check for a restart.
 - With `HIT_FIRST` in `vllm_xargs`, a stream's first event has the prompt's cache hit, under that name.
+- With `IS_FLOAT32` beside that, a completion's first event also says whether all of the model is in float32.
 - With `ONLY_TOKENS`, a completion is not detokenised, and its events carry only token ids, once a tick.
 """
 
@@ -16,10 +17,11 @@ from contextlib import aclosing, suppress
 from typing import Any
 from uuid import uuid4
 
-from lanternfall_vllm.hooks import Hooks
+from lanternfall_vllm.hooks import Hooks, find
 
 ASK_HEADER, PROCESS_HEADER = b"x-lanternfall-door", b"x-lanternfall-process"
 HIT_FIRST, ONLY_TOKENS = "lanternfall_hit", "lanternfall_only_tokens"
+IS_FLOAT32 = "lanternfall_is_float32"
 _TICK_S = 0.05  # A pod sends frames no more often. An engine with slower steps is not held up.
 _BURST_S = 0.003  # For a tick's steps to pass from the core to the API server.
 _PROMPT_EVENTS = 2  # A stream's first events are never held, since a pod times its first frames by them.
@@ -110,7 +112,19 @@ async def _only_tokens(serving: Any, results: Stream, request_id: str) -> Stream
         yield f"data: {serving.create_streaming_error_response(error)}\n\n"
 
 
-async def _with_hit(events_of: Callable[[Stream], Stream], results: Stream) -> Stream:
+def _is_float32(config: Any) -> bool:
+    """Any coarser part makes a prefill round otherwise than the decode steps that it stands in for."""
+    model, cache, lora = config.model_config, config.cache_config, config.lora_config
+    dtypes = [model.dtype, model.head_dtype, lora.lora_dtype if lora else "auto"]
+    dtypes += [cache.cache_dtype, cache.mamba_cache_dtype, cache.mamba_ssm_cache_dtype]
+    return (
+        {str(each).removeprefix("torch.") for each in dtypes} <= {"auto", "float32"}
+        and not model.quantization
+        and find("vllm.envs:VLLM_FLOAT32_MATMUL_PRECISION") == "highest"
+    )
+
+
+async def _with_hit(events_of: Callable[[Stream], Stream], results: Stream, **more: object) -> Stream:
     hits: list[int | None] = []
 
     async def note_hit() -> Stream:
@@ -121,7 +135,7 @@ async def _with_hit(events_of: Callable[[Stream], Stream], results: Stream) -> S
 
     async with aclosing(results), aclosing(events_of(note_hit())) as events:  # Closing aborts the request.
         first = await anext(events)
-        yield first.replace("{", f'{{"{HIT_FIRST}":{json.dumps(hits[0])},', 1) if hits else first
+        yield first.replace("{", json.dumps({HIT_FIRST: hits[0]} | more)[:-1] + ",", 1) if hits else first
         async for event in events:
             yield event
 
@@ -136,6 +150,8 @@ def _stream_completion(
             return _only_tokens(serving, results, request_id)
         return original(serving, request, prompts, results, request_id, *rest, **named)
 
+    if _asks_for(request, IS_FLOAT32):
+        return _with_hit(events_of, results, **{IS_FLOAT32: _is_float32(serving.engine_client.vllm_config)})
     return _with_hit(events_of, results) if _asks_for(request, HIT_FIRST) else events_of(results)
 
 

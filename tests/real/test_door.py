@@ -44,7 +44,7 @@ def test_a_pod_finds_the_door(url):
     async def opens() -> bool:
         await (client := VllmClient(url)).check()
         try:
-            return await client.opens_door()
+            return (await client.knock()).lanternfall_hit is not None
         finally:
             await client.aclose()
 

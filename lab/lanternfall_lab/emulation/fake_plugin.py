@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from random import Random
 from typing import Any
 from zlib import crc32
 
@@ -22,13 +23,17 @@ def is_a_trial(body: dict[str, Any]) -> bool:
     return "vllm_xargs" in body and not body.get("stream")
 
 
-def answer_to_trial(body: dict[str, Any], *, follows_seeds: bool) -> dict[str, Any]:
-    tokens, allowed = list(body.get("delivered", ())), body["allowed_token_ids"]
-    skipped_draws = 0 if follows_seeds else len(tokens)
+def answer_to_trial(body: dict[str, Any], *, follows_seeds: bool, sureness: float) -> dict[str, Any]:
+    """`sureness` is the chance that a draw gives the likeliest token."""
+    tokens, allowed = list(body.get("delivered", ())), body.get("allowed_token_ids", range(1000))
+    skipped_draws, ranks = 0 if follows_seeds else len(tokens), [0] * len(tokens)
     while len(tokens) < body["max_tokens"]:
-        draw = (body["seed"], len(tokens) - skipped_draws) if body["temperature"] else None
-        tokens.append(allowed[crc32(repr((body["prompt"], tokens, draw)).encode()) % len(allowed)])
-    return {"choices": [{"token_ids": tokens, "finish_reason": "length"}]}
+        draw = Random(repr((body.get("seed"), len(tokens) - skipped_draws)))
+        ranks.append(draw.randrange(1, 20) if body["temperature"] and draw.random() >= sureness else 0)
+        tokens.append(allowed[(crc32(repr((body["prompt"], tokens)).encode()) + ranks[-1]) % len(allowed)])
+    tops = [{f"rank {each}": -each for each in (*range(body.get("logprobs", 0)), rank)} for rank in ranks]
+    logprobs = {"token_logprobs": [-rank for rank in ranks], "top_logprobs": tops}
+    return {"choices": [{"token_ids": tokens, "logprobs": logprobs, "finish_reason": "length"}]}
 
 
 class EventWriter:

@@ -22,7 +22,7 @@ from zlib import crc32
 from aiohttp import web
 
 from lanternfall.engine.remote.client import ASK_HEADER, PROCESS_HEADER
-from lanternfall.engine.vllm.plugin import HIT_FIRST
+from lanternfall.engine.vllm.plugin import HIT_FIRST, IS_FLOAT32
 from lanternfall_lab.emulation import fake_images, fake_plugin, fake_shelf
 from lanternfall_lab.emulation.fake_vllm_metrics import metrics_of
 
@@ -208,6 +208,8 @@ class FakeVllm:
         )
         self.block_tokens = BLOCK_TOKENS
         self.has_plugin, self.follows_seeds = False, True  # The second is about replies that it continues.
+        self.sureness = 0.0  # The chance that it draws its likeliest token, in a trial of the plugin.
+        self.is_float32: bool | None = True  # What the door says, unless its logits are coarse.
         self.plugin_has_door = True  # That of an earlier release has not.
         self.api_servers = 1  # They take turns to answer.
         self.shelf: fake_shelf.FakeShelf | None = None
@@ -409,7 +411,10 @@ class FakeVllm:
             return web.json_response(_error("The model does not exist.", code=404), status=404)
         body |= fake_plugin.fields_in(body) if self.has_plugin else {}
         if fake_plugin.is_a_trial(body):
-            return web.json_response(fake_plugin.answer_to_trial(body, follows_seeds=self.follows_seeds))
+            answer = fake_plugin.answer_to_trial(
+                body, follows_seeds=self.follows_seeds, sureness=self.sureness
+            )
+            return web.json_response(answer)
         if (
             self.shelf
             and fake_shelf.order_in(body) is not None
@@ -481,7 +486,8 @@ class FakeVllm:
             self._grammars.add(grammar)
         if is_probe and body.get("stream"):
             opens_door = self.has_door and HIT_FIRST in body.get("vllm_xargs", ())
-            return _one_event({HIT_FIRST: 0}) if opens_door else web.Response()
+            first = {HIT_FIRST: 0, IS_FLOAT32: self.repeats_itself and self.is_float32}
+            return _one_event(first) if opens_door else web.Response()
         if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
             return _failed_fetch(body)
         async with self.slots:

@@ -1,10 +1,12 @@
 """Gives vLLM's core and its model runner the delivered tokens as the request's own output.
 
-The request then begins as one that was preempted does, so penalties, `min_tokens` and the thinking budget are in
-step. The V2 runner needs no hook: it takes its tokens from the core, and draws from a hash of seed and position.
+The request then begins as one that was preempted does, so penalties and `min_tokens` are in step. Whatever vLLM
+advances step by step is taken through the same steps: a grammar, a thinking budget and a seed's generator. The V2
+runner needs no hook: it takes its tokens from the core, and draws from a hash of seed and position.
 """
 
 import copy
+from array import array
 from collections.abc import Callable
 from functools import cache
 from types import SimpleNamespace
@@ -49,6 +51,31 @@ def _advance_grammar(original: Callable[..., Any], manager: Any, request: Any) -
     return grammar
 
 
+def _advance_thinking_budgets(original: Callable[..., None], holder: Any, update: Any) -> None:
+    """A budget counts its blocks and its forced closing words as they come, and cannot read them off the output."""
+    original(holder, update)
+    for _, params, _, output in update.added if update else ():
+        for state in holder._state.values() if sealed_tokens(params) else ():
+            if state["output_tok_ids"] is output:  # Its row may have moved since it was added.
+                _step_through(copy.copy(holder), state, output)
+
+
+def _step_through(holder: Any, state: dict[str, Any], output: list[int]) -> None:
+    """The runner itself takes the step that follows the last token."""
+    # vLLM searches a block's whole text at each step, which here would stall the engine for seconds.
+    holder._find_last_sequence_index = _index_at_end
+    tokens = memoryview(array("q", output))
+    for count in range(len(tokens)):
+        state.update(output_tok_ids=tokens[:count], force_index=[])
+        holder._update_think_state(state)
+    state["output_tok_ids"] = output
+
+
+def _index_at_end(tokens: memoryview, wanted: list[int]) -> int:
+    """An earlier step would have found them anywhere else."""
+    return len(tokens) - len(wanted) if wanted and tokens[-len(wanted) :].tolist() == wanted else -1
+
+
 def _restore_in_v1_runner(original: Callable[..., None], state: Any) -> None:
     original(state)
     state.output_token_ids.extend(sealed_tokens(state.sampling_params))
@@ -91,4 +118,5 @@ HOOKS: Hooks = {
     "vllm.v1.request:Request.__init__": _start_with_output,
     "vllm.v1.structured_output:StructuredOutputManager._create_grammar": _advance_grammar,
     "vllm.v1.worker.gpu_input_batch:CachedRequestState.__post_init__": _restore_in_v1_runner,
+    "vllm.v1.sample.thinking_budget_state:ThinkingBudgetStateHolder.sync_batch": _advance_thinking_budgets,
 }

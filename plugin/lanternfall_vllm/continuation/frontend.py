@@ -104,12 +104,14 @@ async def _add_with_replay(
 
 
 async def _replay(state: Any, delivered: list[int]) -> None:
-    stand_in = find("vllm.logprobs:Logprob")(0.0, 1, "")  # The true ones went with the first engine.
+    rows = find("numpy:array")
     for count, token in enumerate(delivered, 1):
         if state.detokenizer.update([token], False) is not None:
             raise _refusal(f"the reply has ended within `{DELIVERED}`")
         if state.logprobs_processor.logprobs is not None:
-            state.logprobs_processor.logprobs.append({token: stand_in})
+            # The true logprob went with the first engine. Later offsets need the token's true text.
+            made_up = rows([[token]]), rows([[0.0]]), rows([1]), None
+            state.logprobs_processor._update_sample_logprobs(made_up)
         if output := state.make_request_output([token], None, None, None):
             state.queue.put(output)
         if count % _PRIMED_IN_A_TURN == 0:

@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 from array import array
+from contextlib import aclosing
 from itertools import pairwise
 from typing import Any
 
@@ -17,6 +18,8 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.vllm import plugin
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.plugin import try_out
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import PassthroughDeltas
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON
@@ -404,3 +407,34 @@ def test_a_slow_client_gets_the_first_attempts_logprobs_of_the_tokens_that_were_
         ([token], f"{token} ", {"tokens": [token]}) for token in (1, 2, 3, 4, 6)
     ]
     assert not quota.buffered_bytes.held
+
+
+@pytest.mark.parametrize("is_float32", [False, None], ids=["a coarse part", "an earlier plugin"])
+def test_a_greedy_reply_is_made_again_unless_its_engine_says_that_it_is_in_float32(is_float32):
+    async def story(world):
+        reader = await cut(world, GREEDY)
+        assert reader.reply["token_ids"] == world.engines[0].replies[0]
+        assert not any("delivered" in call for _, call in replies_asked(world))
+
+    run(story, repeats=True, is_float32=is_float32)
+
+
+def test_a_sampled_reply_is_continued_though_its_seed_would_be_out_of_step():
+    async def story(world):
+        await check_restored(world, await cut(world, PENALTY))
+
+    run(story, follows_seeds=False)
+
+
+@pytest.mark.parametrize("sureness", [0, 0.5, 0.8, 0.95, 1])
+@pytest.mark.parametrize("follows_seeds", [False, True])
+async def test_no_trial_of_seeds_passes_by_luck_however_sure_the_model_is(sureness, follows_seeds):
+    engine = FakeVllm()
+    vars(engine).update(has_plugin=True, sureness=sureness, follows_seeds=follows_seeds)
+    async with aclosing(VllmClient(await engine.start())) as client:
+        await client.check()
+        trials = [await try_out(client, range(first, first + 99)) for first in range(3)]
+    await engine.runner.cleanup()
+    assert all(trial.continues for trial in trials)
+    if sureness < 0.9 or not follows_seeds:  # A model that is surer than that can prove nothing.
+        assert {trial.follows_seeds for trial in trials} == {follows_seeds}

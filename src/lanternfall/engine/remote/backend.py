@@ -33,6 +33,7 @@ class Launch(NamedTuple):
     began_s: float | None = None  # In Unix time.
     # Those that can change a reply, with an empty value if it is not known.
     flags: dict[str, str] | None = None
+    is_coarse: bool = False  # By those, some part of its model is not in float32.
 
 
 class BackendParts(NamedTuple):

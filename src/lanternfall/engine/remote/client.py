@@ -116,6 +116,7 @@ class Trial(NamedTuple):
     follows_seeds: bool = False  # It then draws the numbers that the seed would have given next.
     ignores_other_fields: bool = False  # As in `ServedModel`.
     has_door: bool = False  # Its streams begin with their cache hit, and plain ones carry only tokens.
+    is_float32: bool | None = None  # In every part, by its own word.
     shelf: ShelfSpec | None = None  # If KV cache has gone out through one, and come back.
     expires_s: float = inf  # The engine is then examined again, since its shelf may only have been full.
 

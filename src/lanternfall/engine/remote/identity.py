@@ -267,13 +267,16 @@ class IdentityCheck:
             self._client.leases.start_era()
         evidence = record.evidence
         defaults = SamplingDefaults() if evidence.samples_plainly else evidence.defaults
+        trial = self._client.trial
+        # Short prompts can round alike in any precision, so the engine's settings outrank what was measured.
+        is_coarse = trial.is_float32 is False or bool(self._launch and self._launch.is_coarse)
+        is_exact = evidence.repeats_itself and shown.repeats_itself and not is_coarse
         # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
-        repeats_itself = evidence.repeats_itself and not may_draft and self._client.keeps_seeds
+        repeats_itself = is_exact and not may_draft and self._client.keeps_seeds
         mark = self._start.started_s or self._start.mark  # As in earlier releases, which may share a server.
         server = crc32(f"{self._client.url} {mark}".encode()) if mark else 0
-        # Without drafts a seed names one reply, and a continuation must keep to it.
-        trial = self._client.trial
-        continues = trial.follows_seeds or (trial.continues and may_draft)
+        # Where engines repeat themselves, a continuation must be the undisturbed reply, and that needs proof.
+        continues = trial.continues and (not repeats_itself or bool(trial.follows_seeds and trial.is_float32))
         self.served = ServedModel(
             self._spec.name,
             record.identity,

@@ -349,10 +349,12 @@ class VllmClient(EngineClient):
             async for _event in answers_in(events):
                 pass
 
-    async def opens_door(self) -> bool:
-        options = _ONE_GREEDY_TOKEN | STREAMED | {"vllm_xargs": plugin.PLAIN_THROUGH_DOOR}
+    async def knock(self) -> Answer:
+        """Returns the first event of a stream that asks for all that the door can tell."""
+        fields = plugin.PLAIN_THROUGH_DOOR | {plugin.IS_FLOAT32: 1}
+        options = _ONE_GREEDY_TOKEN | STREAMED | {"vllm_xargs": fields}
         async with self._complete(bytes(TOKEN_BYTES), PROBE_SALT, options) as (events, _):
-            return any([answer.lanternfall_hit is not None async for answer, _ in answers_in(events)])
+            return next(iter([answer async for answer, _ in answers_in(events)]), Answer())
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         prompt_tokens = len(generation.context) // TOKEN_BYTES

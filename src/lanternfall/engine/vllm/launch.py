@@ -163,6 +163,11 @@ def flags_among(
     return flags
 
 
+def is_coarse(flags: dict[str, str]) -> bool:
+    """Without `--dtype`, vLLM halves the precision of a model that is stored in float32."""
+    return flags[_DTYPE] != "float32" or {flags["--quantization"], flags["--kv-cache-dtype"]} != {NONE}
+
+
 def parses_every_chat(flags: dict[str, str]) -> bool:
     return flags.get("--tool-call-parser", NONE) in map(repr, PARSERS_OF_EVERY_CHAT)
 

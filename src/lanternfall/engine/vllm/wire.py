@@ -54,6 +54,7 @@ class Answer(Struct):
     prompt_token_ids: list[int] | None = None
     error: Any = None
     lanternfall_hit: int | None = None  # In the first event of a stream through the door.
+    lanternfall_is_float32: bool | None = None  # Likewise, if it was asked for.
 
     @property
     def reasoning_tokens(self) -> int | None:
