@@ -110,6 +110,8 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
 
         parsing = values["engine"] | {"args": [*values["engine"]["args"], "--reasoning-parser=qwen3"]}
         assert "a new name" in await site.helm(values | {"engine": parsing})
+        varied = values["engine"] | {"env": ENV | {"VLLM_ENFORCE_STRICT_TOOL_CALLING": "0"}}
+        assert "changes a variable" in await site.helm(values | {"engine": varied})
         assert "other files" in await site.helm(
             values | {"models": [values["models"][0] | {"folder": "new"}]}
         )

@@ -21,7 +21,7 @@ EARLIER_RELEASE = "130ed6e0"
 
 def with_stand_ins() -> dict:
     values = deepcopy(VALUES) | {"store": {"replicas": 1}}
-    values["engine"] |= {"command": [sys.executable, stand_in_engine.__file__], "args": ["--first"]}
+    values["engine"] |= {"command": [sys.executable, stand_in_engine.__file__], "args": ["--enforce-eager"]}
     return values
 
 
@@ -30,7 +30,7 @@ async def test_each_pools_pods_get_its_machines_and_a_full_reserved_pool_is_upgr
     own = {
         "nodeSelector": {"gpu": "own"},
         "resources": {"limits": {"nvidia.com/gpu": 2}},
-        "args": ["--second"],
+        "args": ["-tp=2"],
     }
     pools = [
         {"name": "own", "market": "reserved", "pods": 2, "engine": own},
@@ -49,7 +49,7 @@ async def test_each_pools_pods_get_its_machines_and_a_full_reserved_pool_is_upgr
         wanted = [("own", "owned"), ("own", "owned"), ("rented", "spot")]
         await until(lambda: placed(values["image"]) == wanted, 180)
         engine = next(pod for pod in site.ready("pod") if "own" in pod.name).spec["initContainers"][-1]
-        assert engine["args"][-2:] == ["--first", "--second"]
+        assert engine["args"][-2:] == ["--enforce-eager", "-tp=2"]
         assert not await site.helm(values | {"image": "lanternfall:second"})
         await until(lambda: placed("lanternfall:second") == wanted, 400)
 

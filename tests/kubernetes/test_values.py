@@ -7,6 +7,8 @@ import subprocess
 import pytest
 import yaml
 
+from lanternfall.config.engines import flags_in
+from lanternfall.engine.vllm.launch import flags_among
 from lanternfall.providers.kubernetes_api import Place
 from tests.deploy.manifests import DEPLOY
 from tests.kubernetes.control_plane import control_plane
@@ -45,6 +47,9 @@ def objects(values: dict, kind: str) -> dict[str, dict]:
         (pool(name="a\n  namespace: other"), "pools/0/name"),
         (pool(engine={"nodeselector": {}}), "nodeselector"),
         (pool(engine={"args": ["--kv-cache-dtype", "fp8"]}), "can change replies"),
+        (pool(engine={"args": ["--mm-processor-kwargs", '{"max_pixels": 9}']}), "can change replies"),
+        (pool(engine={"args": ["--a-flag-of-the-future"]}), "can change replies"),
+        (pool(engine={"env": {"VLLM_ENFORCE_STRICT_TOOL_CALLING": "0"}}), "can change replies"),
         (pool(market="reserved", pods=12), "raise `pods.max`"),
         ({"pods": {"notices": "AWS"}}, "pods/notices"),
         ({"pods": {"spotNodes": {"spot": True}}}, "spotNodes/spot"),
@@ -118,3 +123,16 @@ def test_joining_again_drops_no_region_and_a_region_may_be_left_alone(tmp_path):
         done = plane.run("helm", "install", "test", str(DEPLOY / "helm"), "--values=-", stdin=alone)
         assert not done.returncode, done.stderr
         assert plane.get("secret", "lanternfall")["data"] == secret
+
+
+def test_an_agent_is_told_its_engines_variables_by_their_digests():
+    env = {"VLLM_OF_THE_FUTURE": "a secret", "VLLM_API_KEY": "a key", "VLLM_BATCH_INVARIANT": 1}
+    args = ["--max-model-len", "-1", "-O3", "--no-enable-prefix-caching"]
+    values = {"engine": {"env": env, "args": ["--dtype=half"]}} | pool(engine={"args": args})
+    seen = flags_among(["--dtype=half"], environment={name: str(value) for name, value in env.items()})
+    for template in objects(values, "PodTemplate").values():
+        (url,) = [
+            each for each in template["template"]["spec"]["containers"][0]["args"] if "--engine=" in each
+        ]
+        assert flags_among(flags_in(url)) == seen != flags_among(["--dtype=half"])
+        assert "secret" not in url and "KEY" not in url

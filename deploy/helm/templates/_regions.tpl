@@ -7,7 +7,7 @@
   {{- $least := dig "min_decode_pods" $pods.min $given }}{{ $pools := dig "pools" $pods.pools $given }}{{ $pooled := 0 -}}
   {{- range $pools -}}
     {{- if .engines }}{{ fail "a pool of the chart cannot list `engines`: give it `pods`, and the controller makes them" }}{{ end -}}
-    {{- if ne (include "flagsDigest" ((.engine).args | default list)) (include "flagsDigest" list) -}}
+    {{- if include "decidingFlags" ((.engine).args | default list) -}}
       {{- fail (printf "the pool %s has a flag that can change replies, such as --dtype. A model's engines must agree on those, so move it to `engine.args`" .name) -}}
     {{- end -}}
     {{- $pooled = add $pooled (.pods | default 0) -}}

@@ -4,6 +4,7 @@
 {{- range $pool := concat (list dict) ((include "here" . | fromJson).pools | default list) }}
 {{- range $.Values.models }}
 {{- $engine := mergeOverwrite (deepCopy $.Values.engine) (deepCopy (.engine | default dict)) }}
+{{- $variables := include "decidingVariables" $engine.env }}
 {{- range $key, $value := $pool.engine }}
 {{- if eq $key "args" }}{{ $value = concat $engine.args $value }}{{ end }}
 {{- $_ := set $engine $key $value }}
@@ -20,8 +21,10 @@
 {{- if not $hasPlugin }}{{ fail "`engine.shelfGB` needs `engine.plugin`" }}{{ end }}
 {{- $_ := set $env "LANTERNFALL_SHELF_GB" (toString .) }}
 {{- end }}
-{{- $flagsDigest := include "flagsDigest" $engine.args }}
-{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "digest" $flagsDigest) }}
+{{- if ne (include "decidingVariables" $engine.env) $variables }}
+{{- fail (printf "the `env` of the pool %s differs from `engine.env` in a variable that can change replies. A model's engines must agree on those" $pool.name) }}
+{{- end }}
+{{- include "checkFlags" (dict "namespace" $.Release.Namespace "model" (toString .name) "folder" .folder "engine" $engine) }}
 ---
 # The controller makes this model's pods from this, and replaces them one by one when it changes.
 apiVersion: v1
@@ -34,7 +37,6 @@ template:
     annotations:
       lanternfall/model: {{ quote .name }}
       lanternfall/fleet-digest: {{ include "fleetDigest" $ }}
-      lanternfall/flags-digest: {{ quote $flagsDigest }}
       lanternfall/model-volume: {{ include "modelVolume" $ | fromYamlArray | first | toJson | quote }}
   spec:
     {{- include "pod" $ | nindent 4 }}
@@ -105,7 +107,7 @@ template:
           - decode
           - --name=$(POD_NAME)
           - --rented
-          - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay&flag={{ range $engine.args }}&flag={{ urlquery . }}{{ end }}
+          - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay&flag={{ range concat (splitList " " $variables | compact) $engine.args }}&flag={{ urlquery . }}{{ end }}
         {{- include "node" $ | indent 8 }}
         # Ready means that the engine works and has the model's identity, and that the pod is not draining.
         readinessProbe: { httpGet: { path: /health, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, timeoutSeconds: 2 }

@@ -136,6 +136,7 @@ class FakeVllm:
         self.reply_to: Callable[[dict[str, Any], int], list[int]] = reply_to
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
+        self.pixel_mean, self.image_tiles = 0.5, 0  # As an examination sees them. With no tiles it sees none.
         self.image_s = 0.0  # For a step that encodes images.
         self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
         self.defaults: dict[str, Any] = {}  # The model's own settings for sampling.
@@ -331,9 +332,14 @@ class FakeVllm:
         if _words_of(body)[-1:] == ["Examined."]:  # Its template ends a turn with an EOS.
             return web.json_response({"tokens": [EOS]})
         if "Examination:" in (words := _words_of(body)):  # Its tokens are characters, and below zero.
-            return web.json_response(
-                {"tokens": [-ord(each) for each in self.preamble * ("messages" in body) + "".join(words)]}
+            if (has_image := bool(_images_in(body))) and not self.image_tiles:
+                return web.json_response(_error("It is not a multimodal model."), status=400)
+            text = (
+                self.preamble * ("messages" in body)
+                + "".join(words)
+                + "<tile>" * has_image * self.image_tiles
             )
+            return web.json_response({"tokens": [-ord(each) for each in text]})
         self._learn_words(body)
         if str(body.get("prompt")).startswith("Nonsense:"):
             return web.json_response({"tokens": []})
@@ -378,7 +384,10 @@ class FakeVllm:
         if body.get("tool_choice") == "auto" and not self.parses_tools:
             return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
         usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
-        return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage})
+        call = {"function": {"name": self.whole_tool}}
+        choice: dict[str, Any] = {"message": {"tool_calls": [call] * (body.get("tool_choice") == "required")}}
+        choice["logprobs"] = {"content": [{"logprob": -self.pixel_mean}] * ("images" in body)}
+        return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage, "choices": [choice]})
 
     def _usage_with(self, cached_tokens: int) -> dict[str, Any]:
         is_shown = self.reports_hits and (cached_tokens or self.reports_misses)

@@ -64,7 +64,7 @@ engines_hand_off = {hands_off}
 """
 _ONLY_MODEL = "model = {model}\nadapters = {adapters}\ntokenizer = {tokenizer}\n"
 _ONE_OF_MODELS = (
-    "[[models]]\nname = {model}\nadapters = {adapters}\ntokenizer = {tokenizer}\nprofile = {profile}\n\n"
+    "[[models]]\nname = {model}\nadapters = {adapters}\ntokenizer = {tokenizer}\nprofile = {profile}\n"
 )
 
 
@@ -76,6 +76,7 @@ class _Engine(NamedTuple):
     hands_off: bool
     ranks: int
     other_names: tuple[str, ...]
+    takes_images: bool
 
 
 async def fleet_file_for(
@@ -103,9 +104,10 @@ async def fleet_file_for(
         keys = _in_toml(
             model=engine.model, adapters=engine.adapters, tokenizer=str(engine.tokenizer), profile=profile
         )
+        inputs = 'inputs = ["text", "image"]\n' * engine.takes_images
         if len(urls_of) == 1:
-            only_model = _ONLY_MODEL.format(**keys)
-        tables.append(("" if only_model else _ONE_OF_MODELS.format(**keys)) + table + "\n")
+            only_model = _ONLY_MODEL.format(**keys) + inputs
+        tables.append(("" if only_model else _ONE_OF_MODELS.format(**keys) + inputs + "\n") + table + "\n")
         objectives.append(_objectives_for(fits))
     slowest = max(objectives, key=itemgetter("tpot_ms"))
     facts = _in_toml(stores=stores, pods=len(pod_urls), engines=pod_urls, hands_off=hands_off, **slowest)
@@ -185,6 +187,7 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
             # with it.
             tokenizer = (tokenizer or _find_tokenizer(model_dir_in(url) or client.model_source)).absolute()
             await _check_tokenizer(client, tokenizer)
+            takes_images = await client.takes_images()
             await client.learn_hits(stats)
             if client.hides_hits:
                 report(f"Warning: {HIDDEN_HITS}: {client.url}")
@@ -195,7 +198,14 @@ async def _examine(url: str, tokenizer: Path | None, report: Callable[[str], Non
             )
             raise InputError(f"--engine {url}: {error}{hint}") from None
     return _Engine(
-        client.url, client.model, list(client.adapters), tokenizer, hands_off, stats.ranks, client.other_names
+        client.url,
+        client.model,
+        list(client.adapters),
+        tokenizer,
+        hands_off,
+        stats.ranks,
+        client.other_names,
+        takes_images,
     )
 
 

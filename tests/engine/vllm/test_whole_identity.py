@@ -218,16 +218,11 @@ def test_a_precision_is_the_same_whether_a_flag_or_the_model_sets_it(tmp_path):
     assert unset == same != other
 
 
-def test_the_chart_guards_each_flag_that_an_engine_would_be_refused_for():
-    guarded = (Path(__file__).parents[3] / "deploy/helm/templates/_engine_flags.tpl").read_text().split()
-    assert {name.removeprefix("--") for name in launch.flags_among([])} <= set(guarded)
-
-
-def launch_of(*words: str) -> Launch:
+def launch_of(*words: str, **env: str) -> Launch:
     """Runs a process that has those arguments, and only listens."""
     code = "import socket; s = socket.create_server(('127.0.0.1', 0)); print(s.getsockname()[1]); input()"
     command = [sys.executable, "-uc", code, *words]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=env) as server:
         seen = launch.of_server_at(f"http://localhost:{int(server.stdout.readline())}")
         server.kill()
     return seen
@@ -318,8 +313,7 @@ async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
     assert [pod.engine.model().is_proven for pod in rig.pods] == [knows_files] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No route names an engine's parsers.")
 async def test_another_tool_parser_is_noticed_though_the_engines_flags_are_not_known(rig):
     rig.engines[1].whole_tool = "other"
     await rig.start()
-    assert await refusals_in(rig)
+    assert ["trust=1" in each for each in await refusals_in(rig)] == [True]

@@ -6,8 +6,8 @@ from pathlib import Path
 from lanternfall.config.engines import endpoints_in, flags_in, is_local
 from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
 from lanternfall.engine.remote.client import Stats, Trial
-from lanternfall.engine.remote.evidence import Evidence
-from lanternfall.engine.vllm import fingerprint, launch, plugin, shelf_trial, text_handling
+from lanternfall.engine.remote.evidence import Evidence, ExactProbe
+from lanternfall.engine.vllm import chat_probes, fingerprint, launch, plugin, shelf_trial, text_handling
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
@@ -25,6 +25,7 @@ class VllmBackend(Backend):
         self._url = parts.url
         self._alphabet = parts.alphabet
         self._wants_shelf = parts.wants_shelf
+        self._takes_images = parts.takes_images
         self._renderer = Renderer(self.client)
         # A request loads through one connector only, so a transfer to a shelf must begin where GPU memory ends.
         self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers, not parts.wants_shelf)
@@ -81,13 +82,16 @@ class VllmBackend(Backend):
         return await fingerprint.identify_adapter(self.client, self._alphabet, name, noise)
 
     async def with_text_handling(self, evidence: Evidence) -> Evidence:
-        return await text_handling.added_to(evidence, self.client)
+        return await text_handling.added_to(evidence, self.client, takes_images=self._takes_images)
 
     def parses_every_chat(self, evidence: Evidence) -> bool:
         return launch.parses_every_chat(evidence.traits)
 
     async def exact_answers(self, adapter: str) -> tuple[float, ...]:
         return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
+
+    async def exact_probes(self) -> tuple[dict[str, ExactProbe], int]:
+        return await chat_probes.take(self.client, takes_images=self._takes_images)
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         return await fingerprint.with_long_prompts(self.client, self._alphabet, evidence)

@@ -11,7 +11,7 @@ from typing import ClassVar, NamedTuple
 
 from lanternfall.engine.remote.cache_index import CacheIndex
 from lanternfall.engine.remote.client import EngineClient, Stats, Trial
-from lanternfall.engine.remote.evidence import Evidence
+from lanternfall.engine.remote.evidence import Evidence, ExactProbe
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import RenderedPrompt, TemplateHabits
@@ -31,7 +31,7 @@ class Launch(NamedTuple):
     """How an engine was started, as far as its pod can see that without asking it."""
 
     began_s: float | None = None  # In Unix time.
-    # Those that can change a reply, with an empty value if it is not known.
+    # All its settings but the harmless ones, with an empty value if it is not known.
     flags: dict[str, str] | None = None
     is_coarse: bool = False  # By those, some part of its model is not in float32.
 
@@ -47,6 +47,7 @@ class BackendParts(NamedTuple):
     hasher: PrefixHasher
     subscribers: int  # To whom blocks that the engine announces are published.
     wants_shelf: bool = False  # The fleet lets KV cache cross regions.
+    takes_images: bool = False  # As the fleet declares.
 
 
 class Backend(ABC):
@@ -117,6 +118,10 @@ class Backend(ABC):
         Each of its calls must make one token, and count in the client's `answered_posts`.
         """
         return ()
+
+    async def exact_probes(self) -> tuple[dict[str, ExactProbe], int]:
+        """Returns the chats whose replies it repeats, as in `Evidence`, and how many tokens it made for them."""
+        return {}, 0
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         """Adds what only long prompts show."""

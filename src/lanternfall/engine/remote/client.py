@@ -256,6 +256,10 @@ class EngineClient(ABC):
         """Whether that token has any text in a reply, as a special one has not. `None` if that is not known."""
         return None
 
+    async def takes_images(self) -> bool:
+        """Whether its model can see an image in a chat."""
+        return False
+
     async def max_reply_tokens(self) -> int:
         """Returns the engine's cap on `max_tokens`, which an operator may have set for every request."""
         return self.window_tokens

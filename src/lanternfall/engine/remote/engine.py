@@ -129,6 +129,7 @@ class RemoteEngine(Engine[RemoteSequence]):
                 self._hasher,
                 self._local_bit,
                 config.fleet.kv_crosses_regions,
+                "image" in records.spec.inputs,
             )
         )
         self._client = self._backend.client

@@ -11,9 +11,21 @@ MOST_NOISE = 0.075
 _NOISES_ALLOWED = 4
 NONE = "none"
 OTHER_BITS = (
-    "it repeats its own logprobs to the last bit but not the fleet's, and its files and flags are not known to be "
+    "it repeats its own answers to the last bit but not the fleet's, and its files and flags are not known to be "
     "the fleet's. If only its hardware, parallelism or release differs, add `trust=1` to its URL"
 )
+
+
+def listing(digests: dict[str, str]) -> str:
+    """Returns the value of a trait that stands for an open set of things, such as variables."""
+    return " ".join([f"{name}#{digests[name][:12]}" for name in sorted(digests)]) or NONE
+
+
+class ExactProbe(Struct, frozen=True):
+    """Digests of a chat's prompt and of its reply. A template may put the date in that prompt."""
+
+    prompt: str
+    reply: str
 
 
 class ReplyLimits(Struct, frozen=True):
@@ -46,6 +58,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     reply_limits: ReplyLimits | None = None
     exact_logprobs: tuple[float, ...] = ()  # It repeated these to the last bit, with no other request in it.
     is_proven: bool = False  # Its pod knew its files and its flags.
+    exact_probes: dict[str, ExactProbe] = {}  # By what each tries. They were taken with `exact_logprobs`.
 
     @property
     def repeats_itself(self) -> bool:
@@ -75,11 +88,11 @@ class Evidence(Struct, frozen=True, kw_only=True):
                 return f"its {name} is {value}, and not {wanted.traits[name]}"
         # Other hardware rounds differently, which does no harm once the files and flags are known to be the same.
         are_proven = self.is_proven and wanted.is_proven
-        return (
-            OTHER_BITS
-            if not are_proven and _known_to_differ(self.exact_logprobs, wanted.exact_logprobs)
-            else ""
+        probes = [(own, wanted.exact_probes.get(name, own)) for name, own in self.exact_probes.items()]
+        has_other_bits = _known_to_differ(self.exact_logprobs, wanted.exact_logprobs) or any(
+            one.prompt == other.prompt and one.reply != other.reply for one, other in probes
         )
+        return OTHER_BITS if has_other_bits and not are_proven else ""
 
     def completed_by(self, shown: "Evidence") -> "Evidence":
         """Adds what only the other shows. Or two engines that differ there would both match a record."""
@@ -88,6 +101,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
         # A proof and exact logprobs must be of one model, so neither is joined to the other unchecked.
         may_lend_logprobs = shown.is_proven or not self.is_proven
         may_lend_proof = self.exact_logprobs in ((), shown.exact_logprobs)
+        may_lend_probes = may_lend_logprobs and may_lend_proof
         return replace(
             self,
             config_sha256=self.config_sha256 or shown.config_sha256,
@@ -101,6 +115,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
             reply_limits=max(limits, key=lambda each: each.room_tokens, default=None),
             exact_logprobs=self.exact_logprobs or (shown.exact_logprobs if may_lend_logprobs else ()),
             is_proven=self.is_proven or (shown.is_proven and may_lend_proof),
+            exact_probes=(shown.exact_probes if may_lend_probes else {}) | self.exact_probes,
         )
 
 

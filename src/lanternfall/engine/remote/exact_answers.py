@@ -1,4 +1,5 @@
 """Takes the logprobs that an engine repeats to the last bit, which show smaller changes than a fingerprint does.
+With them go its replies to chats that use what no logprob shows: an image, and a forced tool call.
 
 An engine's rounding depends on its batch, and under a steady load it can repeat an answer that it would not give
 alone. So an answer that two engines share shows that they are alike whenever it was taken. But an answer shows that
@@ -9,7 +10,10 @@ import time
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfall.engine.remote.backend import Backend
+from lanternfall.engine.remote.evidence import Evidence, ExactProbe
 
 RETAKE_S = 10.0  # The least time between two tries at one start of an engine.
 _TRIES = 3  # An engine that looks idle may still be sent a short request, such as another pod's probe.
@@ -18,6 +22,7 @@ _TRIES = 3  # An engine that looks idle may still be sent a short request, such 
 class _Taken(NamedTuple):
     logprobs: tuple[float, ...] = ()  # Empty if it did not repeat them.
     was_alone: bool = False
+    probes: dict[str, ExactProbe] | None = None
     at_s: float = -inf
 
 
@@ -32,9 +37,10 @@ class ExactAnswers:
         """Returns what it repeated, whether or not it was busy."""
         return self._taken.get(name, _Taken()).logprobs
 
-    def alone(self, name: str) -> tuple[float, ...]:
-        """Returns what it repeated while it was known to have no other request."""
-        return self.repeated(name) if self.was_alone(name) else ()
+    def added_to(self, shown: Evidence, name: str) -> Evidence:
+        """Adds what it repeated while it was known to have no other request."""
+        taken = self._taken[name] if self.was_alone(name) else _Taken()
+        return replace(shown, exact_logprobs=taken.logprobs, exact_probes=taken.probes or {})
 
     def was_alone(self, name: str) -> bool:
         return self._taken.get(name, _Taken()).was_alone
@@ -51,14 +57,16 @@ class ExactAnswers:
             async with client.kept_clear():
                 before, posts = await self._backend.progress(), client.answered_posts
                 logprobs = await self._backend.exact_answers(name)
+                wants_probes = logprobs and before.seems_idle and not name
+                probes, probed_tokens = await self._backend.exact_probes() if wants_probes else ({}, 0)
                 after = await self._backend.progress()
             # Whatever shared a step with those calls has made a token, or is still there.
-            made_tokens = (after.made_tokens or 0) - (before.made_tokens or 0)
+            made_tokens = (after.made_tokens or 0) - (before.made_tokens or 0) - probed_tokens
             was_alone = (
                 before.seems_idle and after.seems_idle and made_tokens <= client.answered_posts - posts
             )
             if was_alone or (logprobs and not taken.was_alone):
-                taken = _Taken(logprobs, was_alone)
+                taken = _Taken(logprobs, was_alone, probes)
             self._taken[name] = taken._replace(at_s=time.monotonic())
             if was_alone:
                 return

@@ -5,7 +5,7 @@ model is examined once for each start: its files, if the agent can read them, an
 the fleet file's digests, if it has any, and the revision's record: see `identity_records`.
 
 An engine that differs in anything that it shows is refused. One that does not is *proven* only if its pod also
-knows its files and its flags. Unless both it and the record are, its `exact_answers` must be the record's too.
+knows its files and its settings. Unless both it and the record are, its `exact_answers` must be the record's too.
 KV cache passes only between engines that share one of their `proofs`.
 """
 
@@ -190,11 +190,16 @@ class IdentityCheck:
             return shown
         counts = not is_trusted(self._url)
         if counts:
-            shown = replace(shown, is_proven=self._is_proven(name), exact_logprobs=self._exact.alone(name))
+            shown = self._exact.added_to(replace(shown, is_proven=self._is_proven(name)), name)
         if counts or hands_off:
             is_in_doubt = bool(self._difference(name, shown))
-            await self._exact.take(name, even_if_busy=hands_off, is_in_doubt=is_in_doubt)
-        return replace(shown, exact_logprobs=self._exact.alone(name)) if counts else shown
+            was_on_long_prompts = self.is_on_long_prompts
+            self.is_on_long_prompts |= not name  # A grammar must be compiled, and an image encoded.
+            try:
+                await self._exact.take(name, even_if_busy=hands_off, is_in_doubt=is_in_doubt)
+            finally:
+                self.is_on_long_prompts = was_on_long_prompts
+        return self._exact.added_to(shown, name) if counts else shown
 
     def _difference(self, name: str, shown: Evidence) -> str:
         record = self._records.get(name)

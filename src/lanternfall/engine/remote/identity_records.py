@@ -49,7 +49,9 @@ class IdentityRecord(Struct, frozen=True, kw_only=True):
     def rank(self) -> tuple[int, ...]:
         """Orders records as their identities are ordered, and then by how much they show."""
         digests = bool(self.evidence.config_sha256) + bool(self.evidence.weights_sha256)
-        proofs = bool(self.evidence.exact_logprobs) + self.evidence.is_proven
+        proofs = (
+            bool(self.evidence.exact_logprobs) + self.evidence.is_proven + len(self.evidence.exact_probes)
+        )
         return *self.identity.rank, digests, len(self.evidence.traits), proofs
 
 

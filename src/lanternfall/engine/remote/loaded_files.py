@@ -17,7 +17,7 @@ from lanternfall.config.models import ModelSpec
 from lanternfall.engine.remote.backend import Backend, Start
 from lanternfall.engine.remote.errors import Refused
 from lanternfall.engine.remote.identity_records import BASE, Copy
-from lanternfall.engine.remote.model_files import Digests, ModelFiles
+from lanternfall.engine.remote.model_files import REST, Digests, ModelFiles
 
 log = logging.getLogger(__name__)
 
@@ -67,10 +67,16 @@ class LoadedFiles:
         """Digests the files of an engine whose process began then. Raises `Refused` if they have changed since."""
         if not self._start.started_s and self._proof.began_s != began_s:
             self._proof, self._read = _Proof(self._start.mark, began_s=began_s), {}
-        if not (folder := self.folder_of(name)) or folder in self._read:
+        if not (folder := self.folder_of(name)):
             return
         proof, read = self._proof, self._read  # The engine may restart meanwhile.
+        known = read.get(folder)
+        # A proof that an earlier release kept covers fewer files.
+        if known and (name or not known.others or REST in dict(known.others)):
+            return
         digests, changed_s = await self._files.digests(folder)
+        if known and (began_s is None or not any(digests) or changed_s > began_s + START_MARGIN_S):
+            return
         if not name and model_dir_in(self._url) and not any(digests):
             raise Refused(f"no model can be read in its `model_dir`, {folder}")
         # An engine with fixed weights may load an adapter at any time.

@@ -5,15 +5,18 @@ work it out: `LC_ALL=C sh -c 'sha256sum *.safetensors | sha256sum'`.
 """
 
 import asyncio
+import re
 import time
 from hashlib import sha256
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
+from lanternfall.engine.remote.evidence import listing
+
 _CONFIG_FILES = ("adapter_config.json", "config.json", "generation_config.json")
 _MISTRAL_CONFIG = "params.json"  # vLLM reads it in place of `config.json`.
-# Whatever else an engine may read that can change a reply.
+# Each of these has a digest of its own. Stored identities depend on that.
 _OTHER_FILES = (
     _MISTRAL_CONFIG,
     "*quant*.json",
@@ -25,6 +28,15 @@ _OTHER_FILES = (
     "tokenizer_config.json",
     "tekken.json",
 )
+REST = "its remaining files"  # All but these, which no engine reads:
+_HARMLESS_NAME = re.compile(
+    r"\..*|(readme|licen[cs]e|notice|copying|citation|use_policy|sha256sums|checksums?)\b.*|train(er_state|ing_args)\..*"
+    r"|.*_results\.json|events\.out\..*"
+    r"|.*\.(md|pdf|png|jpe?g|gif|svg|webp|mp4|ipynb|html|log|out|pid|lock|sh|toml|chk|md5|sha256)"
+    r"|.*\.(bin|pt|pth|gguf|h5|msgpack|ot|onnx|onnx_data|tflite)(\.index\.json)?",  # Other forms of the weights.
+    re.IGNORECASE,
+)
+_TEMPLATES_FOLDER = "additional_chat_templates"
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf")  # The first that a folder has counts.
 _READ_BYTES = 2**24
 _FILES_AT_ONCE = 4
@@ -36,7 +48,7 @@ class Digests(NamedTuple):
     config_sha256: str = ""
     weights_sha256: str = ""
     mistral_config_sha256: str = ""  # Of the configuration together with `params.json`.
-    others: tuple[tuple[str, str], ...] = ()  # Each pattern of `_OTHER_FILES`, with the digest of its files.
+    others: tuple[tuple[str, str], ...] = ()  # By each pattern of `_OTHER_FILES`, and by `REST`.
 
 
 class _File(NamedTuple):
@@ -58,13 +70,16 @@ class ModelFiles:
         """Returns the digests of the files in a folder, and when they last changed, in Unix time."""
         try:
             listed, _ = await asyncio.to_thread(_listed, folder)
-            config, weights, others = listed
+            config, weights, others, rest = listed
+            parts = [(each, await self._digest_all(others, each)) for each in _OTHER_FILES if weights]
+            if weights and not await asyncio.to_thread(_is_adapter, folder):
+                parts.append((REST, listing({each.path.name: await self._digest(each) for each in rest})))
             mistral = [file for file in others if file.path.name == _MISTRAL_CONFIG]
             digests = Digests(
                 await self._digest_all(config),
                 await self._digest_all(weights),
                 await self._digest_all(config + mistral),
-                tuple([(each, await self._digest_all(others, each)) for each in _OTHER_FILES if weights]),
+                tuple(parts),
             )
             again, changed_s = await asyncio.to_thread(_listed, folder)
         except OSError:
@@ -74,10 +89,8 @@ class ModelFiles:
     async def _digest_all(self, files: list[_File], pattern: str = "*") -> str:
         files = [file for file in files if file.path.match(pattern)]
         digests = await asyncio.gather(*map(self._digest, files))
-        listing = "".join(
-            f"{digest}  {file.path.name}\n" for digest, file in zip(digests, files, strict=True)
-        )
-        return sha256(listing.encode(errors="surrogateescape")).hexdigest() if files else ""
+        lines = "".join(f"{digest}  {file.path.name}\n" for digest, file in zip(digests, files, strict=True))
+        return sha256(lines.encode(errors="surrogateescape")).hexdigest() if files else ""
 
     async def _digest(self, file: _File) -> str:
         """Reads a piece at a time, so that a pod which is told to stop need not wait for the whole file."""
@@ -96,17 +109,21 @@ class ModelFiles:
         return self._digests[file]
 
 
+def _is_adapter(folder: Path) -> bool:
+    """An engine reads only an adapter's configuration and weights."""
+    return (folder / "adapter_config.json").exists() and not (folder / "config.json").exists()
+
+
 def _listed(folder: Path) -> tuple[list[list[_File]], float]:
-    """Returns the configuration, the weights and the other files, and when they or the way to them last changed."""
+    """Returns four groups of files, as `digests` names them, and when they or the way to them last changed."""
     paths = sorted(folder.iterdir())
     config = [path for path in paths if path.name in _CONFIG_FILES]
     kinds = ([path for path in paths if path.suffix == suffix] for suffix in _WEIGHT_SUFFIXES)
     weights = next(filter(None, kinds), [])
-    groups = (
-        config,
-        weights,
-        [path for path in paths if any(map(path.match, _OTHER_FILES)) and path.is_file()],
-    )
+    others = [path for path in paths if any(map(path.match, _OTHER_FILES)) and path.is_file()]
+    unlisted = {*paths, *folder.glob(f"{_TEMPLATES_FOLDER}/*")}.difference(config, weights, others)
+    rest = [path for path in sorted(unlisted) if path.is_file() and not _HARMLESS_NAME.fullmatch(path.name)]
+    groups = (config, weights, others, rest if weights and not _is_adapter(folder) else [])
     files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in chain(*groups)}
     links = [path for path in (*files, folder, *folder.parents) if path.is_symlink()]
     changed_ns = [file.changed_ns for file in files.values()] + [link.lstat().st_ctime_ns for link in links]

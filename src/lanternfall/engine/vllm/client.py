@@ -34,7 +34,7 @@ from lanternfall.engine.remote.client import (
 )
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
-from lanternfall.engine.vllm import plugin
+from lanternfall.engine.vllm import plugin, sample_image
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter, ends_in_a_stand_in
 from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHODS, Metrics
@@ -291,6 +291,14 @@ class VllmClient(EngineClient):
             if said.token_ids == [token] and said.finish_reason == "length":
                 return bool(said.text)
         return None
+
+    async def takes_images(self) -> bool:
+        try:
+            return bool((await self.post("/tokenize", sample_image.image_chat(), Tokenized)).tokens)
+        except EngineAway:
+            raise
+        except EngineError:
+            return False
 
     async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:
         """The engine's cap on that request's reply. No route shows it, but the error for `min_tokens` names it."""

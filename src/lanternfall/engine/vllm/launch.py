@@ -1,10 +1,12 @@
-"""Reads how a vLLM server was started. No route shows its flags, nor always its start time."""
+"""Reads how a vLLM server was started. No route shows its flags or variables, nor always its start time."""
 
+import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
+from itertools import takewhile
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -12,50 +14,10 @@ import msgspec
 import psutil
 
 from lanternfall.engine.remote.backend import Launch
-from lanternfall.engine.remote.evidence import NONE
+from lanternfall.engine.remote.evidence import NONE, listing
 from lanternfall.engine.remote.loaded_files import START_MARGIN_S
+from lanternfall.engine.vllm import deciding, harmless
 
-# These can change a reply.
-_DECIDING_FLAGS = (
-    "--chat-template-content-format",
-    "--code-revision",
-    "--config-format",
-    "--default-chat-template-kwargs",
-    "--disable-sliding-window",
-    "--exclude-tools-when-tool-choice-none",
-    "--hf-overrides",
-    "--kv-cache-dtype",
-    "--kv-cache-dtype-skip-layers",
-    "--logits-processors",
-    "--logprobs-mode",
-    "--lora-target-modules",
-    "--model-class-overrides",
-    "--override-generation-config",
-    "--quantization",
-    "--quantization-config",
-    "--reasoning-config",
-    "--reasoning-parser",
-    "--response-role",
-    "--return-tokens-as-token-ids",
-    "--revision",
-    "--structured-outputs-config",
-    "--tokenizer-mode",
-    "--tokenizer-revision",
-    "--tool-call-parser",
-    "--tool-strict-level",
-    "--use-fp64-gumbel",
-    "--watermark",
-    "--watermark-config",
-)
-# So can these, but by the content of what they name.
-_FILE_FLAGS = (
-    "--chat-template",
-    "--generation-config",
-    "--hf-config-path",
-    "--reasoning-parser-plugin",
-    "--tokenizer",
-    "--tool-parser-plugin",
-)
 # These tool parsers run even when a chat has no tools, and drop a call's markup from its text.
 PARSERS_OF_EVERY_CHAT = (
     "deepseek_v32",
@@ -81,9 +43,15 @@ PARSERS_OF_EVERY_CHAT = (
 )
 _DTYPE = "--dtype"
 _DTYPE_NAMES = {"half": "float16", "float": "float32"}
-_SHORT_FLAGS = {"-q": "--quantization"}
-_NOT_ABBREVIATED = ("--chat-template", "--config", "--model", "--tokenizer")
+SHORT_FLAGS = {"-q": "--quantization", "-dc": "--diffusion-config"}
+_RECORDED_APART = frozenset((*deciding.NAMED_FLAGS, *deciding.FILE_FLAGS, _DTYPE, "--config"))
+KNOWN_FLAGS = _RECORDED_APART.union(
+    deciding.SWITCHES, deciding.OTHER_FLAGS, ["--" + each for each in harmless.FLAGS]
+)
+OTHER_FLAGS, VARIABLES = "set of other flags", "set of variables"
+_DIGESTED = "sha256:"  # A URL may give a variable's value in this form.
 _UNSET = ("auto", "{}")  # Stored identities depend on these.
+_OFF = "\0"  # The value of `--no-name`. No command line can hold it.
 _FLAG = re.compile(r"(?P<name>--?[a-z][\w-]*)(?P<key>\.[^=]*)?(?:=(?P<value>.*))?", re.DOTALL)
 
 
@@ -98,9 +66,8 @@ def of_server_at(url: str, model_dtype: str = NONE) -> Launch:
     for pid in psutil.pids():
         with suppress(psutil.Error):
             words = (process := psutil.Process(pid)).cmdline()
-            if any(
-                Path(word).name == "vllm" or word.startswith("vllm.entrypoints.") for word in words
-            ) and any(
+            entry = next((at for at, word in enumerate(words) if _is_vllm(word)), None)
+            if entry is not None and any(
                 each.status == psutil.CONN_LISTEN
                 and each.laddr.port == address.port
                 and each.laddr.ip in hosts
@@ -108,8 +75,12 @@ def of_server_at(url: str, model_dtype: str = NONE) -> Launch:
             ):
                 began_s = process.create_time()
                 digest_of = partial(_digest_of_file, process, began_s)
-                return Launch(began_s, flags_among(words, model_dtype, digest_of))
+                return Launch(began_s, flags_among(words[entry:], model_dtype, digest_of, process.environ()))
     return Launch()
+
+
+def _is_vllm(word: str) -> bool:
+    return Path(word).name == "vllm" or word.startswith("vllm.entrypoints.")
 
 
 def _digest_of_file(process: psutil.Process, began_s: float, name: str) -> str:
@@ -130,37 +101,79 @@ def dtype_in(folder: Path) -> str:
 
 
 def flags_among(
-    words: list[str], model_dtype: str = NONE, digest_of: Callable[[str], str] = lambda _: ""
+    words: list[str],
+    model_dtype: str = NONE,
+    digest_of: Callable[[str], str] = lambda _: "",
+    environment: Mapping[str, str] = {},
 ) -> dict[str, str] | None:
-    """Returns the value of each deciding flag, however it was spelled. `None` if a file may hold more of them.
+    """Returns all settings but the harmless ones, however they were spelled. `None` if a file may hold more.
 
-    A value is empty if it is not known.
+    As in a shell, the first words may set variables. A value is empty if it is not known.
     """
-    given: dict[
-        tuple[str, str], list[str]
-    ] = {}  # By name, and by the key in `--name.key`. The last one counts.
-    values: list[str] = []
+    # By name, and by the key in `--name.key`. The last one counts.
+    given: dict[tuple[str, str], list[str]] = {}
+    first_words = values = list[str]()
     for word in filter(None, words):
         if flag := _FLAG.fullmatch(word):
-            name = _in_full(flag["name"].replace("_", "-"))
-            values = given[name, flag["key"] or ""] = [flag["value"]] if flag["value"] else []
+            spelled = flag["name"].replace("_", "-")
+            name = _in_full(spelled.replace("--no-", "--", 1))
+            values = [_OFF] if spelled.startswith("--no-") else [flag["value"]] if flag["value"] else []
+            given[name, flag["key"] or ""] = values
         else:
             values.append(word)
     if ("--config", "") in given:
         return None
-    settings: dict[str, list[str]] = {name: [] for name in _DECIDING_FLAGS}
+    settings: dict[str, list[str]] = {name: [] for name in deciding.NAMED_FLAGS}
     for (name, key), values in given.items():
-        if name in settings and (value := " ".join(values) or "set") not in _UNSET:
+        if name in settings and _OFF not in values and (value := " ".join(values) or "set") not in _UNSET:
             settings[name] += _leaves(key, _parsed(value))
     flags = {name: " ".join(sorted(leaves)) or NONE for name, leaves in settings.items()}
     dtype = "".join(given.get((_DTYPE, ""), ["auto"]))
     flags[_DTYPE] = model_dtype if dtype == "auto" else _DTYPE_NAMES.get(dtype, dtype)
-    for name in _FILE_FLAGS:
+    for name in deciding.FILE_FLAGS:
         value = "".join(given.get((name, ""), ["auto"]))
         flags[name] = {"auto": NONE, "vllm": value}.get(value, "given")
         if flags[name] == "given":
             flags[f"{name}'s digest"] = digest_of(value)
-    return flags
+    assigned = dict([word.split("=", 1) for word in first_words if "=" in word])
+    return flags | {OTHER_FLAGS: _other_flags(given), VARIABLES: _variables({**environment, **assigned})}
+
+
+def _other_flags(given: dict[tuple[str, str], list[str]]) -> str:
+    settings: dict[str, list[str]] = {}
+    for (name, key), values in given.items():
+        if name in _RECORDED_APART or name.lstrip("-") in harmless.FLAGS:
+            continue
+        if name in deciding.SWITCHES:  # A word after it is the model.
+            is_on = _OFF not in values
+            leaves = [] if is_on == deciding.SWITCHES[name] else [str(is_on)]
+        else:
+            value = " ".join(takewhile(lambda word: not word.startswith("-O"), values))
+            defaults = (*_UNSET, *deciding.OTHER_FLAGS[name]) if name in deciding.OTHER_FLAGS else ()
+            leaves = [] if value in defaults else _leaves(key, _parsed(value))
+        settings.setdefault(name, []).extend(leaves)
+    return listing({name: _digest(" ".join(sorted(leaves))) for name, leaves in settings.items() if leaves})
+
+
+def _variables(environment: Mapping[str, str]) -> str:
+    digests = {
+        name: value.removeprefix(_DIGESTED) if value.startswith(_DIGESTED) else _digest(value)
+        for name, value in environment.items()
+        if name.startswith("VLLM_") and name not in harmless.VARIABLES
+        if not harmless.ADDRESS_OR_SECRET.search(name)
+    }
+    return listing(
+        {
+            name: own
+            for name, own in digests.items()
+            if own not in map(_digest, deciding.VARIABLES.get(name, ()))
+        }
+    )
+
+
+def _digest(value: str) -> str:
+    """A setting that nobody has judged may hold a secret."""
+    return sha256(os.fsencode(value)).hexdigest()
 
 
 def is_coarse(flags: dict[str, str]) -> bool:
@@ -174,8 +187,8 @@ def parses_every_chat(flags: dict[str, str]) -> bool:
 
 def _in_full(name: str) -> str:
     """vLLM takes any start of a flag's name that only one flag has."""
-    meant = [each for each in (*_DECIDING_FLAGS, *_FILE_FLAGS, _DTYPE) if each.startswith(name)]
-    return meant[0] if len(meant) == 1 and name not in _NOT_ABBREVIATED else _SHORT_FLAGS.get(name, name)
+    meant = [each for each in KNOWN_FLAGS if each.startswith(name)]
+    return meant[0] if len(meant) == 1 else SHORT_FLAGS.get(name, name)
 
 
 def _parsed(value: str) -> object:

@@ -12,6 +12,7 @@ from lanternfall.engine.remote.client import PROBE_SALT, ChatRoute
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.evidence import NONE, Evidence, ReplyLimits
 from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.sample_image import image_chat
 from lanternfall.engine.vllm.version import version_of
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer, Tokenized
 
@@ -60,12 +61,14 @@ _NO_CHAT_ROUTE = f"its frontend lacks {CHAT_COMPLETIONS}, forbids it or fails on
 _NO_PROMPT = "its frontend ignores `return_token_ids`"
 
 
-async def added_to(evidence: Evidence, client: VllmClient) -> Evidence:
+async def added_to(evidence: Evidence, client: VllmClient, *, takes_images: bool) -> Evidence:
     shown = {"tokenizer": await _outcome_of(_tokenized(client))}
     # Each has parsers of its own. With the same flags, they differ in their text and in when a grammar applies.
     shown["frontend"] = (await version_of(client)).frontend
     for number, chat in enumerate(_CHATS, 1):
         shown[f"chat template's prompt {number}"] = await _outcome_of(_rendered(client, chat))
+    if takes_images:
+        shown["prompt for an image"] = await _outcome_of(_rendered(client, image_chat()))
     plain, with_tools, as_ids = await asyncio.gather(
         *[
             _outcome_of(client.post(CHAT_COMPLETIONS, _CHATS[0] | _ONE_TOKEN | more, Answer))

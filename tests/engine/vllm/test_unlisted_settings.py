@@ -1,0 +1,147 @@
+"""Everything about an engine is part of its identity, unless it is known to be harmless."""
+
+import re
+import time
+from pathlib import Path
+from random import Random
+
+import msgspec
+import pytest
+
+from lanternfall.engine.remote import model_files
+from lanternfall.engine.remote.backend import Launch
+from lanternfall.engine.remote.evidence import Evidence, ExactProbe
+from lanternfall.engine.remote.identity_records import IdentityRecord
+from lanternfall.engine.vllm import deciding, harmless, launch
+from tests.api.rig import eventually
+from tests.engine.vllm.test_identity import later as later
+from tests.engine.vllm.test_identity import write_model
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_whole_identity import launch_of, refusals_in
+
+IMAGES = {"inputs": ("text", "image")}
+DECIDING_FLAGS = sorted(launch.KNOWN_FLAGS - {"--config", *[f"--{each}" for each in harmless.FLAGS]})
+
+
+def spelled(flag: str) -> list[str]:
+    if flag in deciding.SWITCHES:
+        return [flag.replace("--", "--no-") if deciding.SWITCHES[flag] else flag]
+    return [flag, "a secret"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_harmless_settings_leave_an_identity_alone_and_any_other_changes_it(seed):
+    rng = Random(seed)
+
+    def among_harmless(*groups: list[str], **variables: str) -> dict[str, str] | None:
+        noise = [[f"--{each}", str(rng.random())] for each in rng.sample(sorted(harmless.FLAGS - {"h"}), 20)]
+        words = [word for group in sorted([*noise, *groups], key=lambda _: rng.random()) for word in group]
+        names = [
+            *rng.sample(sorted(harmless.VARIABLES), 20),
+            "VLLM_A_SERVICE_HOST",
+            "VLLM_PORT_80_TCP",
+            "HOME",
+        ]
+        return launch.flags_among(words, environment={name: str(rng.random()) for name in names} | variables)
+
+    plain = launch.flags_among([])
+    assert among_harmless() == plain
+    for flag in (*DECIDING_FLAGS[seed::20], "--of-the-future"):
+        assert among_harmless(spelled(flag)) == among_harmless(spelled(flag)) != plain, flag
+    for name in (*list(deciding.VARIABLES)[seed::20], "VLLM_OF_THE_FUTURE"):
+        one, same, other = [among_harmless(**{name: value}) for value in ("a secret", "a secret", "another")]
+        assert plain != one == same != other and "secret" not in repr(one), name
+
+
+def test_a_default_is_the_same_whether_or_not_it_is_spelled_out():
+    words = ["VLLM_ENFORCE_STRICT_TOOL_CALLING=1", "vllm", "serve", "--no-trust-remote-code", "model"]
+    words += ["--max-logprobs", "20", "-O3", "--swa-bounded-replay", "--no-use-fp64-gumbel", "-tp", "2"]
+    assert launch.flags_among(words) == launch.flags_among([])
+
+
+def test_a_server_on_this_machine_shows_its_variables():
+    seen = launch_of("vllm", VLLM_USE_V2_MODEL_RUNNER="1", VLLM_API_KEY="a key")
+    assert seen.flags == launch.flags_among(["VLLM_USE_V2_MODEL_RUNNER=1"]) != launch.flags_among([])
+
+
+def test_the_chart_takes_the_same_settings_for_harmless():
+    text = (Path(__file__).parents[3] / "deploy/helm/templates/_harmless_settings.tpl").read_text()
+    flags, variables, pattern = re.findall(r'define "\w+" }}(.*?){{- end', text, re.DOTALL)
+    assert set(flags.split()) == harmless.FLAGS and pattern == harmless.ADDRESS_OR_SECRET.pattern
+    assert {f"VLLM_{name}" for name in variables.split()} == harmless.VARIABLES
+
+
+FILES = {"preprocessor_config.json": 1, "of_the_future.xyz": 1, "additional_chat_templates/tools.jinja": 1}
+FILES |= {"README.md": 0, ".gitattributes": 0, "vllm.log": 0, "pytorch_model.bin": 0}
+
+
+@pytest.mark.parametrize(("name", "refusals"), FILES.items(), ids=FILES)
+async def test_every_file_counts_but_those_that_no_engine_reads(rig, tmp_path, name, refusals):
+    for number, engine in enumerate(rig.engines):
+        source = write_model(tmp_path / str(number))
+        Path(source, name).parent.mkdir(exist_ok=True)
+        Path(source, name).write_text(str(number))
+        vars(engine).update(model_source=source, started_s=time.time())
+    await rig.start()
+    assert [Path(name).name in each for each in await refusals_in(rig)] == [True] * refusals
+
+
+@pytest.mark.parametrize(
+    ("other", "why"), [({"pixel_mean": 0.1}, ["trust=1"]), ({"image_tiles": 5}, ["an image"]), ({}, [])]
+)
+async def test_engines_whose_settings_are_hidden_must_see_an_image_alike(rig, other, why):
+    rig.set_all(image_tiles=1)
+    vars(rig.engines[1]).update(other)
+    await rig.start(**IMAGES)
+    assert all(words in fault for words, fault in zip(why, await refusals_in(rig), strict=True))
+
+
+def test_replies_to_prompts_that_hold_different_dates_are_not_compared():
+    today, tomorrow, other = [
+        Evidence(source="m", exact_probes={"image": ExactProbe(*digests)}) for digests in ("ab", "cd", "ad")
+    ]
+    assert not tomorrow.difference_from(today) and other.difference_from(today)
+
+
+async def test_a_stored_identity_and_a_pods_proof_are_completed_from_running_engines(
+    rig, later, tmp_path, monkeypatch
+):
+    def stored() -> IdentityRecord:
+        (entry,) = [each for key, each in rig.store.entries.items() if key.startswith("identity.")]
+        return msgspec.json.decode(entry.value, type=IdentityRecord)
+
+    def seeing(*words: str, lacks: tuple[str, ...] = ()) -> None:
+        flags = {name: value for name, value in launch.flags_among(list(words)).items() if name not in lacks}
+        monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch(flags=flags))
+
+    async def fewer_digests(files, folder):
+        digests, changed_s = await all_digests(files, folder)
+        return digests._replace(others=digests.others[:-1]), changed_s
+
+    own = ("VLLM_BATCH_INVARIANT=1", "--language-model-only")
+    all_digests, new_traits = model_files.ModelFiles.digests, (launch.OTHER_FLAGS, launch.VARIABLES)
+    rig.set_all(**(engine := {"model_source": write_model(tmp_path / "model"), "started_s": time.time()}))
+    seeing(*own, lacks=new_traits)
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(model_files.ModelFiles, "digests", fewer_digests)
+        await rig.start()
+        assert await refusals_in(rig) == []
+    before = stored()
+    seeing(*own)
+    assert await refusals_in(await later(engine)) == []
+    await eventually(lambda: len(stored().evidence.traits) == len(before.evidence.traits) + 3)
+    assert stored().id == before.id
+    assert not before.evidence.difference_from(stored().evidence)  # So a pod that is rolled back serves too.
+    for words, why in ((own[:1], "--language-model-only"), (own[1:], "VLLM_BATCH_INVARIANT")):
+        seeing(*words)
+        assert [why in each for each in await refusals_in(await later(engine))] == [True]
+
+
+@pytest.mark.parametrize(
+    ("flags", "repeats"),
+    [("--dtype=float32", True), ("--dtype=bfloat16", False), ("--dtype=float32&flag=-q=fp8", False)],
+)
+async def test_a_stock_engine_is_not_taken_to_repeat_itself_if_its_flags_make_it_coarse(rig, flags, repeats):
+    rig.url_query = f"?flag={flags}"
+    await rig.start()
+    assert [pod.engine.model().repeats_itself for pod in rig.pods] == [repeats] * 2
