@@ -16,7 +16,7 @@
 
 **Later.** A reply that moved, or whose client hung up, lost its hit in the same way. Now the hit is taken first whenever the pod's index expects one, and it leaves with the first token. That costs each warm request one more call, and one step before its first token. A prompt that was sent in chunks needs none, since a hit ends at the first miss. A first version made the call there too, and a model with Mamba layers then computed up to 2,000 tokens twice. `tests/engine/vllm/test_moves.py` shows the fix.
 
-**Given up.** An engine without `--enable-prompt-tokens-details` never tells a request's hit. Its metrics count hits only for all requests together, and the pod's index is a belief, so a bill that credited it would be a guess. Usage counts such requests in `requests_with_unknown_hit`.
+**Given up then,** and [partly fixed later](bug-default-flags-credit-no-cache-hit.md). An engine without `--enable-prompt-tokens-details` never tells a request's hit. Its metrics count hits only for all requests together, and the pod's index is a belief, so a bill that credited it would be a guess. Usage counts such requests in `requests_with_unknown_hit`.
 
 ## The exact conditions of the limit
 

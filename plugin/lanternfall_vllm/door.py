@@ -2,12 +2,14 @@
 route, so the server's key and middleware guard it as they guard any other call.
 
 - With `ASK_HEADER`, an answer names the process that made it, so its caller need not check for a restart.
+  Its usage has the cache hit, as with `--enable-prompt-tokens-details`.
 - With `HIT_FIRST` in `vllm_xargs`, a stream's first event has the prompt's cache hit, under that name.
 - With `IS_FLOAT32` beside that, a completion's first event also says whether all of the model is in float32.
 - With `ONLY_TOKENS`, a completion is not detokenised, and its events carry only token ids, once a tick.
 """
 
 import asyncio
+import copy
 import json
 import queue
 import time
@@ -85,6 +87,17 @@ def _name_process(original: Callable[[Any], AsgiCall], server: Any) -> AsgiCall:
         return app(scope, receive, send_named if (ASK_HEADER, b"1") in scope.get("headers", ()) else send)
 
     return serve
+
+
+def _show_hits(original: Callable[..., Any], serving: Any, request: Any, raw_request: Any = None) -> Any:
+    if (
+        not serving.enable_prompt_tokens_details
+        and raw_request
+        and (ASK_HEADER, b"1") in raw_request.headers.raw
+    ):
+        serving = copy.copy(serving)
+        serving.enable_prompt_tokens_details = True
+    return original(serving, request, raw_request)
 
 
 def _asks_for(request: Any, field: str) -> bool:
@@ -171,4 +184,6 @@ HOOKS: Hooks = {
     f"{_COMPLETION}.protocol:CompletionRequest.to_sampling_params": _skip_text,
     f"{_COMPLETION}.serving:OpenAIServingCompletion.completion_stream_generator": _stream_completion,
     f"{_CHAT}.serving:OpenAIServingChat.chat_completion_stream_generator": _stream_chat,
+    f"{_COMPLETION}.serving:OpenAIServingCompletion.create_completion": _show_hits,
+    f"{_CHAT}.serving:OpenAIServingChat.create_chat_completion": _show_hits,
 }

@@ -210,3 +210,12 @@ async def test_a_request_costs_as_long_as_it_holds_up_a_running_stream(engines):
         for url in (busy_url, spare_url)
     ]
     assert costs_ms[0] > costs_ms[1] + 15
+
+
+@pytest.mark.parametrize("second_model", ["base", "other"])
+async def test_a_model_that_takes_images_is_declared_to(engines, tmp_path, second_model):
+    first, second = engines.values()
+    first.image_tiles = 1
+    vars(second).update(served_name=second_model, has_adapter=second_model == "base")
+    models = (await fleet_for(list(engines), tmp_path)).served_models
+    assert [each.inputs for each in models] == [("text", "image"), ("text",)][: len({"base", second_model})]

@@ -107,3 +107,12 @@ def test_a_pod_uses_it_on_an_engine_with_several_api_servers(tools, model, tmp_p
         replies = [ask(url, cluster.api_key, prompt, 40) for _ in range(8)]
         assert [each.cached_tokens for each in replies] == [0] + [128] * 7
         assert all(each.tokens == ask(next(iter(pids)), "none", prompt, 40).tokens for each in replies)
+
+
+@pytest.mark.parametrize(
+    "body", [{"prompt": prompt_of(9, 300)}, {"messages": [{"role": "user", "content": "a " * 300}]}]
+)
+def test_only_a_caller_that_asks_is_told_the_hit_of_an_unstreamed_reply(url, body):
+    asked = [post(url, body | {"max_tokens": 1}, {}, KEY | more) for more in ({}, {ASK_HEADER: "1"}, {})]
+    details = [each.json()["usage"]["prompt_tokens_details"] for each in asked]
+    assert [each and each["cached_tokens"] for each in details] == [None, 256, None]

@@ -153,6 +153,7 @@ class FakeVllm:
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits, self._trial_salts = True, set[str]()
+        self.counts_hits, self.prompt_tokens, self.hit_tokens = False, 0, 0  # In its metrics.
         self.reports_misses = self.takes_chat_tokens = True  # The Rust frontend does neither.
         self.chats_fail_with, self.fails_trial_chats = 0, True  # The status of its chat route, if that fails.
         self.has_render_route, self.parses_reasoning = True, False
@@ -389,7 +390,9 @@ class FakeVllm:
         choice["logprobs"] = {"content": [{"logprob": -self.pixel_mean}] * ("images" in body)}
         return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage, "choices": [choice]})
 
-    def _usage_with(self, cached_tokens: int) -> dict[str, Any]:
+    def _usage_with(self, cached_tokens: int, body: dict[str, Any]) -> dict[str, Any]:
+        self.prompt_tokens += len(body["prompt"])
+        self.hit_tokens += cached_tokens
         is_shown = self.reports_hits and (cached_tokens or self.reports_misses)
         return {"prompt_tokens_details": {"cached_tokens": cached_tokens} if is_shown else None}
 
@@ -478,7 +481,7 @@ class FakeVllm:
             is_trial and len(body["prompt"]) > 1 and not any(body["prompt"])
         ):  # To see whether it shows a hit.
             hit_tokens = (len(body["prompt"]) - 1) // self.block_tokens * self.block_tokens
-            usage = self._usage_with(hit_tokens * (body["cache_salt"] in self._trial_salts))
+            usage = self._usage_with(hit_tokens * (body["cache_salt"] in self._trial_salts), body)
             self._trial_salts.add(body["cache_salt"])
             return web.json_response({"choices": [{}], "usage": usage})
         body["max_tokens"] = min(body["max_tokens"], self.max_tokens_cap)
@@ -547,7 +550,7 @@ class FakeVllm:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
         self._cached |= {(rank, *prompt[:end]) for end in (ends[-1:] if self.is_hybrid else ends)}
         cached_tokens *= "delivered" not in body
-        usage = self._usage_with(cached_tokens)
+        usage = self._usage_with(cached_tokens, body)
         if body.get("stream"):
             try:
                 return await self._stream(http, body, usage, cached_tokens)

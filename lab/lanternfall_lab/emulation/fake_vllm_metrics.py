@@ -24,6 +24,9 @@ def metrics_of(engine: "FakeVllm") -> str:
     )
     expired = sum([until_s < time.monotonic() for until_s in engine.unfetched_until_s])
     counter = [f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'] * engine.counts_expiries
+    if engine.counts_hits:
+        counter.append(f'vllm:prompt_tokens_total{{engine="0"}} {engine.prompt_tokens}.0')
+        counter.append(f'vllm:prompt_tokens_cached_total{{engine="0"}} {engine.hit_tokens}.0')
     if engine.unloads:
         labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
         counter.append(f"http_requests_total{{{labels}}} {engine.unloads}.0")

@@ -160,11 +160,12 @@ def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_
     run(story, hands_off=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the engine knows a request's hit.")
 def test_a_hit_is_credited_though_the_engine_reports_none():
     async def story(world: World) -> None:
         for engine in world.engines:
-            engine.reports_hits = False
+            engine.reports_hits, engine.counts_hits = False, True
+            engine.started_s += 1  # So that it is examined again.
+        await asyncio.sleep(10)
         assert (await bill_a_warm_reply_that_moves(world, {}))[1]["cached_tokens"] == 12 * BLOCK_TOKENS
 
     run(story, hands_off=False)

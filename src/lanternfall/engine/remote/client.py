@@ -101,7 +101,7 @@ class Output(NamedTuple):
 
     tokens: list[int]
     end: int = GOES_ON
-    cached_tokens: int | None = None  # By the ending, if the engine has `--enable-prompt-tokens-details`.
+    cached_tokens: int | None = None  # By the ending, if it is known.
     delta: Delta | None = None  # Only a passthrough reply has one.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.

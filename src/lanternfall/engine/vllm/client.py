@@ -35,9 +35,17 @@ from lanternfall.engine.remote.client import (
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
 from lanternfall.engine.vllm import plugin, sample_image
+from lanternfall.engine.vllm.counted_hits import CountedHits
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter, ends_in_a_stand_in
-from lanternfall.engine.vllm.metrics import HTTP_SECONDS, MARK_METHOD, SLOT_METRICS, WAVE_METHODS, Metrics
+from lanternfall.engine.vllm.metrics import (
+    CACHED_TOKENS,
+    HTTP_SECONDS,
+    MARK_METHOD,
+    SLOT_METRICS,
+    WAVE_METHODS,
+    Metrics,
+)
 from lanternfall.engine.vllm.wire import (
     CHAT_COMPLETIONS,
     COMPLETIONS,
@@ -130,6 +138,7 @@ class VllmClient(EngineClient):
         self._has_looked_for_an_eos = False
         self._shows_misses = False  # As it does with `--enable-prompt-tokens-details`.
         self._omits_misses = False  # The Rust frontend leaves out a hit of 0.
+        self._counted_hits = CountedHits(self)
         self._named_device = device_in(url)
         self._is_shared = bool(shared_name_in(url))
         self._step_tokens = step_tokens_in(url)
@@ -252,6 +261,8 @@ class VllmClient(EngineClient):
             if hit and stats.block_tokens == 1:  # Of a prompt that is all cached, it computes the last block.
                 shorter = await self.post(COMPLETIONS, body | {"prompt": prompt[:hit]}, Answer)
                 self.seen_block_tokens = hit - (shorter.cached_tokens or 0)
+        has_counters = self.hides_hits and (await self.some_metrics(CACHED_TOKENS)).total(CACHED_TOKENS)
+        self._counted_hits.is_on = bool(has_counters)  # They have just counted a hit.
 
     def _hit_of(self, answer: Answer) -> int | None:
         is_miss = self._omits_misses and answer.usage and answer.cached_tokens is None
@@ -533,7 +544,11 @@ class VllmClient(EngineClient):
                 options |= plugin.fields_for(
                     generation, grammar_first=reasoning.needs_plugin, has_door=has_door
                 )
-            async with self._ask(generation, options) as (events, check_cache):
+            counts_hit = self._counted_hits.is_on and not (warmed or replayed_tokens or index)
+            async with (
+                self._counted_hits.around(len(prompt) // TOKEN_BYTES * counts_hit) as counted_hit,
+                self._ask(generation, options) as (events, check_cache),
+            ):
                 if reasoning.needs_plugin and not self.trial.continues:
                     raise EngineError("it was restarted without its plugin")
                 yield Output(
@@ -547,6 +562,10 @@ class VllmClient(EngineClient):
                         is_prompt_checked = True
                     if last.lanternfall_hit is not None and not (warmed or replayed_tokens):
                         warmed = PrefillResult(None, last.lanternfall_hit)
+                    if counts_hit and any(choice.token_ids for choice in last.choices):
+                        counts_hit = False
+                        if not warmed and (hit := await counted_hit()) is not None:
+                            warmed = PrefillResult(None, hit)
                     for choice in last.choices if ending is None else ():
                         tokens, delta = choice.token_ids or [], None
                         if (old_tokens := replayed_tokens - made_tokens) > 0 and passthrough:
@@ -645,11 +664,15 @@ class VllmClient(EngineClient):
         """Prefills those of its tokens greedily. A chat with images can be prefilled only whole."""
         if not generation.image_chat:
             return await self._one_token(tokens, generation.salt, model, generation.handoff)
-        async with self._ask(generation, _ONE_GREEDY_TOKEN | STREAMED | model) as (events, check_cache):
+        async with (
+            self._counted_hits.around(len(generation.prompt) // TOKEN_BYTES) as counted_hit,
+            self._ask(generation, _ONE_GREEDY_TOKEN | STREAMED | model) as (events, check_cache),
+        ):
             *_, last = [Answer()] + [answer async for answer, _ in answers_in(events)]
             check_cache()
+            hit = await counted_hit() if (said := self._hit_of(last)) is None else said
         self.last_token_s = time.monotonic()
-        return PrefillResult(None, self._hit_of(last))
+        return PrefillResult(None, hit)
 
     def _ask(self, generation: Generation, options: dict[str, Any]) -> AbstractAsyncContextManager[_Call]:
         prompt, salt, passthrough = generation.prompt, generation.salt, generation.sampling.passthrough
@@ -658,18 +681,22 @@ class VllmClient(EngineClient):
     async def _one_token(
         self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
     ) -> PrefillResult:
-        async with self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options, None, handoff) as (
-            response,
-            check_cache,
+        async with (
+            self._counted_hits.around(len(prompt) // TOKEN_BYTES) as counted_hit,
+            self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options, None, handoff) as (
+                response,
+                check_cache,
+            ),
         ):
             answer = checked_answer(await response.read())
             check_cache()
+            hit = await counted_hit() if (said := self._hit_of(answer)) is None else said
         if not answer.choices:
             raise EngineError(f"{COMPLETIONS} answered with no choice")
         self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
         if salt == PROBE_SALT:
             self._shows_misses = answer.cached_tokens is not None
-        return PrefillResult(None if params in (b"null", b"{}") else params, self._hit_of(answer))
+        return PrefillResult(None if params in (b"null", b"{}") else params, hit)
 
     @asynccontextmanager
     async def _complete(

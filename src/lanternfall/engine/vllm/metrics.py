@@ -11,6 +11,7 @@ from lanternfall.engine.remote.client import Stats
 STARTED = "process_start_time_seconds"
 READY = "http_request_duration_highr_seconds_created"  # Its HTTP server is built once the model is loaded.
 EXPIRED_EXPORTS = "vllm:nixl_num_kv_expired_reqs_total"
+PROMPT_TOKENS, CACHED_TOKENS = "vllm:prompt_tokens_total", "vllm:prompt_tokens_cached_total"
 _CACHE_CONFIG = "vllm:cache_config_info"
 _CACHE_USED = "vllm:kv_cache_usage_perc"
 _MADE = "vllm:generation_tokens_total"
@@ -29,6 +30,8 @@ _WANTED = (
     STARTED,
     READY,
     EXPIRED_EXPORTS,
+    PROMPT_TOKENS,
+    CACHED_TOKENS,
     _CACHE_CONFIG,
     _CACHE_USED,
     HTTP_SECONDS,

@@ -1,0 +1,17 @@
+# With vLLM's default flags, no cache hit was credited
+
+**Status:** partly fixed
+
+**Found by:** a model that tested the plugin, on vLLM
+
+**How it showed.** The engine found 1,152 of 1,201 tokens in its cache, and the usage had `cached_tokens: null`.
+
+**Cause.** Without `--enable-prompt-tokens-details`, vLLM's answers leave the hit out.
+
+**Fix.** The plugin puts the hit in every answer to a pod. On a stock engine, the pod reads the engine's counters of prompt tokens and cached tokens before a call and at its first token. The difference is the request's hit if no other prompt longer than a block was counted meanwhile.
+
+**Test.** `tests/engine/vllm/test_counted_hits.py::test_none_is_credited_with_the_hit_of_another`, `tests/engine/vllm/test_moves.py::test_a_hit_is_credited_though_the_engine_reports_none`, and `tests/real/test_door.py::test_only_a_caller_that_asks_is_told_the_hit_of_an_unstreamed_reply`.
+
+**Cost.** On a stock engine without the flag, a prompt longer than a block waits for two small scrapes before its first token. A pod does that for one request at a time.
+
+**What is left.** On a stock engine without the flag, prompts that are prefilled together have one sum of hits, which nothing can divide. KV events name the blocks that were stored and evicted, but not by which request, so two prompts with one prefix cannot be told apart by them either. Those hits stay unknown.

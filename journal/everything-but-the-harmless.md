@@ -1,0 +1,31 @@
+# Everything about an engine is its identity, unless it is known to be harmless
+
+**The problem.** [An identity](what-proves-an-engine.md) listed the flags and files that decide a reply, and the list fell short three times: for `--dtype`, for images, and for variables.
+
+**The rule.** Every flag, every `VLLM_` variable and every file in the model's folder counts, unless it is on a list of what is harmless. A test fails if the installed vLLM has
+a flag or a variable that is on neither list. The lists are model-labelled, from each setting's name and default.
+
+Parallelism and kernels count as harmless, since they change only rounding, and a model's pools of different GPUs need them to differ. `--watermark` had been listed as deciding,
+but it is a share of KV memory.
+
+## How it is stored
+
+| Option | Result |
+|---|---|
+| A trait for each setting | Not used. A trait that is missing means "not known", so an engine without a setting would match one with it. |
+| A new field of the record | Not used for settings. A pod of 0.4.0 that amends the record would drop it. |
+| One trait for each open set: other flags, variables and remaining files | Used. Each lists names with digests, so a refusal names what differs and shows no secret. A pod of 0.4.0 keeps such traits, and ignores them. |
+
+The first upgraded pod adds the three traits to a stored record, under the same id. A pod's own note of what its engine loaded is read again too, if the files are still older
+than the engine. A later release that changes the lists must rename those traits, or it would refuse the engines that it finds running.
+
+The chart used to keep a digest of the deciding flags in an annotation. A wider list would have changed that digest, and refused the upgrade. It now compares with the
+running engines' own arguments and variables. An agent cannot see its sidecar's environment, so the chart gives it digests, as the first `flag=` words. A pod of 0.4.0 ignores those.
+
+## Engines whose settings are hidden
+
+They must repeat a forced tool call, and the logprob after an image if the model takes images. Both depend on rounding, so they are taken with the exact logprobs, while the engine is
+idle, and `trust=1` skips them. The tokens that an image becomes do not depend on rounding, and are always compared. A template may print the date, so a reply is compared only
+with one to the same prompt. The tool call's prompt goes as token ids for that reason, but an image's cannot.
+
+**The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree. A stray file in one copy of a model gets its engine refused.
