@@ -29,3 +29,5 @@ idle, and `trust=1` skips them. The tokens that an image becomes do not depend o
 with one to the same prompt. The tool call's prompt goes as token ids for that reason, but an image's cannot.
 
 **The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree. A stray file in one copy of a model gets its engine refused.
+vLLM keeps the grammar backend that its first grammar needed, so on an engine with a tool parser the probe now settles that, as `xgrammar`. A model's engines then agree, where
+before each followed its first client. But a fleet whose schemas all fell back to `guidance` must now name that backend.

@@ -454,9 +454,9 @@ class RemoteEngine(Engine[RemoteSequence]):
     def _on_request_ended(self, sequence: RemoteSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
         if raised:
-            is_bug = not isinstance(raised, EngineError)
-            log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
-            error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
+            # A bug's text may quote the request.
+            error = raised if isinstance(raised, EngineError) else EngineError(type(raised).__name__)
+            log.warning("the engine failed a request: %s", error, exc_info=None if error is raised else raised)
             sequence.give_up(DeclineReason.BROKEN, error.failure)
         sequence.wake()
 

@@ -82,14 +82,15 @@ class _Body(Struct):
 
 def error_from(path: str, status: int | None, body: bytes) -> EngineError:
     """An error inside a stream has no `status` of its own, and the engine puts one in its `code`."""
+    is_engines_own = True  # Another's page may quote the request.
     try:
         complaint = msgspec.json.decode(body, type=_Body).error
     except ValueError:
         if status in _FROM_A_PROXY:  # The next request may reach another engine.
-            return EngineAway(f"{path} answered {status}: {body[:_MAX_MESSAGE_CHARACTERS]!r}", status=status)
-        complaint = _Complaint(body.decode(errors="replace"))
+            return EngineAway(f"{path} answered {status}", status=status)
+        complaint, is_engines_own = _Complaint(body.decode(errors="replace")), False
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
-    detail = f"{path} answered {code}" + (f": {message}" if code in _NOT_ABOUT_THE_REQUEST else "")
+    detail = f"{path} answered {code}" + (f": {message}" if is_engines_own and code in _NOT_ABOUT_THE_REQUEST else "")
     if code in _FULL:
         return EngineFull(detail, status=status)
     if code not in _REQUEST_AT_FAULT:
