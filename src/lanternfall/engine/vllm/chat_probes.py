@@ -3,17 +3,19 @@
 Their replies depend on rounding, so they are compared only as `exact_answers` are.
 """
 
+import time
 from hashlib import sha256
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
+from lanternfall.engine.remote.client import PROBE_SALT
 from lanternfall.engine.remote.errors import EngineAborted, EngineError
 from lanternfall.engine.remote.evidence import ExactProbe
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.sample_image import image_chat
-from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer, new_probe_salt
+from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
 
 _GREEDY = {"temperature": 0, "return_token_ids": True}
 _ZONE = {"type": "object", "properties": {"zone": {"enum": ["east", "west"]}}, "required": ["zone"]}
@@ -61,7 +63,8 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
 
     async def ask(chat: dict[str, Any]) -> ExactProbe | None:
         nonlocal made_tokens
-        body = chat | _GREEDY | {"cache_salt": new_probe_salt()}
+        salt = PROBE_SALT + time.time_ns().to_bytes(8)  # A prompt that is cached rounds differently.
+        body = chat | _GREEDY | {"cache_salt": salt.hex()}
         try:
             data = bytes(await client.post(CHAT_COMPLETIONS, body, msgspec.Raw))
         except EngineError as error:
