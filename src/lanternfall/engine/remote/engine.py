@@ -456,7 +456,9 @@ class RemoteEngine(Engine[RemoteSequence]):
         if raised:
             # A bug's text may quote the request.
             error = raised if isinstance(raised, EngineError) else EngineError(type(raised).__name__)
-            log.warning("the engine failed a request: %s", error, exc_info=None if error is raised else raised)
+            log.warning(
+                "the engine failed a request: %s", error, exc_info=None if error is raised else raised
+            )
             sequence.give_up(DeclineReason.BROKEN, error.failure)
         sequence.wake()
 

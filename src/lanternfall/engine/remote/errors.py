@@ -90,7 +90,9 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
             return EngineAway(f"{path} answered {status}", status=status)
         complaint, is_engines_own = _Complaint(body.decode(errors="replace")), False
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
-    detail = f"{path} answered {code}" + (f": {message}" if is_engines_own and code in _NOT_ABOUT_THE_REQUEST else "")
+    detail = f"{path} answered {code}" + (
+        f": {message}" if is_engines_own and code in _NOT_ABOUT_THE_REQUEST else ""
+    )
     if code in _FULL:
         return EngineFull(detail, status=status)
     if code not in _REQUEST_AT_FAULT:
