@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from random import Random
 
+from lanternfall.link.trunk.ends import trunk_end_for
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, Role
 from lanternfall_lab.native.clock import Clock
@@ -38,6 +40,7 @@ class VirtualCluster:
         host.store = StoreClient(self.store, host)
         config = self.config if self.clock.now_s else replace(self.config, is_founding=True)
         host.node = build(host, replace(config, pod_model=model) if model else config)
+        host.trunk_end = trunk_end_for(host.node, partial(self.network.pacer, host), host.deliver)
         return host
 
     def kill(self, name: str, *, silently: bool = False) -> None:
@@ -48,7 +51,7 @@ class VirtualCluster:
             del self.hosts[name]
             return
         for peer in self.hosts.values():
-            if peer.alive:
+            if peer.alive and not (peer.trunk_end and peer.trunk_end.relays_to(name)):
                 self.network.reset(host, peer)
 
     def _spread_membership(self) -> None:

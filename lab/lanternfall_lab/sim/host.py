@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 from lanternfall.link.pacer import Pacer
+from lanternfall.link.trunk.ends import TrunkEnd
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import Member, Node, Store
 from lanternfall_lab.native.clock import Clock
@@ -25,6 +26,7 @@ class Host:
         # No two clocks agree, so that code which compares them fails here first.
         self.skew_s = float(rng.randrange(1000))
         self.pacers: dict[str, Pacer] = {}  # By remote region.
+        self.trunk_end: TrunkEnd | None = None
         self._clock = clock
         self._carry = carry
         self._missed: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
@@ -67,6 +69,14 @@ class Host:
             callback(*args)
         finally:
             self._carry = carry
+
+    def deliver(self, sender: str, message: Message) -> None:
+        self.node.on_message(sender, message)
+
+    def on_peer_down(self, name: str) -> None:
+        if self.trunk_end:
+            self.trunk_end.on_peer_down(name)
+        self.node.on_peer_down(name)
 
     def pause(self) -> None:
         self.running = False

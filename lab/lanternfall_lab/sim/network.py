@@ -7,8 +7,10 @@ import msgspec
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.link.pacer import FRAMING_BYTES, Pacer
+from lanternfall.link.trunk.ends import TRUNKED
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.message import Bulk, Message
+from lanternfall.protocol.trunks import TrunkBatch
 from lanternfall_lab.emulation.link import EmulatedLink
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
@@ -70,14 +72,18 @@ class Network:
                 self._deliver_at(at_s, sender, receiver, message)
         elif isinstance(message, Bulk):
             self._enter(message.charged_bytes, True, sender, receiver, message)
-        else:
-            pacer = sender.pacers.get(region)
-            if pacer is None:
-                pacer = sender.pacers[region] = Pacer(
-                    sender, self._fleet, region, self._enter, None, self._enter_piece
-                )
+        elif not (type(message) in TRUNKED and sender.trunk_end and sender.trunk_end.take(to, message)):
             size_bytes = len(self._encode(message))
-            pacer.send(size_bytes, size_bytes + FRAMING_BYTES, False, sender, receiver, message)
+            entry = size_bytes + FRAMING_BYTES, False, sender, receiver, message
+            if isinstance(message, TrunkBatch):
+                self._enter(*entry)
+            else:
+                self.pacer(sender, region).send(size_bytes, *entry)
+
+    def pacer(self, sender: Host, region: str) -> Pacer:
+        if region not in sender.pacers:
+            sender.pacers[region] = Pacer(sender, self._fleet, region, self._enter, None, self._enter_piece)
+        return sender.pacers[region]
 
     def _enter_piece(
         self,
@@ -121,4 +127,4 @@ class Network:
         pair = dead.me.region, peer.me.region
         if pair not in self.cut and (dead.me.name, peer.me.name) not in self.cut_nodes:
             at_s = self._clock.now_s + IN_REGION_DELAY_S + self._fleet.delay_s(*pair)
-            self._clock.call_at(at_s, peer.run, peer.node.on_peer_down, (dead.me.name,))
+            self._clock.call_at(at_s, peer.run, peer.on_peer_down, (dead.me.name,))

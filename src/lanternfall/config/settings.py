@@ -25,6 +25,7 @@ _MEANING = "its revision, base model, window or KV cache, or the content of `tok
 # since an older scheduler drops it from the members that it passes on.
 KNOWS_GEOS = "g"
 KNOWS_POOLS = "p"  # Likewise. It comes next, and is no hexadecimal digit.
+KNOWS_TRUNKS = "t"
 _FIXED_KEYS = ("stores", "cache_shrink")
 
 
@@ -82,7 +83,7 @@ def digest(fleet: Fleet | dict[str, object]) -> str:
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
     fixed = replace(without_catalog(fleet), tenants=(), objectives=Objectives())
-    return KNOWS_GEOS + KNOWS_POOLS + digest(fixed)
+    return KNOWS_GEOS + KNOWS_POOLS + KNOWS_TRUNKS + digest(fixed)
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:

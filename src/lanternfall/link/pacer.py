@@ -115,7 +115,7 @@ class Pacer:
         self._io, self._transmit, self._quota_lease = io, transmit, quota_lease
         self._credit_bytes = 0.0
         self._credited_at_s = io.now_s()
-        self._queue: deque[tuple[int, tuple[Any, ...]]] = deque()
+        self._queue: deque[tuple[int, Callable[..., None], tuple[Any, ...]]] = deque()
         self._queued_bytes = 0
 
     def make_room_for(self, stated_counts: Iterable[tuple[int, ...]], crowding: float = 1.0) -> None:
@@ -131,19 +131,26 @@ class Pacer:
 
     def send(self, size_bytes: int, *args: Any) -> None:
         """Calls `transmit(*args)` now, later and in order, or never if there is no room to wait."""
+        self.call(size_bytes, self._transmit, *args)
+
+    def call(self, size_bytes: int, transmit: Callable[..., None], *args: Any) -> None:
+        """As `send`, for another way to transmit. That takes no pieces."""
         size_bytes += FRAMING_BYTES
         if not self._queue and self._take(size_bytes):
-            self._transmit(*args)
+            transmit(*args)
         elif (
-            size_bytes > self._largest_bytes
+            size_bytes > self._most_bytes(transmit)
             or self._queued_bytes - self._sent_bytes > self.bytes_per_s * _QUEUE_S
         ):
             self.dropped += 1
         else:
-            self._queue.append((size_bytes, args))
+            self._queue.append((size_bytes, transmit, args))
             self._queued_bytes += size_bytes
             if len(self._queue) == 1:
                 self._wait()
+
+    def _most_bytes(self, transmit: Callable[..., None]) -> float:
+        return self._largest_bytes if transmit is self._transmit else self.burst_bytes
 
     def _take(self, size_bytes: int) -> bool:
         now_s = self._io.now_s()
@@ -169,8 +176,8 @@ class Pacer:
 
     def _release(self) -> None:
         while self._queue:
-            size_bytes, args = self._queue[0]
-            if size_bytes > self._largest_bytes and not self._sent_bytes:
+            size_bytes, transmit, args = self._queue[0]
+            if size_bytes > self._most_bytes(transmit) and not self._sent_bytes:
                 self.dropped += 1  # The quota has shrunk since it was queued.
                 self._dequeue()
                 continue
@@ -181,7 +188,7 @@ class Pacer:
             if start + next_bytes == size_bytes:
                 self._dequeue()
             if next_bytes == size_bytes:
-                self._transmit(*args)
+                transmit(*args)
             elif self._transmit_piece:
                 self._transmit_piece(start, end, *args)
         if self._queue:

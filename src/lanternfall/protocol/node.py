@@ -11,6 +11,7 @@ so messages carry durations, never times.
 
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
+from math import inf
 from random import Random
 from typing import Any, Literal, Protocol
 
@@ -18,12 +19,14 @@ from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS
+from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS, KNOWS_TRUNKS
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reference import Tokens, unpack_alphabet
+from lanternfall.protocol.residency import Residency
 
 Role = Literal["scheduler", "prefill", "decode", "link", "controller", "store", "world"]
 POD_ROLES = ("prefill", "decode")
+_FOREIGN_CONTENT_S = 30.0  # For so long after a request has ended, its pod may still send some of it.
 
 
 class Member(Struct, frozen=True):
@@ -46,6 +49,10 @@ class Member(Struct, frozen=True):
     @property
     def ignores_pools(self) -> bool:
         return bool(self.fleet_digest) and KNOWS_POOLS not in self.fleet_digest
+
+    @property
+    def ignores_trunks(self) -> bool:
+        return bool(self.fleet_digest) and KNOWS_TRUNKS not in self.fleet_digest
 
 
 @dataclass(frozen=True)
@@ -122,6 +129,8 @@ class Node:
         self._older: tuple[Mapping[str, Member] | None, str] = None, ""
         self._names: dict[tuple[Role, str | None], list[str]] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {}
+        # Until then it has content that no other node of its region may see.
+        self.has_foreign_content_until_s = -inf
 
     def start(self) -> None:
         """Called once, after the first `on_members`."""
@@ -140,6 +149,14 @@ class Node:
 
     def on_peer_down(self, name: str) -> None:
         """A connection to that node broke or was refused. A frozen or cut-off node gives no such sign."""
+
+    def note_content(self, residency: Residency | None) -> None:
+        """A scheduler calls it as each request comes, and then now and again for as long as it serves it."""
+        if residency and not residency.allows(self.io.me.region):
+            self.note_foreign_content()
+
+    def note_foreign_content(self) -> None:
+        self.has_foreign_content_until_s = self.io.now_s() + _FOREIGN_CONTENT_S
 
     def every(self, interval_s: float, callback: Callable[[], None]) -> None:
         """Repeats for ever, from a random phase so that nodes do not act in step."""

@@ -24,6 +24,7 @@ from lanternfall.protocol import (
     settings,
     sizing,
     tenants,
+    trunks,
 )
 from lanternfall.protocol.message import Message
 
@@ -43,6 +44,7 @@ _MODULES = (
     records,
     tenants,
     members,
+    trunks,
 )
 
 

@@ -19,9 +19,11 @@ import msgspec
 
 from lanternfall.config.catalog import mark_of, meaning_marks
 from lanternfall.link.pacer import Pacer, QuotaLease
+from lanternfall.link.trunk.ends import TRUNKED, TrunkEnd, trunk_end_for
 from lanternfall.protocol.links import MAX_PARCEL_BYTES
 from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
+from lanternfall.protocol.trunks import TrunkBatch
 from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
     HANDSHAKE_S,
@@ -128,6 +130,7 @@ class SocketIO:
             region: Pacer(self, self._fleet, region, self._post, self.quota_lease, self._post_piece)
             for region in remote_regions
         }
+        self.trunk_end: TrunkEnd | None = None
         self._unflushed: list[Outbox] = []
         self._is_flush_due = False
         self._unauthenticated: dict[Channel, None] = {}
@@ -146,6 +149,7 @@ class SocketIO:
         self._server, _ = await listen(
             self._accept, bind_host, port, tls, _MAX_UNAUTHENTICATED, LOOPS_READ_BYTES
         )
+        self.trunk_end = trunk_end_for(node, self.pacers.__getitem__, self._deliver)
         node.on_members(dict(self.member_list.members))
         node.start()
         self._close_idle()
@@ -168,6 +172,10 @@ class SocketIO:
 
     def broadcast(self, to: Iterable[str], message: Message) -> None:
         try:
+            if (end := self.trunk_end) and type(message) in TRUNKED:
+                to = [name for name in to if not end.take(name, message)]
+                if not to:
+                    return
             framed = frame(self._encode(message))
         except (TypeError, ValueError, OverflowError):
             self._on_core_error()
@@ -187,6 +195,8 @@ class SocketIO:
                 self._withhold(name, message)
             elif isinstance(message, Bulk):
                 self._post_bulk(name, framed, message.charged_bytes)
+            elif isinstance(message, TrunkBatch):
+                self._post(outbox, framed)
             else:
                 self._pass_on(outbox, framed)
 
@@ -467,13 +477,16 @@ class SocketIO:
                     self.troubles["unknown_kind"] += 1  # It is as if lost, which any message may be.
                     continue
                 self.received_messages += 1
-                try:
-                    self._node.on_message(sender, message)
-                except Exception:
-                    self._on_core_error()
+                self._deliver(sender, message)
         finally:
             self._timers.run_the_near()
             self._flush()
+
+    def _deliver(self, sender: str, message: Message) -> None:
+        try:
+            self._node.on_message(sender, message)
+        except Exception:
+            self._on_core_error()
 
     def _on_open(self, outbox: Outbox, held: list[bytes]) -> None:
         peer = outbox.peer
@@ -496,6 +509,8 @@ class SocketIO:
         self.member_list.my_successor, self._closed = successor, True
 
     def _on_down(self, name: str) -> None:
+        if self.trunk_end:
+            self._tell(self.trunk_end.on_peer_down, name)
         self._tell(self._node.on_peer_down, name)
         if self.member_list.is_outsider(name) and name not in self._callers:
             self.member_list.forget(name)  # It may have moved, so the next message looks it up again.

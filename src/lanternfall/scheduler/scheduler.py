@@ -252,6 +252,7 @@ class Scheduler(Node):
         wait_s = pool.model.admission_wait_s(objectives)
         stream = Stream(request, pool, limit_s, Waiting(request.arrived_s + wait_s))
         self.watch.add(stream)
+        self.note_content(request.residency)
         if request.resume:
             self.resumes.begin(stream, request.resume)
             return
@@ -411,6 +412,9 @@ class Scheduler(Node):
     def _each_second(self) -> None:
         self.admission.review(self.pools)
         self.unfinished.review()
+        if self.io.now_s() < self.has_foreign_content_until_s:
+            for residency in {request.residency for request in self.sequencer.by_request}:
+                self.note_content(residency)
         self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()
