@@ -2,11 +2,13 @@
 
 It reads no label that a node has put on a message. It learns whose each attempt, block and rendering is from the
 messages that begin them, and takes each request's geos from its client. It sees a message before the runtime's own
-last check would, so a path that relies on that check is a breach too.
+last check would, so a path that relies on that check is a breach too. What a trunk carries is judged again at each
+relay.
 """
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
 from lanternfall.config.fleet import Fleet
@@ -29,9 +31,12 @@ from lanternfall.protocol.serving import (
     TokenFrame,
 )
 from lanternfall.protocol.tokens import HASH_BYTES, ROW_BYTES, attempt_of
+from lanternfall.protocol.trunks import FromRelay, ToRelay, TrunkBatch
+from lanternfall.protocol.versions import message_decoder
 from lanternfall_lab.sim.host import Host
 
 _SOURCE_BIT = 1 << 31
+_decode = message_decoder().decode
 
 
 class Binding(NamedTuple):
@@ -59,15 +64,23 @@ class Borders:
         self._blocks_of: dict[int, list[Binding]] = {}  # By attempt: whose cached blocks it may move.
 
     def judge(self, sender: Host, to: str, message: Message) -> None:
+        if isinstance(message, ToRelay | TrunkBatch | FromRelay):
+            for envelope in [message.envelope] if isinstance(message, ToRelay) else message.envelopes:
+                with suppress(ValueError):  # A forgery.
+                    self._check(sender, to, _decode(envelope.body), "bound messages on trunks")
+            return
         if isinstance(message, OfferPiece) and (whole := self._pieces.add(f"{sender.me.name} {to}", message)):
             message = whole
         self._learn(message)
+        self._check(sender, to, message, "bound messages on links")
+
+    def _check(self, sender: Host, to: str, message: Message, counted_as: str) -> None:
         if not (receiver := self._hosts.get(to)):
             return
         geo = self._geo_of.get(receiver.me.region)
         for binding in dict.fromkeys(self._content_of(message)):
             if binding and (binding.geos or binding.inference_geo):
-                self.seen["bound messages on links"] += sender.me.region != receiver.me.region
+                self.seen[counted_as] += sender.me.region != receiver.me.region
                 is_narrowed = (
                     binding.inference_geo not in ("", geo) and (binding.name, to) not in self.callers
                 )

@@ -5,6 +5,9 @@ from dataclasses import replace
 from functools import partial
 from random import Random
 
+from msgspec import structs
+
+from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS
 from lanternfall.link.trunk.ends import trunk_end_for
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, Role
@@ -28,13 +31,15 @@ class VirtualCluster:
         self.hosts = self.network.hosts
         self._members: dict[str, Member] = {}  # As the store has it. Replaced on change, never edited.
         self._incarnations = 0
+        self._digest = ""
         self._started: set[int] = set()
         self.clock.call_at(0.0, self._spread_membership)
 
     def add(self, name: str, role: Role, region: str, build: Build, model: str = "") -> Host:
         """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
         self._incarnations += 1
-        me = Member(name, role, region, self._incarnations, cell=cell_of(self.config.fleet, region, name))
+        cell = cell_of(self.config.fleet, region, name)
+        me = Member(name, role, region, self._incarnations, fleet_digest=self._digest, cell=cell)
         rng = Random(self.rng.getrandbits(64))
         host = self.hosts[name] = self._host_kind(me, self.clock, self.network.send, rng)
         host.store = StoreClient(self.store, host)
@@ -42,6 +47,12 @@ class VirtualCluster:
         host.node = build(host, replace(config, pod_model=model) if model else config)
         host.trunk_end = trunk_end_for(host.node, partial(self.network.pacer, host), host.deliver)
         return host
+
+    def go_without_trunks(self) -> None:
+        """Every node then says that it cannot use one, as in an older release. Call it before the clock runs."""
+        self._digest = KNOWS_GEOS + KNOWS_POOLS
+        for host in self.hosts.values():
+            host.me = structs.replace(host.me, fleet_digest=self._digest)
 
     def kill(self, name: str, *, silently: bool = False) -> None:
         """A process that dies resets its connections. A machine that vanishes does not."""

@@ -13,6 +13,7 @@ from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.trunks import TrunkBatch
 from lanternfall_lab.emulation.link import EmulatedLink
 from lanternfall_lab.native.clock import Clock
+from lanternfall_lab.sim.connections import Connections
 from lanternfall_lab.sim.host import Host
 
 IN_REGION_DELAY_S = 0.0003
@@ -46,6 +47,7 @@ class Network:
         self.cut: set[tuple[str, str]] = set()  # Directed pairs of regions between which all is lost.
         self.cut_nodes: list[tuple[str, str]] = []  # The same, of single nodes. Cuts may overlap.
         self.mischief: Mischief | None = None
+        self.connections: Connections | None = None  # Without them, dials and packets cost nothing.
         self.links = {
             pair: EmulatedLink(fleet, link, lambda: clock.now_s, clock.call_at, self._deliver_at)
             for pair, link in fleet.link_between.items()
@@ -101,10 +103,18 @@ class Network:
 
     def _enter(self, size_bytes: int, bulk: bool, sender: Host, receiver: Host, message: Message) -> None:
         pair = sender.me.region, receiver.me.region
-        link, now_s = self.links[pair], self._clock.now_s
-        link.meter.add(size_bytes, now_s, now_s)
-        if pair not in self.cut and not link.is_full(bulk):
-            link.enter(now_s, size_bytes, bulk, (sender, receiver, message))
+        now_s, entry = self._clock.now_s, (pair, size_bytes, bulk, (sender, receiver, message))
+        self.links[pair].meter.add(size_bytes, now_s, now_s)
+        if self.connections and not bulk:
+            self.connections.write(sender.me, receiver.me, size_bytes, self._cross, *entry)
+        else:
+            self._cross(*entry)
+
+    def _cross(
+        self, pair: tuple[str, str], size_bytes: int, bulk: bool, item: tuple[Host, Host, Message]
+    ) -> None:
+        if pair not in self.cut and not self.links[pair].is_full(bulk):
+            self.links[pair].enter(self._clock.now_s, size_bytes, bulk, item)
 
     def _deliver_at(self, at_s: float, sender: Host, receiver: Host, message: Message) -> None:
         for delay_s in self.mischief.extra_delays_s() if self.mischief else (0.0,):

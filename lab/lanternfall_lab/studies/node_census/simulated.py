@@ -66,6 +66,8 @@ class Meter:
         return me.role, Cost(self._cpu_s / span_s, memory_mb, connections, self._messages / span_s)
 
     def _count(self, peer: str, is_sent: bool) -> None:
+        if self.host.trunk_end and self.host.trunk_end.relays_to(peer):
+            return  # What passes between it and its relay is counted.
         self._messages += 1
         self._spoke_s[peer, is_sent] = self.host.now_s()
 
