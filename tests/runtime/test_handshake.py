@@ -48,6 +48,12 @@ def test_a_node_that_has_taken_over_an_address_is_not_taken_for_the_old_one():
         tell(Handshake(b"the key", BOB), Handshake(b"the key", ANN, "cat").opening())
 
 
+def test_a_release_that_would_ignore_geographies_is_refused():
+    older = Member("ann", "scheduler", "east", 1, fleet_digest="0123abcd")
+    with pytest.raises(ProtocolError, match=r"before 0\.4\.0"):
+        tell(Handshake(b"the key", BOB), Handshake(b"the key", older, "bob").opening())
+
+
 def test_another_version_is_named(monkeypatch):
     hello = Handshake(b"the key", ANN, "bob").opening()
     monkeypatch.setattr(connection, "VERSION", connection.VERSION + 1)

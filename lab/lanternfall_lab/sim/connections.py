@@ -65,7 +65,7 @@ class Connections:
             has_pod = sender.role in POD_ROLES or receiver.role in POD_ROLES
             each = self._connections[names] = _Connection(link, has_pod)
         self.counts["messages"] += 1
-        each.is_open &= now_s - each.used_s < _UNUSED_S
+        each.is_open = (each.is_open and now_s - each.used_s < _UNUSED_S) or self._is_kept(sender, receiver)
         each.used_s = now_s
         each.unsent.append((size_bytes, then, args))
         if each.is_busy:
@@ -76,6 +76,11 @@ class Connections:
             self.counts["dials"] += 1
             each.is_busy, at_s = True, max(now_s, each.dial_at_s)
             self._clock.call_at(at_s, self._dial, each, 0, at_s + HANDSHAKE_S, _FIRST_SYN_S)
+
+    def _is_kept(self, one: Member, other: Member) -> bool:
+        """Live, the schedulers of paired cells keep asking each other for their rosters."""
+        is_paired = other.cell == one.cell % self._fleet.cells_in(other.region)
+        return is_paired and one.role == other.role == "scheduler"
 
     def _wait_s(self, link: tuple[str, str], writes: float) -> float | None:
         """Returns None if the packet is dropped."""

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
-from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS, KNOWS_TRUNKS
+from lanternfall.config.settings import KNOWS_GEOS, KNOWS_TRUNKS
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reference import Tokens, unpack_alphabet
 from lanternfall.protocol.residency import Residency
@@ -45,10 +45,6 @@ class Member(Struct, frozen=True):
     def ignores_geos(self) -> bool:
         """Whether it runs a release from before geographies. A simulated node has no digest."""
         return bool(self.fleet_digest) and not self.fleet_digest.startswith(KNOWS_GEOS)
-
-    @property
-    def ignores_pools(self) -> bool:
-        return bool(self.fleet_digest) and KNOWS_POOLS not in self.fleet_digest
 
     @property
     def ignores_trunks(self) -> bool:

@@ -185,6 +185,8 @@ class Handshake:
             raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
         if hello.to != self._me.name or self.calling not in (None, hello.sender.name):
             raise ProtocolError("another node has that address now")
+        if hello.sender.ignores_geos:
+            raise ProtocolError("the peer runs a release before 0.4.0")
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
         self.my_successor, self.peers_meanings = hello.your_successor, hello.meanings

@@ -322,7 +322,8 @@ class SchedulerEnd(TrunkEnd):
         elif isinstance(message, TrunkProbe):
             self._signal(region, path, envelope.sender, TrunkEcho(message.asked_s))
         elif isinstance(message, TrunkEcho):
-            chooser.on_echo(path, message.asked_s, now_s)
+            if not (self._is_own_relay and path and path[0] != self._io.me.name):
+                chooser.on_echo(path, message.asked_s, now_s)
         elif isinstance(message, Unreached) and path == chooser.path:
             chooser.on_unreached(message.name, now_s)
             if (pod := self._peers.get(message.name)) and not pod.is_direct:

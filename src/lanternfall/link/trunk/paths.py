@@ -77,8 +77,6 @@ class PathChooser:
     def on_echo(self, path: Path, asked_s: float, now_s: float) -> None:
         if path == self.path:
             self._heard_s, self._unanswered_s = now_s, inf
-        elif path and path not in self._trunks:
-            return
         elif asked_s >= self._unanswered_s + _HEAD_START_S:
             self._change(path, now_s, has_failed=True)
         elif self._rank(path) < self._rank(self.path) and now_s > self._failed_s + _STAY_S:
