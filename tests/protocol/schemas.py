@@ -19,7 +19,7 @@ cluster.manifest:BootstrapConfig cluster.manifest:ClusterManifest cluster.store.
 cluster.store.disk:_Seal cluster.store.eras:Notes cluster.store.peers:PeerStatus cluster.store.reports:Report
 config.settings:Settings config.settings:SettingsStatus config.tenant_records:TenantRecord
 controller.controller:State protocol.cells:RelayedLoad records.answers:Answer records.facts:Fact
-records.marking:_OnDisk records.marks:Mark records.settling:Checkpoint records.usage:_Totals
+records.marking:_OnDisk records.marks:Mark records.checkpoint:Checkpoint records.traces:Traces records.usage:_Totals
 records.usage:Counts records.verdicts:Verdict runtime.connection:_Hello runtime.members:MemberRecord
 api.observe.stats:StatsQuery api.observe.stats:StatsSnapshot engine.remote.shares:Claim
 """

@@ -88,6 +88,15 @@ class Rig:
             while not await runner.run_round():
                 pass
 
+    async def drop_all(self):
+        """Asks for all the room that the log now takes, and gets it."""
+        self.store.wanted_through[0] = wanted = self.store.end(0)
+        runner = self.runner()
+        for _ in range(5):
+            await runner.run_round()
+        self.drop_released()
+        assert self.store.dropped_through[0] >= wanted
+
     def drop_released(self):
         """Makes room as a full archive does, in a store whose clock is an hour ahead."""
         store, last = self.store, self.store.released[0] - 1

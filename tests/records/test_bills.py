@@ -6,12 +6,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.records.checkpoint import read_checkpoint
 from lanternfall.records.contests import SILENT_AFTER_MS
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
-from lanternfall.records.settling import read_checkpoint
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
 from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
 from lanternfall.runtime.store import StoreAway

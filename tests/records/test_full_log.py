@@ -8,6 +8,7 @@ from itertools import count
 import msgspec
 import pytest
 
+from lanternfall.records.checkpoint import read_checkpoint
 from lanternfall.records.facts import body_of, pack
 from lanternfall.records.jetstream import StoreLog, UsageTable, stream_name
 from lanternfall.records.log import Kind
@@ -63,9 +64,11 @@ async def full(connection):  # noqa: F811
 
 async def test_a_settler_reads_a_full_log_to_its_end_and_counts_it_exactly_once_there_is_room(full):
     await full.settle()
-    assert (await read_settled(full.table, 0)).marks_ms == MARKED_MS
+    assert (await read_checkpoint(full.table, 0))[0].through == full.last
+    assert (await read_settled(full.table, 0)).marks_ms <= NOON_MS
     await full.resize(2**20)
     await full.settle()
+    assert (await read_settled(full.table, 0)).marks_ms == MARKED_MS
     assert await full.billed() == full.completed
     assert await released_before(full.store, stream_name(0)) > full.last
 

@@ -9,13 +9,12 @@ from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Shelf, Span
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
-from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.checkpoint import Checkpoint, read_checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import stream_configs
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.reading import PageCache
-from lanternfall.records.settling import read_checkpoint
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.store import table_config
 from tests.records.rig import NOON_MS, Rig, View, ended, opened, request

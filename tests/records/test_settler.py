@@ -13,11 +13,12 @@ import pytest
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Resumes, pack
-from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Pages, partition_of
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.roster import retirement
-from lanternfall.records.settling import Pace, Progress, partitions_of, settle_own_share
+from lanternfall.records.settling import Pace, Progress, settle_own_share
 from lanternfall.records.shipping import Shipper
+from lanternfall.records.stand_ins import partitions_of
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
 from lanternfall.records.waivers import (
@@ -65,19 +66,8 @@ async def test_settles_with_no_mark(rig, end):
 
 
 @pytest.mark.parametrize(("pages", "pause_s"), [(1, 0.5), (8, 1.0), (40, 2.0)])
-async def test_a_settler_pauses_longer_after_it_has_appended_to_many_pages(rig, monkeypatch, pages, pause_s):
-    pauses_s = []
-
-    async def rest(seconds):
-        pauses_s.extend([seconds] if seconds else [])
-        if len(pauses_s) == 2:
-            raise TimeoutError
-
-    monkeypatch.setattr("lanternfall.records.settling.rest", rest)
-    await rig.ship(*(ended(request(page=page * PARTITIONS)) for page in range(pages)))
-    with pytest.raises(TimeoutError):
-        await rig.runner().run()
-    assert (len(rig.verdicts()), pauses_s) == (pages, [pause_s, 0.5])
+def test_a_settler_pauses_longer_after_it_has_appended_to_many_pages(pages, pause_s):
+    assert Pace().round_after_s(pages) == pause_s
 
 
 LATER = {
@@ -237,12 +227,12 @@ async def test_memory_is_bounded_and_nothing_pending_is_forgotten(rig):
     runner = rig.runner(max_held=60)
     await rig.ship(*(ended(request(n, 4 * (n // 10)), ending="cancelled") for n in range(1000)))
     await rig.settle(runner)
-    assert 0 < runner._settler.pending_requests <= 20
+    assert 0 < runner._progress.settlers[0].pending_requests <= 20
     await pass_time(rig, runner, NOON_MS, DEADLINE_MS)
     assert [row.requests for row in await rig.usage()] == [1000]
 
 
-async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(rig):
+async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(rig, monkeypatch):
     await rig.ship(*(opened(request(page=4 * n)) for n in range(40)))
     await rig.settle()
     await rig.ship(*(ended(request(page=4 * n)) for n in range(40)))
@@ -260,16 +250,21 @@ async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(r
             raise StoreAway
         return await read_page(kind, page, after, through)
 
-    rig.log.read_page, runner = read_slowly, rig.runner()
-    for _ in range(10):
-        with suppress(StoreAway):
-            await runner.run_round()
+    rig.log.read_page = read_slowly
+    monkeypatch.setattr("lanternfall.records.window._RETRY_S", 0)
+    settling = asyncio.create_task(rig.runner(round_s=0.001).run())
+    async with asyncio.timeout(30):
+        while sum(row.requests for row in await rig.usage()) < 40:
+            await asyncio.sleep(0.01)
+    settling.cancel()
     assert [row.requests for row in await rig.usage()] == [40]
 
 
 async def test_a_settler_that_cannot_load_a_page_stops_reading_ahead(rig):
-    async def refuse(*_, **__):
-        raise StoreAway
+    async def refuse(kind, *_, **__):
+        if kind is not Kind.MARKS:
+            raise StoreAway
+        return History([])
 
     await rig.ship(opened(REF))
     await rig.settle()
@@ -278,7 +273,7 @@ async def test_a_settler_that_cannot_load_a_page_stops_reading_ahead(rig):
     for _ in range(8):
         with pytest.raises(StoreAway):
             await runner.run_round()
-    assert len(runner._unapplied) < 500
+    assert 0 < len(runner._stages._unapplied) < 500
     del rig.log.read_page
     await rig.settle(runner)
     assert [row.requests for row in await rig.usage()] == [2000]

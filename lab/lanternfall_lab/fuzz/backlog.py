@@ -58,9 +58,11 @@ class Trio:
     shipped: list[int] = field(default_factory=list)
 
 
-class Outcome(NamedTuple):
-    problems: list[str]
-    counts: Counter[str]  # What happened, by which to tell that the campaign has teeth.
+class Report(NamedTuple):
+    seed: int
+    breaches: list[str]
+    seen: Counter[str]  # What happened, by which to tell that the campaign has teeth.
+    faults: list[str]
 
 
 class _DroppingLog(MemoryLog):
@@ -89,6 +91,7 @@ def _at_once(coroutine: Any) -> Any:
 class World:
     def __init__(self, seed: int) -> None:
         rng = self._rng = Random(seed)
+        self.faults: list[str] = []
         self._clock, self._store, self.counts = Clock(), MemoryStore(), Counter[str]()
         self._outages, self._slow = self._spans(0.3, 300), self._spans(0.5, 300)
         self._slow_trip_s, self._loss = rng.choice((0.3, 1, 2)), rng.choice((0, 0.01, 0.05))
@@ -98,15 +101,21 @@ class World:
         self._pace = Pace(round_s=2, idle_s=15, max_held=rng.choice((100, 500, 10**6)))
         all_unmarked = self._spans(0.2, 400)
         self._trios = [
-            Trio(f"trio-{n}", self._spans(0.15, 300), self._spans(0.3, 400), self._spans(0.1, 300) + all_unmarked)
+            Trio(
+                f"trio-{n}",
+                self._spans(0.15, 300),
+                self._spans(0.3, 400),
+                self._spans(0.1, 300) + all_unmarked,
+            )
             for n in range(_TRIOS)
         ]
         self.calls: dict[str, Call] = {}  # By tenant.
         self._plan_requests()
         self._hosts: list[LoopHost] = []
-        self._settlers: dict[int, tuple[LoopHost, Progress]] = {}
+        self._settlers: dict[int, LoopHost] = {}
         self._outside = self._new_host()
         self._has_lost_records = False
+        self._started_ms = 1  # Of the recorders.
         self._plan_faults()
         for trio in self._trios:
             self._mark(trio, -1)
@@ -173,9 +182,13 @@ class World:
         if rng.random() < 0.2:
             backup, at_s = MemoryStore(), rng.uniform(50, _LOAD_S)
             call_at(at_s, self._copy_log, self._store, backup)
-            call_at(at_s + rng.uniform(-20, 20), lambda: backup.table.update(self._store.table))
+            call_at(at_s - rng.uniform(0, 20), lambda: backup.table.update(self._store.table))
             call_at(at_s := at_s + rng.uniform(30, 100), self._restore, backup)
             self._outages.append((at_s - _TIMEOUT_S, at_s + _TIMEOUT_S))
+
+    def _note(self, kind: str, what: str) -> None:
+        self.counts[kind] += 1
+        self.faults.append(f"{self._clock.now_s:.0f} s: {what}")
 
     def _new_host(self) -> LoopHost:
         member = Member("gate", "link", "far", 1)
@@ -184,19 +197,21 @@ class World:
 
     def _start(self, node: int) -> None:
         self._kill(node)
-        host, progress = self._settlers[node] = self._new_host(), Progress()
+        host = self._settlers[node] = self._new_host()
         log, table = _DroppingLog(self._store, self._trip), MemoryTable(self._store, self._trip)
-        host.enter(host.loop.create_task, PartitionRunner(log, table, 0, progress, self._pace).run())
-        self.counts["settlers"] += 1
+        host.enter(host.loop.create_task, PartitionRunner(log, table, 0, Progress(), self._pace).run())
+        self._note("settlers", f"settler {node} starts")
 
     def _kill(self, node: int) -> None:
         if node in self._settlers:
-            self._settlers.pop(node)[0].kill()
+            self._settlers.pop(node).kill()
+            self._note("kills", f"settler {node} is killed")
 
     def _freeze(self, seconds: float) -> None:
-        if hosts := [host for host, _ in self._settlers.values() if host.running]:
+        if hosts := [host for host in self._settlers.values() if host.running]:
             (host := self._rng.choice(hosts)).pause()
-            self._clock.call_at(self._clock.now_s + seconds, lambda: host.alive and host.wake())
+            self._note("freezes", f"a settler is frozen for {seconds:.0f} s")
+            self._clock.call_at(self._clock.now_s + seconds, lambda: host.wake() if host.alive else None)
 
     async def _trip(self) -> None:
         began_s, is_slow = self._clock.now_s, self._is_in(self._slow)
@@ -220,14 +235,16 @@ class World:
         store.table.update(backup.table)
         store.lost = ((store.end(0) + 1, store.end(0) + LEAP),)
         store.partitions[0].append(Entry(store.lost[0][1], Kind.GAP, 0, b""))
-        self._has_lost_records = True
-        self.counts["restores"] += 1
+        self._has_lost_records, self._started_ms = True, _ms(self._clock.now_s)
+        self._note("restores", "the store is restored from a backup")
 
     def _append(self, kind: Kind, page: int, body: bytes) -> None:
         _at_once(MemoryLog(self._store).append(kind, page, body))
 
     def _mark(self, trio: Trio, through_s: float) -> None:
-        self._append(Kind.MARKS, 0, encode_mark(Mark(trio.name, trio.name, 1, 0, 0, _ms(through_s))))
+        self._append(
+            Kind.MARKS, 0, encode_mark(Mark(trio.name, trio.name, self._started_ms, 0, 0, _ms(through_s)))
+        )
 
     def _ship(self, trio: Trio, tick: int) -> None:
         pages = defaultdict[int, list[bytes]](list)
@@ -271,8 +288,9 @@ class World:
                 store.dropped_through[0] = entries[count - 1].sequence
                 store.whole_since_ms = _ms(self._clock.now_s + 60)
                 store.lost = tuple(each for each in store.lost if each[1] > last)
+                self.counts["dropped entries"] += count
+                self.counts["dropped traces"] += sum(each.kind is Kind.TRACES for each in entries[:count])
                 del entries[:count]
-                self.counts["dropped"] += count
         return len(entries)
 
     def _export(self) -> Export:
@@ -326,6 +344,6 @@ class World:
                 host.loop.abandon_tasks()
 
 
-def run_backlog_seed(seed: int) -> Outcome:
+def run_backlog_seed(seed: int) -> Report:
     world = World(seed)
-    return Outcome(world.play(), world.counts + Counter(calls=len(world.calls)))
+    return Report(seed, world.play(), world.counts + Counter(calls=len(world.calls)), world.faults)

@@ -34,7 +34,7 @@ from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBui
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.sizing import CLOUD_NODE, Listing
 from lanternfall.records.live import RecordsStatus
-from lanternfall.records.settling import SETTLING_ROLES
+from lanternfall.records.stand_ins import SETTLING_ROLES
 from lanternfall.records.usage import Export, Query, read_time_s
 
 _CONNECT_S, _READ_S = 1.5, 6.0

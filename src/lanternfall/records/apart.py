@@ -74,22 +74,33 @@ class StoreRoute:
 class SettlersApart:
     def __init__(self, route: StoreRoute, access: LogAccess) -> None:
         self._orders = route, access
-        self._report, self._reported_s = Report(), 0.0
+        self._report = Report()
+        self._saved_s: dict[int, float] = {}  # When each partition was last saved, or else became its node's.
+        self._start_s = 0.0  # Each child that never reports gives the next more time to start.
         self._silent_s = 0.0  # Counted in the node's own turns, so a pause of both does not count.
 
     def report(self) -> Report:
-        """A child that is stuck reports nothing, and its checkpoints go on growing older."""
-        silent_s, last = monotonic() - self._reported_s, self._report
-        return replace(last, ages_s={number: age_s + silent_s for number, age_s in last.ages_s.items()})
+        """Checkpoints go on growing older while a child is stuck, or one after another dies."""
+        ages_s = {number: monotonic() - at_s for number, at_s in self._saved_s.items()}
+        settlers = [each for each in self._report.settlers if each.partition in ages_s]
+        return replace(self._report, settlers=settlers, ages_s=ages_s)
+
+    def running_ages_s(self) -> dict[int, float]:
+        return self.report().running_ages_s()
+
+    def _follow(self, share: Callable[[], set[int]]) -> set[int]:
+        wanted = share()
+        self._saved_s = {number: self._saved_s.get(number, monotonic()) for number in wanted}
+        return wanted
 
     async def keep_settling(self, share: Callable[[], set[int]]) -> None:
         while True:
-            if share():
+            if self._follow(share):
                 try:
                     await self._run_child(share)
                 except (OSError, EOFError) as error:
                     log.error("the settlers' process has failed, and starts again: %r", error)
-            if not share():
+            if not self._follow(share):
                 self._report = Report()
             await rest(_EVERY_S)
 
@@ -104,8 +115,8 @@ class SettlersApart:
         try:
             child.stdin.write(pickle.dumps(self._orders))
             told: set[int] = set()
-            self._silent_s = 0.0
-            while not hearing.done() and (wanted := share()):
+            self._silent_s, self._start_s = -self._start_s, self._start_s + _FROZEN_S
+            while not hearing.done() and (wanted := self._follow(share)):
                 if self._silent_s > _FROZEN_S:
                     raise TimeoutError("it has stopped reporting")
                 self._silent_s += _EVERY_S
@@ -126,8 +137,9 @@ class SettlersApart:
             size_bytes = int.from_bytes(await output.readexactly(_LENGTH_BYTES))
             said = pickle.loads(await output.readexactly(size_bytes))
             if isinstance(said, Report):
-                self._report, self._reported_s = said, monotonic()
-                self._silent_s = 0.0
+                self._report, self._silent_s, self._start_s = said, 0.0, 0.0
+                for number in said.have_saved & self._saved_s.keys():
+                    self._saved_s[number] = monotonic() - said.ages_s[number]
             else:
                 logging.getLogger(said.name).handle(said)
 

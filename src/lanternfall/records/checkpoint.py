@@ -1,11 +1,17 @@
 """The stored state of a settler, from which its successor reads on. Add fields at the end, with defaults."""
 
+import zlib
+
+import msgspec
+from isal import isal_zlib
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from lanternfall.records.contests import ContestsState
-from lanternfall.records.horizons import Horizon, Lull, SchedulerHorizons
-from lanternfall.records.marks import FOREVER_MS, CoverageState
+from lanternfall.records.facts import pack
+from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, SchedulerHorizons
+from lanternfall.records.log import Table
+from lanternfall.records.marks import FOREVER_MS, CoverageState, Gap
 
 
 class OpenPage(Struct, array_like=True, gc=False):
@@ -18,12 +24,16 @@ class OpenPage(Struct, array_like=True, gc=False):
     written_through: int = 0  # The last entry that a settler is known to have appended for it.
     begun_ms: int = 0  # If it was begun unread. A request that arrived earlier may precede `first_sequence`.
     carried_ms: int = 0  # When its pending facts were last carried. That too sets `begun_ms`.
-    # In place of `begun_ms`, if its first entries were dropped while nothing was pending.
+    # In place of `begun_ms`, if its first entries were dropped. Only releases without `oldest_ms` lowered it.
     reopened_ms: int = 0
     # Only e4f938ee wrote these two. It lowered `whole_since_ms` and `begun_ms`, and kept the true ones here.
     oldest_carried_ms: int = FOREVER_MS
     exact_ms: tuple[int, int] | None = None
     lulls: tuple[Lull, ...] = ()  # As in `Page`.
+    oldest_ms: int = FOREVER_MS  # No request began earlier, of those that it has admitted and not carried.
+    # When the first of its pending requests arrived, and the first completed. Both are 0 until they are known.
+    arrived_ms: int = 0
+    ended_ms: int = 0
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""
@@ -52,3 +62,28 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     contests: ContestsState = field(default_factory=ContestsState)
     schedulers: SchedulerHorizons = field(default_factory=SchedulerHorizons)
     doubted_until_ms: int = 0  # As in `Page`, for entries that only the totals had got to.
+    # Each verdict up to that entry has a trace after it, unless its request began by that time.
+    forgotten: Horizon = NOTHING_COUNTED
+    traced_ms: int = 0  # No request with a trace began later.
+    expired: dict[int, Gap] = {}  # By hour: when the requests arrived that may have expired unbilled.
+
+
+_decode = msgspec.msgpack.Decoder(Checkpoint).decode
+
+
+def checkpoint_key(partition: int) -> str:
+    return f"checkpoint.{partition}"
+
+
+def stored_form(checkpoint: Checkpoint) -> bytes:
+    return isal_zlib.compress(pack(checkpoint), 1)
+
+
+def checkpoint_in(value: bytes) -> Checkpoint:
+    return _decode(zlib.decompress(value))
+
+
+async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int]:
+    """Returns it with its revision."""
+    entry = await table.get(checkpoint_key(partition))
+    return checkpoint_in(entry.value) if entry.revision else Checkpoint(), entry.revision

@@ -121,6 +121,10 @@ class SchedulerHorizons(Struct, array_like=True):
             self.silences.pop(idlest, None)
             self.lulls.pop(idlest, None)
 
+    def agreed_ms(self) -> int:
+        """Returns the latest beginning that a second scheduler has reached too, if there is one."""
+        return min(nlargest(2, self.begun_ms.values()), default=0)
+
     def lull_with(self, page: int, begun_ms: int) -> Lull | None:
         bits = scheduler_bits_in(page)
         latest = Lull(max(self.floor_ms, self.begun_ms.get(bits, 0)), FOREVER_MS)

@@ -44,6 +44,9 @@ _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
 _FAR_BEHIND = 200  # Raft entries. A node that is catching up loses its election, which costs 9 s.
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
+_TRACES_PAGE = (
+    2**60
+)  # Traces are stored as marks of pages from here on, since release 0.4.0 knows no other kind.
 BURST_S = 0.1  # Writes may run ahead of their pace by this much.
 
 
@@ -88,11 +91,11 @@ class WritePace:
     def __init__(self, bytes_per_s: float = math.inf) -> None:
         self._bytes_per_s = bytes_per_s
         self._free_at_s = 0.0
-        self._turn = asyncio.Lock()
+        self._turns = asyncio.Lock(), asyncio.Lock()
 
-    async def await_turn(self, size_bytes: int) -> None:
-        """A caller that is cancelled while it waits uses up no time."""
-        async with self._turn:
+    async def await_turn(self, size_bytes: int, *, is_table: bool = False) -> None:
+        """A caller that is cancelled while it waits uses up no time. Totals do not queue behind entries."""
+        async with self._turns[is_table]:
             owed_s, cost_s = self._free_at_s - time.monotonic(), size_bytes / self._bytes_per_s
             if owed_s > max(BURST_S - cost_s, 0):
                 await rest(owed_s)
@@ -253,7 +256,7 @@ class UsageTable(Table):
         self._pace = pace or WritePace()
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
-        await self._pace.await_turn(len(value))
+        await self._pace.await_turn(len(value), is_table=True)
         return await super().put(key, value, revision=revision, keep_s=keep_s)
 
     async def create(self) -> None:
@@ -267,6 +270,8 @@ class UsageTable(Table):
 
 
 def _subject(kind: Kind, page: int) -> str:
+    if kind is Kind.TRACES:
+        kind, page = Kind.MARKS, _TRACES_PAGE + page
     return f"{stream_name(partition_of(page))}.{kind}.{page:x}"
 
 
@@ -276,9 +281,12 @@ def _entries_in(batch: Batch, gaps_page: int) -> list[Entry]:
 
 
 def _entry_of(message: Message) -> Entry:
-    _, kind, page = message.subject.split(".")
+    _, letter, number = message.subject.split(".")
+    kind, page = Kind(letter), int(number, 16)
+    if kind is Kind.MARKS and page >= _TRACES_PAGE:
+        kind, page = Kind.TRACES, page - _TRACES_PAGE
     try:
-        return Entry(message.seq, Kind(kind), int(page, 16), isal_zlib.decompress(message.body))
+        return Entry(message.seq, kind, page, isal_zlib.decompress(message.body))
     except GARBLED:
         log.error("a copy of an entry of the record log is garbled", extra={"seq": message.seq})
         raise StoreAway from None

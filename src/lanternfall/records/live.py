@@ -22,16 +22,15 @@ from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.room import FactLog
 from lanternfall.records.service import Records
 from lanternfall.records.settling import (
-    SETTLING_ROLES,
     Pace,
     Progress,
     Report,
     SettlerStatus,
-    follow_own_share,
     settle_own_share,
 )
 from lanternfall.records.shared_memory import SharedSlots
 from lanternfall.records.shipping import ENTRY_BYTES
+from lanternfall.records.stand_ins import SETTLING_ROLES, follow_own_share
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.archive import BATCH_BYTES, BULK_BYTES
 from lanternfall.runtime.node import Site
@@ -130,7 +129,8 @@ def _settling(
         tls_directory = site.tls.directory if site.tls else None
         route = StoreRoute(site.stores, node.config.secret, fleet.stores, tls_directory, site.relays)
         apart = SettlersApart(route, access)
-        return follow_own_share(node, UsageTable(connection), apart.keep_settling, Pace()), apart.report
+        table, idle_s = UsageTable(connection), Pace().idle_s
+        return follow_own_share(node, table, apart.keep_settling, apart.running_ages_s, idle_s), apart.report
     progress = Progress()
     return settle_own_share(node, *access.open(connection), progress), progress.report
 

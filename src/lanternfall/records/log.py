@@ -23,9 +23,9 @@ class Kind(StrEnum):
     FACTS = "f"
     VERDICTS = "v"
     MARKS = "m"  # And the roster. Each partition has one page of them, whose number is the partition's.
-    GAP = (
-        "gap"  # Never appended. It stands for entries that are lost, in a partition and in its page of marks.
-    )
+    TRACES = "t"
+    # Never appended. It stands for entries that are lost, in a partition and in its page of marks.
+    GAP = "gap"
 
 
 class Entry(NamedTuple):

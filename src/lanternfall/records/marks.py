@@ -165,7 +165,8 @@ class Coverage:
     def void(self) -> None:
         """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.
 
-        The void runs from where coverage had got to, until a little after the marks next move on.
+        The void runs from where coverage had got to, until a little after the marks next move on. With a backlog
+        they are far behind the facts, so it also lasts until the nodes started again, as all do after a restore.
         """
         if not (self._voids and self._voids[-1][1] == FOREVER_MS):
             self._voids.append((min([self._newest_ms, *map(self.reached_ms, self._runs)]), FOREVER_MS))
@@ -179,7 +180,8 @@ class Coverage:
         if self._voids and self._voids[-1][1] == FOREVER_MS:
             after_ms = self._voids[-1][0]
             if mark.through_ms > max(self._newest_ms, after_ms + _AHEAD_OF_MARKS_MS):
-                self._voids[-1] = after_ms, mark.through_ms + _AHEAD_OF_MARKS_MS
+                started_ms = max(each.started_ms for each in (mark, *self.marks))
+                self._voids[-1] = after_ms, max(mark.through_ms, started_ms) + _AHEAD_OF_MARKS_MS
         if not mark.is_closing:
             self._newest_ms = max(self._newest_ms, mark.through_ms)
         if mark.trio == NO_TRIO and mark.started_ms > self.starts_ms.get(mark.recorder, 0):

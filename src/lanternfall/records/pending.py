@@ -24,6 +24,7 @@ class Pending(Struct, gc=False):
     call: bytes = b""  # Any of its legs may have it.
     completed_tokens: int | None = None  # Its prompt and reply, once a receipt is in the log.
     completed_ms: int = 0
+    ended_ms: int = FOREVER_MS  # When it first completed, unless that was withdrawn.
     has_completion: bool = False  # Even one with no receipt.
     has_first_leg: bool = False
     may_be_counted: bool = False  # Entries that may have had its verdict were counted, and then lost.
@@ -34,6 +35,7 @@ class Pending(Struct, gc=False):
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
     is_decided: bool = False
+    retired: tuple[int, ...] | None = None  # As in its receipt, if it is plain.
 
     def decoded_facts(self) -> list[Fact]:
         body = _LIST + self.count.to_bytes(4) + self.facts
@@ -86,9 +88,16 @@ class Page:
         0  # It may have been carried then, so an earlier lull may not outlast the next load.
     )
     is_kept_whole: bool = False  # It has been open since it was begun, so the log has dropped none of it.
+    judged_from_ms: int = (
+        0  # While it is loaded, a fact that began earlier was judged when it was first read.
+    )
     size: int = 0
     settled: set[str] = field(default_factory=set)
-    unfinished: set[str] = field(default_factory=set)  # Those of them that were not found completed.
+    traced: set[bytes] = field(default_factory=set)  # Others that are settled, whose verdicts may be gone.
+    admitted_ms: int = (
+        FOREVER_MS  # The first beginning of those that the entry being applied has made pending.
+    )
+    unfinished: set[str] = field(default_factory=set)  # Those in `settled` that were not found completed.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
     # The pending requests by the second of their `covered_ms`, and perhaps by seconds that no longer hold.
@@ -109,6 +118,11 @@ class Page:
     def renew_agenda(self) -> None:
         for name, each in self.take_from_agenda(None).items():
             self.agenda[each.covered_ms // 1000][name] = each
+
+    def first_times_ms(self) -> tuple[int, int]:
+        """Returns the first arrival and the first completion of the requests that have no verdict yet."""
+        requests = [*self.pending.values(), *self.decided.values()]
+        return min(each.arrived_ms for each in requests), min(each.ended_ms for each in requests)
 
     def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""

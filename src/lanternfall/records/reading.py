@@ -7,12 +7,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.checkpoint import Checkpoint, checkpoint_in, checkpoint_key, read_checkpoint
 from lanternfall.records.facts import Fact, body_of, pack
 from lanternfall.records.horizons import Horizon, whole_since_ms
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table, partition_of
 from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
-from lanternfall.records.settling import checkpoint_in, checkpoint_key, read_checkpoint
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.usage import read_settled
 from lanternfall.runtime.store import StoreAway

@@ -47,13 +47,18 @@ def retirements_in(coverage: Coverage) -> list[Retirement]:
     ]
 
 
-def may_be_resumed_unseen(legs: Collection[Fact], through_ms: int, retirements: Iterable[Retirement]) -> bool:
+def may_be_resumed_unseen(
+    legs: Collection[Fact], through_ms: int, retirements: Collection[Retirement]
+) -> bool:
     """Whether a retired trio could have saved a resume of that request, by that time."""
-    return any(
-        each.from_ms <= through_ms
-        and leg.request.arrived_ms <= each.through_ms
-        and each.tag not in leg.retired
+    return any(is_open_to_any(retirements, leg.request.arrived_ms, through_ms, leg.retired) for leg in legs)
+
+
+def is_open_to_any(
+    retirements: Iterable[Retirement], arrived_ms: int, through_ms: int, retired: tuple[int, ...] | None
+) -> bool:
+    """Answers that for one leg, which names the `retired` trios."""
+    return retired is not None and any(
+        each.from_ms <= through_ms and arrived_ms <= each.through_ms and each.tag not in retired
         for each in retirements
-        for leg in legs
-        if leg.retired is not None
     )

@@ -10,11 +10,13 @@ finds its verdict in the same way. A request that arrived after all those outsid
 a new page is begun without reading it.
 
 The log keeps all from the oldest such page on. When the store needs that room, the page's pending facts are
-*carried*: they are appended again, and the rest is released.
+*carried*: they are appended again, and the rest is released. The log also keeps the verdict of each request that
+began after the slowest trio's marks, or else its trace (see `traces`).
 """
 
-from collections import OrderedDict
-from collections.abc import Iterable
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -23,11 +25,12 @@ from lanternfall.records.contests import CallClaim, Contests
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import Entry, History, Kind
-from lanternfall.records.marks import FOREVER_MS, Coverage, decode_mark
+from lanternfall.records.marks import FOREVER_MS, Coverage, Gap, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import ENDED, Page, Pending
 from lanternfall.records.plain import decode_outlines, is_plain, plain_covered_ms, plain_verdict
-from lanternfall.records.retirements import Retirement, may_be_resumed_unseen, retirements_in
+from lanternfall.records.retirements import Retirement, is_open_to_any, may_be_resumed_unseen, retirements_in
+from lanternfall.records.traces import decode_traces, each_trace, trace_of
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
 
@@ -38,13 +41,14 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 1000
+_HOUR_MS = 3600_000
 _FEW_REQUESTS = 8  # Looking at so many takes less than keeping to an agenda.
 _YOUNG_MS = MAX_DOUBT_MS // 2
 _DATING_MARKS = 6  # Any one may be of a recorder that is behind.
 _CLOCK_ERROR_MS = 1000  # A resume may seem to have opened this long before its request was accepted.
-_CARRY_EVERY_MS = (
-    60_000  # At most, for one page. Otherwise a store with no room would be sent copies without end.
-)
+# A page is carried again after that time, or to free so many entries. A store with no room would else get copies
+# without end.
+_CARRY_EVERY_MS, _ENTRIES_PER_COPY = 60_000, 8
 # After the marks have stood still for an hour, recorders get ten minutes to ship before any request is given up.
 _LONG_OUTAGE_MS = 3600_000
 _CATCH_UP_MS = 600_000
@@ -52,10 +56,15 @@ _UNSEEN_LEAD_MS = 3600_000  # Far more than a request in the log can have arrive
 _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request with no new fact stays pending.
 
 
+@dataclass
+class _Copies:
+    replaced: Horizon
+    last: int = 0  # Their last entry, once they have been appended.
+    oldest_ms: int = FOREVER_MS  # As in `OpenPage`, of the requests that came after them.
+
+
 class Settler:
-    def __init__(
-        self, start: Checkpoint, calls: Calls, max_held: int = MAX_HELD, counted: Horizon = NOTHING_COUNTED
-    ) -> None:
+    def __init__(self, start: Checkpoint, calls: Calls, counted: Horizon = NOTHING_COUNTED) -> None:
         """`counted` says how far the totals are ahead of `start`, if entries there may be lost."""
         self._counted = counted
         self.through = start.through
@@ -69,7 +78,14 @@ class Settler:
         self.uncounted: list[
             tuple[int, Verdict]
         ] = []  # First verdicts, with their entries' sequence numbers.
-        self.expired_facts = 0
+        self.expired = Counter[str]()  # By request, the facts that came too late to be told from repeats.
+        self._expired_arrivals = start.expired.copy()
+        self.forgotten, self._traced_ms = start.forgotten, start.traced_ms
+        self._tracing: list[
+            tuple[int, int]
+        ] = []  # How far verdicts are traced, and those traces' last entry.
+        # By page: how far trios must have shipped, or else marked, before it is worth another look.
+        self._asleep: dict[int, tuple[int, int]] = {}
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
         self._doubted_until_ms = start.doubted_until_ms
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
@@ -81,23 +97,20 @@ class Settler:
         self.begun_ms = max(
             (each.begun_ms for each in self._horizons if each.begun_ms < FOREVER_MS), default=0
         )
-        self._carrying: dict[
-            int, tuple[int, Horizon]
-        ] = {}  # By page: where its copies end, and what they replace.
+        self._carrying: dict[int, _Copies] = {}  # By page.
         self._reached_ms = 0  # No trio has been silent since before this time.
         self._waivers = Waivers(calls, start.credits, start.repeats, Contests(start.contests))
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
-        self._max_held = max_held
         self._unheld_until_ms = (
             start.last_arrival_ms if start.through else 0
         )  # The last arrival outside memory.
-        # By sequence number: what the last `pages_to_load` decoded, since those entries are applied next.
+        # By sequence number: what the last `must_load` decoded, since that entry is applied next.
         self._facts_in: dict[int, list[Fact]] = {}
         self._verdicts_in: dict[int, list[Verdict]] = {}
         self._gap_ends_ms: dict[int, int] = {}
-        self._covered_from: dict[int, int] = {}  # It lasts for one round, as does the next.
-        self._retirements: list[Retirement] = []
+        self._covered_from: dict[int, int] = {}  # It lasts until the next mark.
+        self._retirements: list[Retirement] = []  # It lasts for one round.
 
     @property
     def pending_requests(self) -> int:
@@ -107,17 +120,43 @@ class Settler:
     @property
     def needed_from(self) -> int:
         """The first sequence number that the log must keep."""
-        return min([self.through + 1, *(page.first_sequence for page in self.open_pages.values())])
+        return min(self.forgotten.through + 1, self._first_open_sequence())
+
+    @property
+    def oldest_pending_ms(self) -> int:
+        """No pending request arrived earlier."""
+        return min((page.arrived_ms for page in self.open_pages.values()), default=FOREVER_MS)
+
+    @property
+    def has_traces(self) -> bool:
+        return self._traced_ms > self.forgotten.begun_ms
 
     @property
     def marks_lag_ms(self) -> int:
         """How far the trio that holds verdicts back most is behind the newest mark."""
+        return self.now_ms - self._slowest_ms(self.coverage.whole_through_ms)
+
+    def _slowest_ms(self, reached_ms: Callable[[str], int]) -> int:
+        """A trio that has covered nothing yet has taken nothing before it started."""
         coverage = self.coverage
-        whole_ms = (
-            coverage.whole_through_ms(trio) or max(mark.started_ms for mark in coverage.marks_of(trio))
+        times_ms = (
+            reached_ms(trio) or min(mark.started_ms for mark in coverage.marks_of(trio))
             for trio in coverage.open_trios()
         )
-        return max(self.now_ms - min(whole_ms, default=self.now_ms), 0)
+        return min([self.now_ms, *times_ms])
+
+    def _first_open_sequence(self) -> int:
+        return min([self.through + 1, *(page.first_sequence for page in self.open_pages.values())])
+
+    def counted_ms(self, holes: list[Gap]) -> int:
+        """Each request that had completed by then has a verdict up to the last checkpoint, or is in a hole."""
+        unreported_ms = (
+            after_ms
+            for after_ms, through_ms in self.coverage.gaps()
+            if after_ms and not any(each[0] <= after_ms and through_ms <= each[1] for each in holes)
+        )
+        ended_ms = (max(page.ended_ms - _CLOCK_ERROR_MS, 0) for page in self.open_pages.values())
+        return min([self._slowest_ms(self.coverage.reached_ms), *unreported_ms, *ended_ms])
 
     def lagging_trios(self) -> list[str]:
         coverage, expected_ms = self.coverage, self.now_ms - _MARKS_LAG_MS
@@ -126,6 +165,9 @@ class Settler:
     def checkpoint(self) -> Checkpoint:
         self._note_horizon()
         self._release_carried()
+        self._forget()
+        for number, page in self._pages.items():
+            self._note_first_end(number, page)
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)
         return Checkpoint(
             through=self.through,
@@ -141,6 +183,9 @@ class Settler:
             contests=self._waivers.contests.state(),
             schedulers=self._schedulers.copy(),
             doubted_until_ms=self._doubted_until_ms,
+            forgotten=self.forgotten,
+            traced_ms=self._traced_ms,
+            expired=self._expired_arrivals.copy(),
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
             ),
@@ -150,28 +195,34 @@ class Settler:
         """Whether that page must be loaded before it is decided."""
         return page not in self._pages
 
-    def pages_to_load(self, entries: Iterable[Entry]) -> list[int]:
-        """Returns the pages that must be loaded before those entries are applied, and begins the new ones.
+    def must_load(self, entry: Entry) -> bool:
+        """Whether the entry's page must be loaded before it is applied. It begins a page that is new."""
+        if entry.kind not in (Kind.FACTS, Kind.VERDICTS):
+            return False
+        self._facts_in.clear()
+        self._verdicts_in.clear()
+        if page := self._page_for(entry):
+            self._pages[entry.page] = page
+        return not page
 
-        Only the last of the entries may be a gap.
-        """
-        needed: dict[int, None] = {}
-        self._facts_in, self._verdicts_in = {}, {}
-        for entry in entries:
-            number, page = entry.page, self._pages.get(entry.page)
-            if entry.kind not in (Kind.FACTS, Kind.VERDICTS) or number in needed:
-                continue
-            if not page and number not in self.open_pages:
-                from_ms = self._unheld_until_ms + 1
-                page = Page(
-                    number, self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms
-                )
-                page.is_kept_whole = True
-            if page and (not page.listed_from_ms or page.knows(self._requests_in(entry))):
-                self._pages[number] = page
-            else:
-                needed[number] = None
-        return list(needed)
+    def will_load(self, entry: Entry) -> bool:
+        """Says the same of a page's next entry, further on. A page that would not do leaves memory now."""
+        is_known = self._page_for(entry)
+        self._facts_in.clear()
+        self._verdicts_in.clear()
+        if entry.page in self._pages and is_known:
+            self._pages.move_to_end(entry.page)
+        elif entry.page in self._pages:
+            self._drop(entry.page)
+        return not is_known
+
+    def _page_for(self, entry: Entry) -> Page | None:
+        number, page = entry.page, self._pages.get(entry.page)
+        if not page and number not in self.open_pages:
+            from_ms = self._unheld_until_ms + 1
+            page = Page(number, self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms)
+            page.is_kept_whole = True
+        return page if page and (not page.listed_from_ms or page.knows(self._requests_in(entry))) else None
 
     def _requests_in(self, entry: Entry) -> list[RequestRef] | list[Verdict]:
         if entry.kind is Kind.FACTS:
@@ -181,13 +232,20 @@ class Settler:
         return verdicts
 
     def load(self, number: int, history: History) -> None:
-        """Takes a page's facts and verdicts up to `through`, in order."""
+        """Takes a page's facts and verdicts up to `through`, in order, and its traces."""
         if number in self._pages:
             self._drop(number)
         self._unread_pages.discard(number)
         unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
+        if 0 < history.dropped_through <= self.forgotten.through:
+            since_ms = min(since_ms, self.forgotten.begun_ms + 1)
         page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms)
+        for traces in (decode_traces(each.body) for each in entries if each.kind is Kind.TRACES):
+            if traces.through <= self.through:
+                page.traced.update(each_trace(traces))
+        self._resize(page, len(page.traced))
+        entries = [each for each in entries if each.kind is not Kind.TRACES]
         if known := self.open_pages.get(number):
             page.whole_since_ms = known.admits_since_ms(since_ms, history.dropped_through)
             page.undecidable_before = known.written_through
@@ -200,8 +258,10 @@ class Settler:
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
             ):
                 if fact.carried_through >= max(history.dropped_through, 1):
-                    page.pending[fact.request.id] = page.agenda[0][fact.request.id] = Pending()
-        expired_facts, contradicted = self.expired_facts, self.contradicted.copy()
+                    pending = Pending(arrived_ms=fact.request.arrived_ms)
+                    page.pending[fact.request.id] = page.agenda[0][fact.request.id] = pending
+        contradicted = self.contradicted.copy()
+        page.judged_from_ms = known.oldest_ms if known else FOREVER_MS
         doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
         if doubted_through:
             known_ms = (each.begun_ms for each in self._horizons if each.through >= doubted_through)
@@ -213,12 +273,14 @@ class Settler:
                 # The release that kept no horizons let a completion claim its call without a receipt.
                 self._file_facts(page, entry, needs_receipt=entry.sequence > self._horizons[0].through)
             elif entry.kind is Kind.VERDICTS:
-                self._file_verdicts(page, entry)
+                self._file_verdicts(page, entry, is_news=False)
             if entry.sequence < doubted_before:
                 for pending in page.pending.values():
                     pending.may_be_counted = True
         # All of these were noted when their entries were first read.
-        self.expired_facts, self.contradicted, page.accepted_ms = expired_facts, contradicted, 0
+        self.contradicted, page.accepted_ms, page.judged_from_ms = contradicted, 0, 0
+        if known:
+            page.admitted_ms = FOREVER_MS
         page.heard_ms.clear()
         if known and known.carried_ms:
             page.first_sequence, page.begun_ms, page.carried_ms = (
@@ -234,6 +296,7 @@ class Settler:
         elif entry.kind is Kind.MARKS:
             mark = decode_mark(entry.body)
             self.coverage.add(mark)
+            self._covered_from.clear()
             if not self.now_ms and self._horizons[0].begun_ms == FOREVER_MS:
                 self.begun_ms = max(self.begun_ms, mark.through_ms + _MARKS_LAG_MS)
             if mark.through_ms > self.now_ms + _LONG_OUTAGE_MS:
@@ -244,13 +307,15 @@ class Settler:
                 self._schedulers.floor_ms = max(self.begun_ms, mark.through_ms + _UNSEEN_LEAD_MS)
             self._waivers.contests.note_mark(mark, self.now_ms)
             self.now_ms = max(self.now_ms, mark.through_ms)
+        elif entry.kind is Kind.TRACES:
+            self._traced_ms = max(self._traced_ms, decode_traces(entry.body).begun_ms)
         else:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:
                 for claim in self._file_facts(page, entry):
                     self._waivers.claim(claim)
             else:
-                for verdict in self._file_verdicts(page, entry):
+                for verdict in self._file_verdicts(page, entry, is_news=True):
                     self.uncounted.append((entry.sequence, verdict))
                     self._waivers.count(verdict)
             self._schedulers.note(entry.page, page.accepted_ms, page.heard_ms, self.through, self.now_ms)
@@ -261,6 +326,7 @@ class Settler:
     def _pass_gap(self, last: int) -> None:
         counted = self._counted
         self.coverage.void()
+        self._covered_from.clear()
         self._schedulers.lulls.clear()
         for held in self._pages.values():
             held.lulls = ()
@@ -295,7 +361,6 @@ class Settler:
 
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
-        self._covered_from.clear()
         self._retirements = retirements_in(self.coverage)
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
@@ -306,7 +371,8 @@ class Settler:
         due = [
             number
             for number, opened in self.open_pages.items()
-            if self._is_due(opened)
+            if (self._is_due(opened) or not (opened.ended_ms or number in self._pages))
+            and not self._is_asleep(number)
             and max(self._undecidable_before(number), self._counted.through) <= self.through
         ]
         return sorted(due, key=lambda number: number not in self._unread_pages)
@@ -322,18 +388,23 @@ class Settler:
         young_until_ms = page.last_arrival_ms + _YOUNG_MS
         has_agenda = len(page.pending) > _FEW_REQUESTS and self.now_ms < young_until_ms
         requests = page.take_from_agenda(covered_ms if has_agenda else None)
-        verdicts = {}
+        verdicts, contested_ms, next_ms, opened.ended_ms = {}, FOREVER_MS, FOREVER_MS, 0
         for request_id, each in requests.items():
             if each.is_decided:
                 continue
             is_due = each.covered_ms <= covered_ms or each.latest_ms <= past_ms
             if each.completed_ms > shipped_ms and each.call:  # An earlier try may yet be shipped.
-                is_due = False
+                is_due, contested_ms = False, min(contested_ms, each.completed_ms)
             if is_due and (verdict := self._judge_plain(request_id, each) or self._judge(page, each)):
                 verdicts[request_id] = verdict
             else:
                 page.agenda[each.covered_ms // 1000][request_id] = each
+                if is_due or each.covered_ms > covered_ms:
+                    next_ms = min(next_ms, each.covered_ms)
         self.note_decided(number, verdicts)
+        if contested_ms < FOREVER_MS:
+            later_ms = (1000 * second for second in page.agenda if second > covered_ms // 1000)
+            self._asleep[number] = contested_ms, min(next_ms, page.unlisted_ms, *later_ms)
         if page.decided:  # It stays due, since a successor may have to write those verdicts.
             return verdicts
         if has_agenda:
@@ -363,10 +434,12 @@ class Settler:
         if wanted_through < self.needed_from:
             return []
         last = (wanted_through + self.through) // 2
+        worth_before = wanted_through - _ENTRIES_PER_COPY * len(self.open_pages)  # Marks may stand still.
         firsts = [
             (page.first_sequence, number)
             for number, page in self.open_pages.items()
-            if page.carried_ms + _CARRY_EVERY_MS <= self.now_ms and number not in self._carrying
+            if number not in self._carrying
+            and (page.carried_ms + _CARRY_EVERY_MS <= self.now_ms or page.first_sequence < worth_before)
         ]
         return [number for first, number in sorted(firsts) if first <= last]
 
@@ -376,26 +449,68 @@ class Settler:
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
         page.copied_through, page.is_kept_whole = self.through, False
         legs = [leg for each in requests for leg in legs_of(each.decoded_facts())]
+        if legs:
+            self._carrying[number] = _Copies(Horizon(self.through, self.begun_ms))
         return [replace(leg, carried_through=self.through) for leg in legs]
 
     def note_carried(self, number: int, sequence: int) -> None:
-        """Takes the last entry of the copies. None may have been applied since `facts_to_carry`."""
-        self._carrying[number] = sequence, Horizon(self.through, self.begun_ms)
+        """Takes the last entry of the copies, or 0 if they could not be appended."""
+        if sequence:
+            self._carrying[number].last = sequence
+        else:
+            del self._carrying[number]
 
     def _release_carried(self) -> None:
         """Copies count once they have been read back, since a page is loaded only as far as `through`."""
-        for number in [number for number, (last, _) in self._carrying.items() if last <= self.through]:
-            _, horizon = self._carrying.pop(number)
+        for number in [number for number, each in self._carrying.items() if 0 < each.last <= self.through]:
+            copies = self._carrying.pop(number)
             for page in self._pages.get(number), self.open_pages.get(number):
                 if page:
-                    page.first_sequence, page.begun_ms = horizon.through + 1, horizon.begun_ms + 1
+                    page.first_sequence, page.begun_ms = (
+                        copies.replaced.through + 1,
+                        copies.replaced.begun_ms + 1,
+                    )
                     page.carried_ms = self.now_ms
+            if opened := self.open_pages.get(number):
+                opened.oldest_ms = copies.oldest_ms
 
-    def trim(self) -> None:
-        """Drops pages from memory, until it is within its bound."""
+    def entries_to_trace(self, wanted_through: int) -> tuple[int, int]:
+        """Returns the entries after one and up to another, whose verdicts keep the store from making that room."""
+        after = max([self.forgotten.through, *(through for through, _ in self._tracing)])
+        last = min((wanted_through + self.through) // 2, self._first_open_sequence() - 1)
+        return after, last if after < wanted_through else after
+
+    def note_traced(self, through: int, sequence: int) -> None:
+        """Takes the last entry of the traces."""
+        self._tracing.append((through, sequence))
+
+    def note_untraced(self, first: int, last: int) -> None:
+        """Takes entries that were gone before they could be traced."""
+        if last > self.forgotten.through and not any(a <= first and last <= b for a, b in self._skipped):
+            begun_ms = next((each.begun_ms for each in self._horizons if each.through >= last), self.begun_ms)
+            self.note_forgotten(Horizon(0, begun_ms))
+
+    def note_forgotten(self, forgotten: Horizon) -> None:
+        """It may be another settler's, if that one had read no further."""
+        self.forgotten = Horizon(*map(max, self.forgotten, forgotten))
+
+    def _forget(self) -> None:
+        """A request's first fact is saved as it begins, and so is in the log before the marks pass that time."""
+        shipped_ms = (
+            self._slowest_ms(self.coverage.whole_through_ms) - _MARKS_LAG_MS if self.now_ms else FOREVER_MS
+        )
+        oldest_ms = min([shipped_ms, *(page.oldest_ms - 1 for page in self.open_pages.values())])
+        begun_ms = min(max(self.forgotten.begun_ms, oldest_ms), self._horizons[-1].begun_ms)
+        passed = (each.through for each in self._horizons if each.begun_ms <= begun_ms)
+        traced = (through for through, sequence in self._tracing if sequence <= self.through)
+        self.forgotten = Horizon(max([self.forgotten.through, *passed, *traced]), begun_ms)
+        self._tracing = [each for each in self._tracing if each[0] > self.forgotten.through]
+
+    def trim(self, max_held: int) -> None:
+        """Drops pages from memory, until it is within that bound."""
         for number, page in list(self._pages.items()):
             is_idle = page.used_ms < self.now_ms - _IDLE_MS
-            if self._held > self._max_held or (is_idle and number not in self.open_pages):
+            if self._held > max_held or (is_idle and number not in self.open_pages):
                 self._drop(number)
             elif not is_idle:
                 return
@@ -412,13 +527,15 @@ class Settler:
 
     def _note_horizon(self) -> None:
         if self.through > self._horizons[-1].through:
-            # The marks bound it, so that one scheduler's wrong clock cannot make later requests seem expired.
-            bound_ms = self.now_ms + _MARKS_LAG_MS if self.now_ms else FOREVER_MS
-            latest = Horizon(self.through, min(self.begun_ms, bound_ms))
+            # One scheduler's wrong clock must not make later requests seem expired. But marks may stand still.
+            known_ms = max(self.now_ms, self._schedulers.agreed_ms())
+            is_wrong = self.now_ms and self.begun_ms > known_ms + _UNSEEN_LEAD_MS
+            latest = Horizon(self.through, known_ms + _MARKS_LAG_MS if is_wrong else self.begun_ms)
             self._horizons = thinned([*self._horizons, latest])
 
     def _drop(self, number: int) -> None:
         page = self._pages.pop(number)
+        self._note_first_end(number, page)
         self._held -= page.size
         self._unheld_until_ms = max(self._unheld_until_ms, page.last_arrival_ms)
 
@@ -433,7 +550,19 @@ class Settler:
         page.used_ms = self.now_ms
         return page
 
+    def _note_first_end(self, number: int, page: Page) -> None:
+        if (opened := self.open_pages.get(number)) and not opened.ended_ms:
+            opened.arrived_ms, opened.ended_ms = page.first_times_ms()
+
+    def _is_asleep(self, number: int) -> bool:
+        shipped_ms, covered_ms = self._asleep.get(number, (0, 0))
+        return self._waivers.contests.shipped_ms < shipped_ms and self.covered_ms < covered_ms
+
     def _note_change(self, number: int, page: Page) -> None:
+        self._asleep.pop(number, None)
+        admitted_ms, page.admitted_ms = page.admitted_ms, FOREVER_MS
+        if copies := self._carrying.get(number):
+            copies.oldest_ms = min(copies.oldest_ms, admitted_ms)
         if page.pending or page.decided:
             known = self.open_pages.get(number)
             self.open_pages[number] = OpenPage(
@@ -442,8 +571,9 @@ class Settler:
                 written_through=known.written_through if known else 0,
                 begun_ms=page.begun_ms,
                 carried_ms=page.carried_ms,
-                reopened_ms=known.reopened_ms if known else self._horizons[-1].begun_ms + 1,
+                reopened_ms=known.reopened_ms if known else FOREVER_MS,
                 lulls=page.lulls,
+                oldest_ms=min(admitted_ms, known.oldest_ms) if known else admitted_ms,
             )
         else:
             page.lulls, page.is_kept_whole = (), False
@@ -460,6 +590,8 @@ class Settler:
             if not pending:
                 continue
             was_due_ms = pending.covered_ms
+            if fact.ending == "completed" and (pending.order is None or ENDED + fact.step >= pending.order):
+                pending.ended_ms = min(pending.ended_ms, fact.at_ms)
             if pending.order is None:
                 pending.facts += pack(fact)
                 pending.count, pending.covered_ms = pending.count + 1, 0
@@ -471,10 +603,7 @@ class Settler:
                 pending.order, pending.is_plain = ENDED + fact.step, is_plain(fact)
                 if pending.is_plain:
                     pending.facts, pending.covered_ms = plain_verdict(fact), plain_covered_ms(fact)
-                    pending.arrived_ms, pending.latest_ms = (
-                        fact.request.arrived_ms,
-                        pending.covered_ms + MAX_DOUBT_MS,
-                    )
+                    pending.latest_ms, pending.retired = pending.covered_ms + MAX_DOUBT_MS, fact.retired
                 else:
                     pending.facts, pending.covered_ms = pack(fact), 0
             if fact.ending or fact.call != pending.call:
@@ -513,11 +642,16 @@ class Settler:
             if pending.order is not None:
                 pending.order = None
                 pending.keep(pending.decoded_facts())
+        elif page.traced and trace_of(request.id) in page.traced:
+            return None
         elif not self._is_new(page, begun_ms):
-            self.expired_facts += 1
+            if begun_ms >= page.judged_from_ms:
+                self._expire(fact)
             return None
         else:
-            pending = page.pending[request.id] = Pending(call=fact.call)
+            if begun_ms < page.admitted_ms:
+                page.admitted_ms = begun_ms
+            pending = page.pending[request.id] = Pending(call=fact.call, arrived_ms=request.arrived_ms)
             pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
             if fact.leg:
                 page.agenda[0][request.id] = pending
@@ -530,6 +664,17 @@ class Settler:
             pending.has_first_leg = True
         page.heard_ms.append((request.arrived_ms, begun_ms))
         return pending
+
+    def _expire(self, fact: Fact) -> None:
+        """It is surely a repeat if every trio has vouched for its time, since its request was then in the log."""
+        arrived_ms, saved_ms = fact.request.arrived_ms, fact.begun_ms + _MARKS_LAG_MS
+        is_retired = any(
+            at_ms <= saved_ms and arrived_ms <= back_ms for _, at_ms, back_ms in self.coverage.retirements()
+        )
+        if is_retired or not self._covers(arrived_ms, saved_ms):
+            self.expired[fact.request.id] += 1
+            after_ms, through_ms = self._expired_arrivals.get(hour := arrived_ms // _HOUR_MS, (FOREVER_MS, 0))
+            self._expired_arrivals[hour] = min(after_ms, arrived_ms - 1), max(through_ms, arrived_ms)
 
     def _is_new(self, page: Page, begun_ms: int) -> bool:
         """Whether a request that the page does not know can have had no verdict that has been dropped.
@@ -547,12 +692,14 @@ class Settler:
             return True
         return is_whole or bool(kept)
 
-    def _file_verdicts(self, page: Page, entry: Entry) -> list[Verdict]:
+    def _file_verdicts(self, page: Page, entry: Entry, *, is_news: bool) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
         freed, contests = 0, self._waivers.contests
         for verdict in self._verdicts_in.pop(entry.sequence, None) or decode_verdicts(entry.body):
-            if verdict.id not in page.settled:
+            if verdict.id not in page.settled and not (
+                is_news and self._may_have_been_counted(page, verdict)
+            ):
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
                 self._waivers.expect_no_claim(verdict.id)
@@ -574,6 +721,12 @@ class Settler:
         self._resize(page, len(firsts) - freed)
         return firsts
 
+    def _may_have_been_counted(self, page: Page, verdict: Verdict) -> bool:
+        """A settler that was frozen may append a verdict after the first has been dropped, with its facts."""
+        if verdict.id in page.decided or verdict.id in page.pending or verdict.answer:
+            return False
+        return trace_of(verdict.id) in page.traced or not self._is_new(page, verdict.arrived_ms)
+
     def _resize(self, page: Page, change: int) -> None:
         page.size += change
         self._held += change
@@ -586,7 +739,11 @@ class Settler:
 
     def _judge_plain(self, request_id: str, pending: Pending) -> bytes | None:
         """Returns what `_judge` would, if the request is plain and nothing is amiss."""
-        if not pending.is_plain or pending.may_be_counted or self._retirements:
+        if not pending.is_plain or pending.may_be_counted:
+            return None
+        if self._retirements and is_open_to_any(
+            self._retirements, pending.arrived_ms, pending.covered_ms, pending.retired
+        ):
             return None
         if pending.covered_ms and not self._covers(pending.arrived_ms, pending.covered_ms):
             return None
@@ -596,6 +753,8 @@ class Settler:
         """Returns the request's verdict, or notes when to look at it again."""
         found = outcome(pending.decoded_facts(), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
+        if found.status != "completed":
+            pending.ended_ms = FOREVER_MS
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
             may_be_repeat = self._unread_pages or self._waivers.may_be_claimed(found.call)

@@ -1,81 +1,64 @@
-"""Runs settlers against the store, and chooses the nodes that do.
+"""Runs settlers against the store.
 
-No lease guards a partition, since two settlers can do no harm (see `settler`). Each node works out from the
-membership which partitions are its own, and a new owner carries on from the last checkpoint.
+A settler far from its store mostly waits for it. So reading, loading pages, appending and saving each run by
+themselves, and one loop folds what has come. No stage waits for another but through a bounded queue, and no call
+that fails undoes another's work.
 """
 
 import asyncio
 import logging
-import math
-import zlib
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Collection, Iterator
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
-from traceback import clear_frames
 
-import msgspec
-from isal import isal_zlib
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.node import Member, Node, recording_gates, store_regions
+from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import PackedFact
-from lanternfall.records.checkpoint import Checkpoint
-from lanternfall.records.facts import pack
+from lanternfall.records.facts import Fact, pack
 from lanternfall.records.following import LogFollower
-from lanternfall.records.holes import holes_in, save_holes
-from lanternfall.records.horizons import NOTHING_COUNTED
-from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Log, Table
-from lanternfall.records.marks import Gap
+from lanternfall.records.loading import MAX_FETCHES, Loader
+from lanternfall.records.log import Entry, Kind, Log, Table
+from lanternfall.records.saving import Outdated, Saver
 from lanternfall.records.settler import MAX_HELD, Settler
 from lanternfall.records.shipping import Shipper
+from lanternfall.records.stand_ins import follow_own_share
 from lanternfall.records.tasks import finish_all, map_concurrently
-from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
+from lanternfall.records.traces import Tracer
 from lanternfall.records.verdicts import Verdict, append_verdicts
-from lanternfall.records.waivers import MAX_CHUNKS, Calls
+from lanternfall.records.window import Window
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
-SETTLING_ROLES = ("controller", "link", "scheduler")
 _AFTER_BUG_S = 10.0
-_STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the owner is back.
-_LAST_TURN = 3  # Stand-ins begin in turn, so that one is usually enough, but all within two minutes.
-# A round's writes take seconds in a store that spans the world, so a round must be able to take in more than that.
-_MAX_READS = 32
-_BUSY_BYTES = 4 * 2**20  # A smaller round writes its verdicts at once, which makes answers final sooner.
-_MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be counted.
-_LOADS_AT_ONCE = 32
-_MAX_LOADS = 4 * _LOADS_AT_ONCE  # Before the entries or the verdicts that they were for are dealt with.
-_APPENDS_AT_ONCE = 256  # A round has a page or two of each scheduler.
-_TOTALS_LEAD = (
-    100_000  # In entries. Totals are saved just before their checkpoint, and so are never further ahead.
-)
+_MAX_UNWRITTEN, _MAX_UNCOUNTED = 200_000, 400_000  # Verdicts.
 _TURN_BYTES = 128 * 1024  # Applied in one turn of the event loop, which takes about a millisecond.
-
-_decode_checkpoint = msgspec.msgpack.Decoder(Checkpoint).decode
-_decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
-
-
-class _Restored(Exception):
-    """The store has gone back to a backup, so a settler may have read and counted what it no longer has."""
+_STEP_BYTES = 4 * 2**20  # Applied before it looks at the other stages' work.
+_TRACED_BYTES = 256 * 2**20  # Of entries, whose traces are appended together.
+_TRACES_BYTES_PER_S = 2**20  # Otherwise a store that they alone fill would be sent them without end.
 
 
 @dataclass(frozen=True)
 class Pace:
     round_s: float = 0.5
-    # A page's verdicts are one append, which every store node syncs. So a busy settler has fewer rounds.
+    # A page's verdicts are one append, which every store node syncs. So a busy settler decides less often.
     round_s_per_page: float = 0.125
     longest_round_s: float = 2.0
     usage_s: float = 5.0  # Between checkpoints, while there are verdicts to count.
     idle_s: float = 30.0  # And while there are none.
     choose_s: float = 1.0  # Between looks at the membership.
+    # A node's settlers share these two, which so bound its memory.
     max_held: int = MAX_HELD
-    round_bytes: int = 64 * 2**20  # Four seconds of 22,000 requests/s.
+    round_bytes: int = 64 * 2**20  # Of entries that have been read, and wait to be applied.
+
+    def round_after_s(self, pages_written: int) -> float:
+        return max(self.round_s, min(self.round_s_per_page * pages_written, self.longest_round_s))
 
 
 class SettlerStatus(Struct, frozen=True):
@@ -99,6 +82,10 @@ class Report:
     waived: int = 0
     expired_facts: int = 0
     contradicted: int = 0
+    have_saved: frozenset[int] = frozenset()  # Any other's age is the time since it began.
+
+    def running_ages_s(self) -> dict[int, float]:
+        return {each.partition: self.ages_s[each.partition] for each in self.settlers}
 
     def status(self) -> list[SettlerStatus]:
         return [replace(each, checkpoint_age_s=self.ages_s[each.partition]) for each in self.settlers]
@@ -114,6 +101,7 @@ class Progress:
     waived: int = 0
     expired_facts: int = 0
     contradicted: int = 0
+    have_saved: set[int] = field(default_factory=set)
 
     def count(self, verdicts: list[Verdict]) -> None:
         self.verdicts.update((each.status, each.is_in_doubt) for each in verdicts)
@@ -130,49 +118,8 @@ class Progress:
         ages_s = dict.fromkeys(self.settlers, 0.0) | {
             number: now_s - at_s for number, at_s in self.saved_s.items()
         }
-        return Report(
-            settlers, ages_s, self.verdicts.copy(), self.waived, self.expired_facts, self.contradicted
-        )
-
-
-def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
-    """Returns that node's share."""
-    lines = lines_of_settlers(members, store_regions)
-    return {partition for partition, line in enumerate(lines) if line[0] == name}
-
-
-def lines_of_settlers(members: Collection[Member], store_regions: Collection[str]) -> list[list[str]]:
-    """Returns each partition's owner, and then its stand-ins: its neighbour, and one of each role and region.
-
-    Nodes that carry no requests go first, and then those beside a store node.
-    """
-
-    def cost(member: Member) -> tuple[bool, bool]:
-        return member.role == "scheduler", member.region not in store_regions
-
-    able = sorted(
-        (each for each in members if each.role in SETTLING_ROLES), key=lambda each: (cost(each), each.name)
-    )
-    cheapest = sum(cost(each) == cost(able[0]) for each in able)
-    unlike = {(each.role, each.region): each.name for each in able}.values()
-    firsts = [
-        [able[(n % cheapest + rank) % len(able)].name for rank in (0, 1)] for n in range(PARTITIONS) if able
-    ]
-    return [list(dict.fromkeys([*first, *unlike])) for first in firsts]
-
-
-def checkpoint_key(partition: int) -> str:
-    return f"checkpoint.{partition}"
-
-
-def checkpoint_in(value: bytes) -> Checkpoint:
-    return _decode_checkpoint(zlib.decompress(value))
-
-
-async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int]:
-    """Returns it with its revision."""
-    entry = await table.get(checkpoint_key(partition))
-    return checkpoint_in(entry.value) if entry.revision else Checkpoint(), entry.revision
+        counts = self.verdicts.copy(), self.waived, self.expired_facts, self.contradicted
+        return Report(settlers, ages_s, *counts, frozenset(self.have_saved))
 
 
 async def settle_own_share(
@@ -180,53 +127,8 @@ async def settle_own_share(
 ) -> None:
     """Settles the partitions that the membership gives this node, and stands by for some others."""
     pace = pace or Pace()
-    await follow_own_share(
-        node, table, lambda share: keep_settling(records, table, share, progress, pace), pace
-    )
-
-
-async def follow_own_share(
-    node: Node, table: Table, settle: Callable[[Callable[[], set[int]]], Awaitable[None]], pace: Pace
-) -> None:
-    """Runs `settle`, and gives it a function that returns the partitions which are now this node's."""
-    fleet = node.config.fleet
-    beside_store = set(store_regions(fleet))
-    only_recording = {name for region in fleet.region_named for name in recording_gates(fleet, region)}
-    adopted: set[int] = set()
-
-    def able() -> Collection[Member]:
-        members = node.members.values()
-        return [each for each in members if each.name not in only_recording] if only_recording else members
-
-    def share() -> set[int]:
-        return partitions_of(node.io.me.name, able(), beside_store)
-
-    async def stand_by(partition: int) -> None:
-        """A node that cannot reach the store stays in the member lists of the peers that still hear it."""
-        revision, unchanged_s = -1, 0.0
-        while True:
-            await rest(pace.idle_s / 2)
-            lines = lines_of_settlers(able(), beside_store)
-            stand_ins = lines[partition][1:] if lines else []
-            if node.io.me.name not in stand_ins:
-                unchanged_s = 0.0
-                continue
-            with suppress(StoreAway):
-                before = revision
-                revision = (await table.get_from_nearest(checkpoint_key(partition))).revision
-                unchanged_s = unchanged_s + pace.idle_s / 2 if revision == before else 0.0
-            turn = min(stand_ins.index(node.io.me.name), _LAST_TURN)
-            if unchanged_s > pace.idle_s * (1 + turn / 2):
-                log.warning("standing in for a settler that saves nothing", extra={"partition": partition})
-                adopted.add(partition)
-                await rest(_STAND_IN_IDLE_ROUNDS * pace.idle_s)
-                adopted.remove(partition)
-                unchanged_s = 0.0
-
-    async with asyncio.TaskGroup() as group:
-        for partition in range(PARTITIONS):
-            group.create_task(stand_by(partition))
-        await settle(lambda: share() | adopted)
+    settle = partial(keep_settling, records, table, progress=progress, pace=pace)
+    await follow_own_share(node, table, settle, lambda: progress.report().running_ages_s(), pace.idle_s)
 
 
 async def keep_settling(
@@ -246,25 +148,8 @@ async def keep_settling(
             await rest(pace.choose_s)
 
 
-def _bytes_in(entries: list[Entry]) -> int:
-    return sum(len(each.body) for each in entries)
-
-
-def _in_turns(entries: list[Entry]) -> Iterator[list[Entry]]:
-    first = size_bytes = 0
-    for count, entry in enumerate(entries, 1):
-        size_bytes += len(entry.body)
-        if size_bytes >= _TURN_BYTES or count == len(entries) or entry.kind is Kind.GAP:
-            yield entries[first:count]
-            first, size_bytes = count, 0
-
-
 class PartitionRunner:
-    """Reads one partition into a `Settler`, appends its verdicts, and saves its usage and checkpoints.
-
-    Most of its time goes in waiting for the store. So while it is busy or behind, each round also reads the next
-    round's entries and writes the last round's verdicts, and no round waits for the totals to be saved.
-    """
+    """Keeps a settler working on one partition, and starts another from the checkpoint when it must."""
 
     def __init__(self, records: Log, table: Table, partition: int, progress: Progress, pace: Pace) -> None:
         self._log = records
@@ -272,286 +157,303 @@ class PartitionRunner:
         self._partition = partition
         self._progress = progress
         self._pace = pace
-        self._settler: Settler | None = None
-        self._unapplied: list[Entry] = []
-        self._has_more = False  # After those.
-        self._unwritten: dict[int, dict[str, bytes]] = {}  # Packed verdicts, by page and request.
-        self._has_undecided = False  # The last round left due pages for the next.
-        self._pages_written = 0  # In this round.
-        self._saved_through = 0
-        self._saved_chunks = 0
-        self._saved_holes: list[Gap] | None = None
-        self._counted_through = 0
-        self._loads_at_once = _LOADS_AT_ONCE
         self._gaps: set[int] = set()
-        self._carry_at_s = 0.0
-        self._saving: asyncio.Task[None] | None = None
-        self._follower = LogFollower(partition)
+        self._stages: _Stages | None = None
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
-        self._progress.saved_s[self._partition] = loop.time()
+        self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
         try:
             while True:
-                pause_s = self._pace.round_s
                 try:
-                    pause_s = self._pause_after_round_s() if await self.run_round() else 0
-                except StoreAway as away:  # Its frames are a cycle that holds the round's entries.
-                    clear_frames(away.__traceback__)
+                    await (await self._start(is_patient=True)).run()
+                except Outdated:
+                    pause_s = self._pace.round_s
                 except (
                     Exception
                 ):  # To skip an entry would lose a bill, so this waits for a release that reads it.
                     log.exception("a settler failed, and starts again", extra={"partition": self._partition})
-                    self._settler = None
                     pause_s = _AFTER_BUG_S
+                self._progress.settlers.pop(self._partition, None)
                 await rest(pause_s)
         finally:
-            if self._saving:
-                self._saving.cancel()
             self._progress.settlers.pop(self._partition, None)
             self._progress.saved_s.pop(self._partition, None)
-
-    def _pause_after_round_s(self) -> float:
-        pace = self._pace
-        return max(pace.round_s, min(pace.round_s_per_page * self._pages_written, pace.longest_round_s))
+            self._progress.have_saved.discard(self._partition)
 
     async def run_round(self) -> bool:
-        """Returns whether it reached the end of the partition."""
-        self._pages_written = 0
+        """Runs each stage once, for a caller that steps it. Returns whether it reached the end of the partition."""
         try:
-            return await self._advance(self._settler or await self._restore())
-        except _Restored:
-            self._settler = None
+            self._stages = self._stages or await self._start(is_patient=False)
+            return await self._stages.run_once()
+        except Outdated:
+            self._stages = None
             return False
 
-    async def _advance(self, settler: Settler) -> bool:
-        if len(settler.uncounted) > _MAX_VERDICTS or (self._saving and self._saving.done()):
-            await self._finish_saving()
-        if len(settler.uncounted) > _MAX_VERDICTS:
-            await self._save(settler)
-        await self._carry_if_wanted(settler)
-        if not self._unapplied:
-            await self._read(settler.through)
-        entries = self._unapplied.copy()
-        if (entries and self._has_more) or _bytes_in(entries) > _BUSY_BYTES:
-            self._saving = self._saving or asyncio.create_task(self._save_if_due(settler, self._pace.usage_s))
-            jobs = asyncio.create_task(self._catch_up(settler, entries))
-            await finish_all(jobs, self._read(entries[-1].sequence, during=jobs))
-            return False
-        await self._finish_saving()
-        await self._apply(settler, entries)
-        every_s = self._pace.usage_s if settler.uncounted else self._pace.idle_s
-        await finish_all(self._save_if_due(settler, every_s), self._decide_and_append(settler))
-        return not self._has_undecided
-
-    async def _carry_if_wanted(self, settler: Settler) -> None:
-        async def carry(page: int) -> None:
-            if settler.lacks(page):
-                await self._load(settler, page)
-            if facts := settler.facts_to_carry(page):
-                packed = (PackedFact(each.request.id, page, pack(each)) for each in facts)
-                settler.note_carried(page, await Shipper(self._log).ship(packed))
-
-        now_s = asyncio.get_running_loop().time()
-        if settler.needed_from <= self._saved_through and now_s >= self._carry_at_s:
-            self._carry_at_s = now_s + 2 * self._pace.usage_s
-            wanted_through = await self._log.wanted_through(self._partition)
-            await self._for_pages(carry, settler.pages_to_carry(wanted_through)[:_MAX_LOADS])
-
-    async def _catch_up(self, settler: Settler, entries: list[Entry]) -> None:
-        async def apply_and_decide() -> None:
-            await self._apply(settler, entries)
-            await self._decide(settler)
-
-        await finish_all(self._append(settler), apply_and_decide())
-
-    async def _finish_saving(self) -> None:
-        saving, self._saving = self._saving, None
-        if saving:
-            await saving
-
-    async def _decide_and_append(self, settler: Settler) -> None:
-        with suppress(StoreAway):  # A page that cannot be read stays due, and must not hold back the others.
-            await self._decide(settler)
-        await self._append(settler)
-
-    async def _save_if_due(self, settler: Settler, every_s: float) -> None:
-        now_s = asyncio.get_running_loop().time()
-        if now_s >= self._progress.saved_s.setdefault(self._partition, now_s) + every_s:
-            await self._save(settler)
-
-    async def _save(self, settler: Settler) -> None:
-        """Saves the settler as it is now. The checkpoint goes last, since a successor reads only from there."""
-        checkpoint, needed_from, marks_ms = settler.checkpoint(), settler.needed_from, settler.now_ms
-        verdicts, begun_ms, holes = settler.uncounted.copy(), settler.begun_ms, holes_in(settler.coverage)
-        chunks = list(enumerate(settler.calls.chunks, settler.calls.first_chunk))
-
-        async def save_chunk(chunk: tuple[int, bytes]) -> None:
-            await self._table.put(self._chunk_key(chunk[0]), pack(chunk))
-
-        stored, revision = await read_checkpoint(self._table, self._partition)
-        if stored.through < self._saved_through:
-            raise _Restored
-        await add_usage(
-            self._table, self._partition, verdicts, checkpoint.through, self._progress.count, begun_ms
+    async def _start(self, *, is_patient: bool) -> "_Stages":
+        saver = Saver(self._log, self._table, self._partition, is_patient=is_patient)
+        settler = self._progress.settlers[self._partition] = await saver.restore()
+        return _Stages(
+            self._log, self._partition, settler, saver, self._progress, self._pace, self._gaps, is_patient
         )
-        del settler.uncounted[: len(verdicts)]
-        self._progress.expired_facts += settler.expired_facts
-        settler.expired_facts = 0
-        self._progress.contradicted += len(settler.contradicted)
-        while settler.contradicted:
-            log.error(
-                "a request completed, but its verdict says otherwise",
-                extra={"request": settler.contradicted.pop()},
+
+
+class _Stages:
+    def __init__(
+        self,
+        records: Log,
+        partition: int,
+        settler: Settler,
+        saver: Saver,
+        progress: Progress,
+        pace: Pace,
+        gaps: set[int],
+        is_patient: bool,
+    ) -> None:
+        """`gaps` are those that were known before the settler was restored. It adds any other, and then ends."""
+        self._log, self._partition, self._settler, self._saver = records, partition, settler, saver
+        self._progress, self._pace, self._gaps = progress, pace, gaps
+        self._news = asyncio.Event()
+        self._jobs: set[asyncio.Task[None]] = set()
+        self._loader = Loader(records, settler, saver, self._news.set, is_patient=is_patient)
+        self._appends = Window(
+            256, 2048, is_patient=is_patient
+        )  # A round has a page or two of each scheduler.
+        self._follower = LogFollower(partition)
+        self._read_through = self._counted_through = settler.through
+        self._unapplied: deque[Entry] = deque()
+        self._unapplied_bytes = 0
+        self._has_more = False  # After those.
+        self._is_log_away = False
+        self._unwritten: dict[int, dict[str, bytes]] = {}  # Packed verdicts, by page and request.
+        self._appending: set[int] = set()
+        self._untrimmed_loads = 0
+        self._wanted_through = 0
+
+    async def run(self) -> None:
+        loop, decide_at_s = asyncio.get_running_loop(), 0.0
+        try:
+            for stage in self._keep_reading, self._keep_saving, self._keep_making_room:
+                self._spawn(stage())
+            while True:
+                self._news.clear()
+                for job in [each for each in self._jobs if each.done()]:
+                    self._jobs.remove(job)
+                    job.result()
+                has_more = await self._apply()
+                if (now_s := loop.time()) >= decide_at_s:
+                    await self._decide()
+                    decide_at_s = now_s + self._pace.round_after_s(len(self._unwritten))
+                await (rest(0) if has_more else self._news.wait())
+        finally:
+            self._loader.discard_all()
+            for job in self._jobs:
+                job.cancel()
+
+    async def run_once(self) -> bool:
+        async def await_a_page() -> None:
+            if fetches := self._loader.under_way:
+                await asyncio.wait(fetches)
+
+        try:
+            await self._read()
+            while self._unapplied:
+                if not await self._apply():
+                    await await_a_page()
+                    if len(self._settler.uncounted) > _MAX_UNCOUNTED:
+                        await self._save()
+            await self._save()
+            self._wanted_through = await self._log.wanted_through(self._partition)
+            await self._trace()
+            if not (is_done := await self._decide()):
+                await await_a_page()
+                is_done = await self._decide()
+        finally:
+            jobs, self._jobs = self._jobs, set()
+            await finish_all(*jobs)
+        return is_done and not self._has_more
+
+    def _spawn(self, job: Coroutine[None, None, None]) -> None:
+        self._jobs.add(task := asyncio.create_task(job))
+        task.add_done_callback(self._note_done)
+
+    def _note_done(self, job: asyncio.Task[None]) -> None:
+        if not job.cancelled() and job.exception():
+            self._news.set()
+
+    def _share_of(self, bound: int) -> int:
+        return bound // max(len(self._progress.settlers), 1)
+
+    @property
+    def _is_full(self) -> bool:
+        return self._unapplied_bytes >= self._share_of(self._pace.round_bytes)
+
+    async def _keep_reading(self) -> None:
+        while True:
+            try:
+                await self._read()
+            except StoreAway:
+                self._is_log_away, self._has_more = True, False
+            self._news.set()
+            await rest(
+                self._pace.round_s / 5 if self._is_full else 0 if self._has_more else self._pace.round_s
             )
-        await map_concurrently(save_chunk, [each for each in chunks if each[0] >= self._saved_chunks])
-        self._saved_chunks = checkpoint.call_chunks[1]
-        # While it loads pages it saves the same checkpoint again, so that its neighbour does not stand in.
-        if stored.through < checkpoint.through or (stored.through == checkpoint.through and self._unapplied):
-            value = isal_zlib.compress(pack(checkpoint), 1)
-            if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
-                self._saved_through = checkpoint.through
-                if holes != self._saved_holes:  # Before the totals are said to have got that far.
-                    await save_holes(self._table, self._partition, holes, marks_ms)
-                    self._saved_holes = holes
-                settled = Settled(marks_ms, checkpoint.horizons)
-                await finish_all(
-                    save_settled(self._table, self._partition, settled),
-                    self._log.release(self._partition, needed_from),
-                )
-        if checkpoint.through > self._counted_through or not self._unapplied:  # Otherwise it may be stuck.
-            self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
-        self._counted_through = checkpoint.through
 
-    async def _restore(self) -> Settler:
-        with suppress(StoreAway, _Restored):
-            await self._finish_saving()
-        start, _ = await read_checkpoint(self._table, self._partition)
-        numbers = range(*start.call_chunks)
-        entries = await map_concurrently(self._table.get, map(self._chunk_key, numbers))
-        calls = Calls(numbers.start)
-        for number, entry in zip(numbers, entries, strict=True):
-            stored_number, keys = _decode_chunk(entry.value) if entry.revision else (-1, b"")
-            if stored_number == number:
-                calls.add_all(keys)
-            else:  # A settler that got further has replaced the oldest.
-                calls = Calls(number + 1)
-            await rest(0)
-        calls.add_all(start.calls)
-        ahead = await self._log.read_page(
-            Kind.MARKS, self._partition, start.through, start.through + _TOTALS_LEAD
-        )
-        may_lack_entries = ahead.lost or not start.through
-        counted = await last_counted(self._table, self._partition) if may_lack_entries else NOTHING_COUNTED
-        self._unapplied.clear()
-        self._unwritten.clear()
-        self._saved_through = self._counted_through = start.through
-        self._saved_chunks, self._saved_holes = numbers.stop, None
-        self._settler = self._progress.settlers[self._partition] = Settler(
-            start, calls, self._pace.max_held, counted
-        )
-        return self._settler
-
-    async def _read(self, after: int, during: asyncio.Task[None] | None = None) -> None:
-        """Reads to the end of the log, and follows it `during` that task, unless a round's worth comes first."""
-        pace, loop = self._pace, asyncio.get_running_loop()
-        room_bytes = min(2 * pace.round_bytes - _bytes_in(self._unapplied), pace.round_bytes)
-        until_s = loop.time() + pace.longest_round_s
-        for _ in range(_MAX_READS):
-            if room_bytes <= 0:
-                return
-            entries, self._has_more, _ = await self._follower.read(self._log, after)
-            self._unapplied += entries
-            after = entries[-1].sequence if entries else after
-            room_bytes -= _bytes_in(entries)
-            if during and not self._has_more:
-                await asyncio.wait([during], timeout=self._pace.round_s)
-            if (not self._has_more or loop.time() > until_s) and (not during or during.done()):
-                return
-
-    async def _apply(self, settler: Settler, entries: list[Entry]) -> None:
+    async def _read(self) -> None:
+        if self._is_full:
+            return
+        entries, self._has_more, _ = await self._follower.read(self._log, self._read_through)
         if gaps := {each.sequence for each in entries if each.kind is Kind.GAP} - self._gaps:
             self._gaps |= gaps
-            raise _Restored
-        turns = deque(_in_turns(entries))
-        settler.trim()
-        while turns:
-            some: list[list[Entry]] = []
-            needed: set[int] = set()
-            while turns and len(needed) < _MAX_LOADS:
-                some.append(turns.popleft())
-                needed.update(settler.pages_to_load(some[-1]))
-                # A gap changes what a page that is loaded after it may lack.
-                if not needed or some[-1][-1].kind is Kind.GAP:
+            raise Outdated
+        self._is_log_away = False
+        self._unapplied += entries
+        self._unapplied_bytes += sum(len(each.body) for each in entries)
+        self._read_through = entries[-1].sequence if entries else self._read_through
+
+    async def _apply(self) -> bool:
+        """Applies a step's worth of entries, unless one must wait. Returns whether it could go on."""
+        settler, loader, entries = self._settler, self._loader, self._unapplied
+        step_bytes = turn_bytes = 0
+        while entries and step_bytes < _STEP_BYTES and len(settler.uncounted) <= _MAX_UNCOUNTED:
+            if settler.must_load(entry := entries[0]):
+                if not loader.load_for_entry(entry.page):
                     break
+                self._note_loaded(entry.page)
+                turn_bytes = _TURN_BYTES
+            if entry.kind is Kind.GAP:  # It changes what a page may lack.
+                loader.discard_all()
+            elif entry.kind in (Kind.FACTS, Kind.VERDICTS):
+                loader.discard(entry.page)
+            settler.apply(entries.popleft())
+            self._unapplied_bytes -= (size_bytes := len(entry.body))
+            step_bytes, turn_bytes = step_bytes + size_bytes, turn_bytes + size_bytes
+            if self._untrimmed_loads >= MAX_FETCHES:
+                self._trim()
+            if turn_bytes >= _TURN_BYTES:
+                turn_bytes = 0
                 await rest(0)  # Its node has other work.
-            if needed:
-                await self._for_pages(partial(self._load, settler), sorted(needed))
-            for turn in some:
-                for entry in turn:
-                    settler.apply(entry)
-                del self._unapplied[: len(turn)]
-                await rest(0)
-            if needed:
-                settler.trim()
+        if step_bytes < _STEP_BYTES or self._untrimmed_loads:
+            loader.look_ahead(entries)
+        return step_bytes >= _STEP_BYTES
 
-    async def _for_pages(self, load: Callable[[int], Awaitable[None]], pages: list[int]) -> None:
-        """Loads fewer at once after a failure. On a slow link, each could wait too long behind the others."""
-        try:
-            await map_concurrently(load, pages, self._loads_at_once)
-        except StoreAway:
-            self._loads_at_once = max(self._loads_at_once // 2, 1)
-            raise
-        self._loads_at_once = min(self._loads_at_once + math.ceil(len(pages) / 16), _LOADS_AT_ONCE)
+    def _note_loaded(self, page: int) -> None:
+        self._settler.note_decided(page, self._unwritten.get(page, ()))
+        self._untrimmed_loads += 1
 
-    async def _load(self, settler: Settler, page: int) -> None:
-        read = partial(self._log.read_page, page=page, through=settler.through)
-        facts, verdicts = await map_concurrently(read, (Kind.FACTS, Kind.VERDICTS))
-        history = History(
-            sorted(facts.entries + verdicts.entries),
-            max(facts.whole_since_ms, verdicts.whole_since_ms),
-            verdicts.lost,
-            max(facts.dropped_through, verdicts.dropped_through),
-        )
-        for last in settler.undated_gaps(history):
-            settler.date_gap(last, (await self._log.read(self._partition, last)).entries)
-        settler.load(page, history)
-        settler.note_decided(page, self._unwritten.get(page, ()))
+    def _trim(self) -> None:
+        self._settler.trim(self._share_of(self._pace.max_held))
+        self._untrimmed_loads = 0
 
-    async def _decide(self, settler: Settler) -> None:
-        def decide(page: int) -> bool:
-            if verdicts := settler.decide(page):
-                self._unwritten.setdefault(page, {}).update(verdicts)
-            return bool(verdicts)
+    def _has_in_memory(self, page: int) -> bool:
+        """One that it lacks is fetched meanwhile, for a later round."""
+        if not self._settler.lacks(page):
+            return True
+        if is_loaded := page not in self._unwritten and self._loader.load_unhurried(page):
+            self._note_loaded(page)
+        return is_loaded
 
-        async def load_and_decide(page: int) -> None:
-            await self._load(settler, page)
-            decide(page)
-            settler.trim()
-
-        due = settler.begin_round()
-        self._has_undecided = sum(map(len, self._unwritten.values())) > _MAX_VERDICTS
-        if self._has_undecided:
-            settler.trim()
-            return
-        lacking = [page for page in due if settler.lacks(page) and page not in self._unwritten]
+    async def _decide(self) -> bool:
+        """Starts the appends of the verdicts that are due, and of copies. Returns whether no page had to wait."""
+        settler, is_done = self._settler, True
+        due = settler.begin_round() if sum(map(len, self._unwritten.values())) <= _MAX_UNWRITTEN else []
         for page in due:
-            if not settler.lacks(page) and decide(page):
+            if not self._has_in_memory(page):
+                is_done = False
+            elif verdicts := settler.decide(page):
+                self._unwritten.setdefault(page, {}).update(verdicts)
                 await rest(0)
-        settler.trim()
-        await self._for_pages(load_and_decide, lacking[:_MAX_LOADS])
-        self._has_undecided = len(lacking) > _MAX_LOADS
+        for page in self._unwritten.keys() - self._appending:
+            self._appending.add(page)
+            self._spawn(self._append(page))
+        # While it is behind, most of what is pending will end further on, and copies would only add to the backlog.
+        wanted = [] if self._has_more else settler.pages_to_carry(self._wanted_through)
+        for page in wanted:
+            if not self._has_in_memory(page):
+                is_done = False
+            elif facts := settler.facts_to_carry(page):
+                self._spawn(self._carry(page, facts))
+                await rest(0)
+        self._loader.discard_unhurried(but={*due, *wanted})
+        self._trim()
+        return is_done
 
-    async def _append(self, settler: Settler) -> None:
-        async def append(page: int) -> None:
+    async def _append(self, page: int) -> None:
+        async def attempt() -> None:
             verdicts = self._unwritten[page].copy()
-            settler.note_written(page, await append_verdicts(self._log, page, verdicts.values()))
-            self._pages_written += 1
+            self._settler.note_written(page, await append_verdicts(self._log, page, verdicts.values()))
             unwritten = self._unwritten.pop(page)
             if len(unwritten) > len(verdicts):  # More were decided meanwhile.
                 self._unwritten[page] = dict(islice(unwritten.items(), len(verdicts), None))
 
-        await map_concurrently(append, list(self._unwritten), _APPENDS_AT_ONCE)
+        try:
+            await self._appends.call(attempt)
+        finally:
+            self._appending.remove(page)
 
-    def _chunk_key(self, number: int) -> str:
-        return f"calls.{self._partition}.{number % MAX_CHUNKS}"
+    async def _carry(self, page: int, facts: list[Fact]) -> None:
+        packed, sequence = [PackedFact(each.request.id, page, pack(each)) for each in facts], 0
+        try:
+            sequence = await self._appends.call(partial(Shipper(self._log).ship, packed))
+        finally:
+            self._settler.note_carried(page, sequence)
+
+    async def _keep_making_room(self) -> None:
+        while True:
+            await rest(max(2 * self._pace.usage_s, self._pace.round_s))
+            if self._settler.needed_from <= self._saver.saved_through:
+                with suppress(StoreAway):
+                    self._wanted_through = await self._log.wanted_through(self._partition)
+                    await rest(await self._trace() / _TRACES_BYTES_PER_S)
+
+    async def _trace(self) -> int:
+        """Appends traces of the verdicts that alone keep the store from making room. Returns their size."""
+
+        async def append(each: tuple[int, bytes]) -> int:
+            return await self._appends.call(partial(self._log.append, Kind.TRACES, *each))
+
+        settler, follower, size_bytes = self._settler, LogFollower(self._partition), 0
+        after, last = settler.entries_to_trace(self._wanted_through)
+        while after < last:
+            tracer, read_bytes = Tracer(settler.forgotten.begun_ms), 0
+            while after < last and read_bytes < _TRACED_BYTES:
+                entries = (await self._appends.call(partial(follower.read, self._log, after))).entries
+                for entry in entries:
+                    if entry.kind is Kind.GAP:
+                        await self._saver.account_for_drop(settler, entry.sequence)
+                        settler.note_untraced(after + 1, entry.sequence)
+                    tracer.take(entry)
+                    after, read_bytes = entry.sequence, read_bytes + len(entry.body)
+                    if after >= last:
+                        break
+                    await rest(0)
+                await rest(0 if entries else self._pace.round_s)
+            settler.note_traced(after, max(await map_concurrently(append, tracer.bodies(), 256), default=0))
+            size_bytes += tracer.size_bytes
+        return size_bytes
+
+    async def _keep_saving(self) -> None:
+        pace, loop = self._pace, asyncio.get_running_loop()
+        began_s = loop.time()
+        while True:
+            await rest(pace.round_s)
+            is_busy = self._settler.uncounted or self._has_more
+            if loop.time() >= began_s + (pace.usage_s if is_busy else pace.idle_s):
+                began_s = loop.time()
+                await self._save(is_working=not self._is_log_away)
+
+    async def _save(self, *, is_working: bool = False) -> None:
+        settler, progress = self._settler, self._progress
+        await self._saver.save(settler, progress.count, is_working)
+        progress.expired_facts += settler.expired.total()
+        progress.contradicted += len(settler.contradicted)
+        for name in settler.expired:
+            log.error("a request may not be billed, since its records came too late", extra={"request": name})
+        for name in settler.contradicted:
+            log.error("a request completed, but its verdict says otherwise", extra={"request": name})
+        settler.expired.clear()
+        settler.contradicted.clear()
+        is_stuck = self._is_log_away or (self._unapplied and settler.through == self._counted_through)
+        if not is_stuck:
+            progress.have_saved.add(self._partition)
+            progress.saved_s[self._partition] = asyncio.get_running_loop().time()
+        self._counted_through = settler.through

@@ -32,8 +32,9 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
 from lanternfall.records.service import Records
-from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
+from lanternfall.records.settling import Progress, settle_own_share
 from lanternfall.records.spool import SpoolLimits
+from lanternfall.records.stand_ins import SETTLING_ROLES
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.scheduler import Scheduler

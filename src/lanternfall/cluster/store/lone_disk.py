@@ -30,9 +30,9 @@ from lanternfall.cluster.store.streams import stream_configs
 from lanternfall.cluster.store.survey import first_of
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import StoreEntry
+from lanternfall.records.checkpoint import checkpoint_in, checkpoint_key
 from lanternfall.records.jetstream import USAGE_TABLE, stream_name
 from lanternfall.records.log import PARTITIONS
-from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import LEAP, is_table, origin_of
 from lanternfall.runtime.members import record_in
 from lanternfall.runtime.node import MEMBERS_TABLE

@@ -30,10 +30,9 @@ from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
 from lanternfall.cluster.store.sources import Config, DiskSource, Source
 from lanternfall.config.errors import InputError
-from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.checkpoint import Checkpoint, checkpoint_in, checkpoint_key
 from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_name
 from lanternfall.records.log import PARTITIONS
-from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.records.usage import missing_days
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
