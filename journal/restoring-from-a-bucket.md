@@ -27,7 +27,7 @@ uploaded it all again.
 
 My first plan was to pass over any file that fails. But then a bucket's outage in the middle of a restore would bring back a revoked key, with
 exit status 0. So the rest is still restored, but the command exits with 1 if the bucket gave no definite answer for a needed file that no other
-source covers. A refusal is definite, and cold storage answers with one. A store that restores itself has no operator to read a warning, and so
+source covers. I let a refusal pass, since cold storage answers with one. That was [wrong](bugs/bug-a-refused-restore-succeeds.md), and it now fails too. A store that restores itself has no operator to read a warning, and so
 waits in either case.
 
 I had not expected foreign objects to matter. They did in three ways.
@@ -64,4 +64,4 @@ Two options lost, by reasoning. A warning alone leaves the operator to find a di
 
 A second reader found three faults in it, and each has a test. A verdict that one node's file had garbled was passed over, although the next file had it. A file that was deleted, and not only unreadable, left the totals short with no warning. And if a request's first verdict lay in such a file, its repeat was added to a total that already had it. The count now merges all copies, and names the numbers that none has. It leaves out a verdict that could repeat one in those numbers, if a surviving total reaches that far.
 
-Totals that cannot be made up still show no hole, since settlers replace the recent holes with those that their marks show.
+The count has since been [replaced](bugs/bug-a-recount-drops-long-requests.md), and totals that cannot be made up now [show a hole](bugs/bug-a-restore-shows-no-hole.md).

@@ -82,7 +82,6 @@ def restore(
     from lanternfall.cluster.local.layout import make_state_directory
     from lanternfall.cluster.store import restore as restoring
     from lanternfall.cluster.store.archive.options import ArchiveOptions
-    from lanternfall.cluster.store.archive.places import Unanswered
     from lanternfall.cluster.store.sources import find_sources
 
     warnings: set[str] = set()
@@ -113,10 +112,11 @@ def restore(
         print(*_lines_about(each), sep="\n  ")
     if any(each.left for each in streams):
         print("Keep the sources for what was left in them. A larger disk, or --archive-gib, restores more.")
-    if any(isinstance(error, Unanswered) for each in streams for error in each.unfetched):
+    if lacking := [each.stream for each in streams if each.unfetched]:
         raise NotDone(
-            f"all else was restored to {state}, but a bucket did not answer for some needed files. "
-            "Run this again to fetch them, or start the store to go on without them"
+            f"all else was restored to {state}, but needed files of {', '.join(lacking)} could not be fetched. "
+            "Run this again once they can be read. A store that starts without them may take keys that were "
+            "revoked, and lack bills"
         )
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."
@@ -145,10 +145,7 @@ def _lines_about(stream: "Restored") -> Iterator[str]:
             effect = "Their requests may not have been settled, and may go unbilled or be in doubt."
         yield f"No source has numbers {first} to {last}. {effect}"
     if stream.unfetched:
-        yield (
-            f"Some of those are in files that are there but could not be fetched ({len(stream.unfetched):,}). "
-            "To have them, make them readable and restore again before you start the store."
-        )
+        yield f"Some of those are in files that are there but could not be fetched ({len(stream.unfetched):,})."
 
 
 def migrate(

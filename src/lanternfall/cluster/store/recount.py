@@ -1,109 +1,171 @@
-"""Makes up the usage totals that a restore's sources have lost, from verdicts that the new disk has no room for.
+"""Makes up the usage totals that a restore's sources have lost, from one partition's verdicts.
 
-Settlers can count again only what was restored. So here one partition's verdicts are read from the sources, oldest
-first, up to its checkpoint. Each total names the last verdict that it includes, so a whole one does not change.
+Each total names the last entry that it includes, so it is short if a later verdict belongs in it. The totals that
+survive also date the log. So only the entries from the time of the loss are searched, and then those back to the
+first hour that is short. Only a request's first verdict counts, and all of its verdicts are in one page. So the
+count remembers the requests of a page until the search says that the page has no more.
 """
 
 import asyncio
+import math
 import zlib
-from bisect import bisect_left
-from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sequence
+from array import array
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from operator import attrgetter
 from typing import NamedTuple
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.archiver import is_intact
-from lanternfall.cluster.store.archive.ranges import merged, missing_from
+from lanternfall.cluster.store.archive.ranges import Range, Ranges, missing_from
 from lanternfall.cluster.store.read_ahead import read_ahead
-from lanternfall.cluster.store.sources import Source
+from lanternfall.cluster.store.sources import Part
 from lanternfall.protocol.node import StoreEntry
-from lanternfall.records.checkpoint import Checkpoint
-from lanternfall.records.jetstream import stream_name
 from lanternfall.records.log import Kind
-from lanternfall.records.marks import FOREVER_MS
-from lanternfall.records.usage import add_usage
+from lanternfall.records.marks import FOREVER_MS, Gap
+from lanternfall.records.usage import add_usage, key_of, through_in
 from lanternfall.records.verdicts import Verdict, decode_verdicts
 from lanternfall.runtime.archive import Message
 
-MAX_REMEMBERED = 4_000_000  # Ids, of about 150 bytes each.
-_CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
-_MAX_NAMED = 10
+CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
+_HOUR_MS = 3600_000
+_MARGIN_MS = _HOUR_MS  # Far more than clocks differ by, or than a settler takes to save its totals.
 
 
-class _Gap(NamedTuple):
-    """Numbers that no source has in a readable file."""
+class Unread(NamedTuple):
+    """Numbers that no source has in a readable file, with the dates of their neighbours."""
 
     first: int
     last: int
+    after_ms: int
     until_ms: int  # No request that arrived later can have had a verdict there.
+
+
+class LogCopy(NamedTuple):
+    """What the sources have of one partition."""
+
+    parts: Sequence[Part]
+    origin: int  # The number that it began with.
+    restored_at: (
+        int  # The same, since the last restore. That wrote the earlier totals again, under new dates.
+    )
+    skipped: Ranges  # What earlier restores passed over.
 
 
 class _ScratchTable:
     """A copy of the usage table in memory, which nobody else writes to."""
 
-    def __init__(self, entries: dict[str, StoreEntry]) -> None:
-        self.entries = entries.copy()
+    def __init__(self, surviving: Mapping[str, Message]) -> None:
+        self._surviving = surviving
+        self.written: dict[str, bytes] = {}
 
     async def get(self, key: str) -> StoreEntry:
-        return self.entries.get(key, StoreEntry(b"", 0))
+        if key in self.written:
+            return StoreEntry(self.written[key], 1)
+        return StoreEntry(self._surviving[key].body, 1) if key in self._surviving else StoreEntry(b"", 0)
 
     get_from_nearest = get
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
-        self.entries[key] = StoreEntry(value, 1)
+        self.written[key] = value
         return 1
 
     async def keys_under(self, prefix: str) -> list[str]:
-        return [key for key in self.entries if key.startswith(prefix)]
+        return [key for key in {*self._surviving, *self.written} if key.startswith(prefix)]
 
 
-def recount(
-    sources: Sequence[Source],
-    partition: int,
-    origin: int,
-    checkpoint: Checkpoint,
-    usage: dict[str, bytes],
-    warn: Callable[[str], None],
-) -> dict[str, bytes]:
-    """Takes the usage table's values by their keys, and returns those that must change.
+class Recount:
+    def __init__(self, partition: int, log: LogCopy, usage: Mapping[str, Message]) -> None:
+        """Takes what survives of the usage table, by key."""
+        self._partition = partition
+        self._log = log
+        self._totals = {
+            key: each
+            for key, each in usage.items()
+            if key.startswith("totals.") and key.endswith(f".{partition}")
+        }
+        self._throughs = {key: through_in(each.body) for key, each in self._totals.items()}
+        self._short: set[str] = set()  # The keys of the totals that may lack a verdict.
+        self.unread: list[Unread] = []
 
-    `origin` is the number that the log began with.
-    """
-    firsts, stream = _FirstVerdicts(), stream_name(partition)
-    surviving = {key: StoreEntry(value, 1) for key, value in usage.items()}
-    table = _ScratchTable(surviving)
-    begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint.horizons else FOREVER_MS
-    skipped = merged(each for source in sources for each in source.skipped(stream))
-    gaps, done = list[_Gap](), origin - 1
-    for messages in _oldest_first(sources, stream, checkpoint.through):
-        verdicts: list[tuple[int, Verdict]] = []
-        for message in messages:
-            if message.seq > done + 1:
-                until_ms = message.at_ns // 10**6 + _CLOCK_SLACK_MS
-                gaps += (_Gap(*each, until_ms) for each in missing_from(skipped, done + 1, message.seq - 1))
-            verdicts += ((message.seq, verdict) for verdict in firsts.among(message))
-            done = message.seq
-        if repeats := _possible_repeats(verdicts, gaps, surviving, partition, done):
-            verdicts = [each for each in verdicts if each[1].id not in repeats]
-        asyncio.run(add_usage(table, partition, verdicts, done, begun_ms=begun_ms))
-    if unread := [*(gap[:2] for gap in gaps), *missing_from(skipped, done + 1, checkpoint.through)]:
-        named = ", ".join(f"{first} to {last}" for first, last in unread[:_MAX_NAMED])
-        more = f", and {len(unread) - _MAX_NAMED:,} more ranges," if len(unread) > _MAX_NAMED else ""
-        warn(
-            f"lost totals may lack the requests that were settled in numbers {named}{more} of `{stream}`, "
-            "or soon after, since no source has those in a readable file"
-        )
-    if firsts.doubted:
-        warn(f"lost totals may lack {firsts.doubted:,} late verdicts of `{stream}`, which could be repeats")
-    return {key: entry.value for key, entry in table.entries.items() if entry.value != usage.get(key)}
+    def run(self, lost: Gap, last: int, begun_ms: int) -> dict[str, bytes]:
+        """Returns the keys to write, if the totals written in that time are lost. It counts up to `last`."""
+        dated = [
+            (self._totals[key].at_ns // 10**6, through)
+            for key, through in self._throughs.items()
+            if through >= self._log.restored_at
+        ]
+
+        def place_before(at_ms: int) -> tuple[int, int]:
+            """Returns a date, and an entry that had been counted by then."""
+            earlier = (each for each in dated if each[0] < at_ms - _MARGIN_MS)
+            return max(earlier, default=(0, self._log.origin - 1))
+
+        last = min([last, *(through for at_ms, through in dated if at_ms > lost[1] + _MARGIN_MS)])
+        start, ends = place_before(lost[0]), dict[str, int]()
+        since_ms = FOREVER_MS
+        for message, verdict in self._uncounted(start[1] + 1, last):
+            self._short.add(key_of(verdict, self._partition))
+            ends[message.subject], since_ms = message.seq, min(since_ms, verdict.arrived_ms)
+        earlier = min(start, place_before(since_ms - _HOUR_MS))
+        for message, verdict in self._uncounted(earlier[1] + 1, start[1]):
+            if key_of(verdict, self._partition) in self._short:
+                ends[message.subject] = max(message.seq, ends.get(message.subject, 0))
+        return self._count((earlier[1] + 1, last), earlier[0], ends, begun_ms)
+
+    def _through_of(self, verdict: Verdict) -> int:
+        return self._throughs.get(key_of(verdict, self._partition), 0)
+
+    def _uncounted(self, first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
+        """Yields the verdicts in those entries that are later than their totals. Some may be repeats."""
+        for messages in _oldest_first(self._log.parts, first, last):
+            for message in filter(_has_verdicts, messages):
+                for verdict in decode_verdicts(zlib.decompress(message.body)):
+                    if not verdict.is_refused and message.seq > self._through_of(verdict):
+                        yield message, verdict
+
+    def _count(self, numbers: Range, at_ms: int, ends: dict[str, int], begun_ms: int) -> dict[str, bytes]:
+        """`ends` has the last entry that counts in each page, by its subject. `at_ms` dates the first number."""
+        table = _ScratchTable(self._totals)
+        settled: dict[str, array[int]] = {}  # By page: the hashes of its requests' ids.
+        done = numbers[0] - 1
+
+        def note_unread(before: int, until_ms: int) -> None:
+            missing = missing_from(self._log.skipped, done + 1, before - 1)
+            self.unread += (Unread(*each, at_ms, until_ms) for each in missing)
+
+        def firsts_in(message: Message) -> Iterator[Verdict]:
+            known = set(settled.pop(message.subject, ()))
+            for verdict in decode_verdicts(zlib.decompress(message.body)):
+                if hash(verdict.id) not in known:
+                    known.add(hash(verdict.id))
+                    yield verdict
+            if message.seq < ends[message.subject]:
+                settled[message.subject] = array("q", known)
+
+        for messages in _oldest_first(self._log.parts, *numbers):
+            verdicts: list[tuple[int, Verdict]] = []
+            for message in messages:
+                note_unread(message.seq, message.at_ns // 10**6 + CLOCK_SLACK_MS)
+                done, at_ms = message.seq, message.at_ns // 10**6
+                if done <= ends.get(message.subject, 0):
+                    verdicts += ((done, each) for each in firsts_in(message) if self._is_wanted(each))
+            if verdicts:
+                asyncio.run(add_usage(table, self._partition, verdicts, done, begun_ms=begun_ms))
+        note_unread(numbers[1] + 1, FOREVER_MS)
+        return table.written
+
+    def _is_wanted(self, verdict: Verdict) -> bool:
+        """Not if it may repeat a verdict that cannot be read, and that its total includes."""
+        first = next((each.first for each in self.unread if verdict.arrived_ms <= each.until_ms), math.inf)
+        return key_of(verdict, self._partition) in self._short and first > self._through_of(verdict)
 
 
-def _oldest_first(sources: Sequence[Source], stream: str, last: int) -> Iterator[list[Message]]:
+def _oldest_first(parts: Sequence[Part], first: int, last: int) -> Iterator[list[Message]]:
     """Files overlap, and one may have what another has garbled. So a message waits for all that begin before it."""
-    parts = [part for source in sources for part in source.parts(stream) if part.first <= last]
-    parts.sort(key=attrgetter("first"))
+    parts = sorted(
+        (each for each in parts if max(each.first, first) <= min(each.last, last)), key=attrgetter("first")
+    )
     found: dict[int, Message] = {}
 
     def take_before(seq: int) -> Iterator[list[Message]]:
@@ -113,7 +175,7 @@ def _oldest_first(sources: Sequence[Source], stream: str, last: int) -> Iterator
     with closing(read_ahead(parts, attrgetter("size_bytes"), lambda part: part.fetch())) as reads:
         for part, content in reads:
             yield from take_before(part.first)
-            wanted = range(part.first, min(part.last, last) + 1)
+            wanted = range(max(part.first, first), min(part.last, last) + 1)
             if any(seq not in found for seq in wanted):
                 with suppress(parquet.Unreadable):
                     new = (
@@ -125,48 +187,3 @@ def _oldest_first(sources: Sequence[Source], stream: str, last: int) -> Iterator
 
 def _has_verdicts(message: Message) -> bool:
     return message.subject.split(".")[1] == Kind.VERDICTS
-
-
-def _possible_repeats(
-    verdicts: list[tuple[int, Verdict]],
-    gaps: list[_Gap],
-    surviving: dict[str, StoreEntry],
-    partition: int,
-    through: int,
-) -> set[str]:
-    """Returns the requests that may have had an earlier verdict in a gap, which a surviving total would include.
-
-    To find them, each verdict is added to a copy of those totals as if it lay in that gap.
-    """
-    moved = [
-        (gaps[at].first, verdict)
-        for _, verdict in (verdicts if gaps else ())
-        if (at := bisect_left(gaps, verdict.arrived_ms, key=attrgetter("until_ms"))) < len(gaps)
-    ]
-    added: list[Verdict] = []
-    if moved:
-        asyncio.run(add_usage(_ScratchTable(surviving), partition, moved, through, added.extend))
-    return {verdict.id for _, verdict in moved} - {verdict.id for verdict in added}
-
-
-class _FirstVerdicts:
-    """Only a request's first verdict counts. One that is too late to tell is left out, so none counts twice."""
-
-    def __init__(self) -> None:
-        self.doubted = 0
-        self._arrivals_ms = OrderedDict[str, int]()  # By request, in the order of their verdicts.
-        self._forgotten_ms = 0  # The last arrival among those that have been forgotten.
-
-    def among(self, message: Message) -> Iterator[Verdict]:
-        if not _has_verdicts(message):
-            return
-        for verdict in decode_verdicts(zlib.decompress(message.body)):
-            if verdict.id in self._arrivals_ms:
-                continue
-            if verdict.arrived_ms <= self._forgotten_ms:
-                self.doubted += 1
-                continue
-            self._arrivals_ms[verdict.id] = verdict.arrived_ms
-            if len(self._arrivals_ms) > MAX_REMEMBERED:
-                self._forgotten_ms = max(self._forgotten_ms, self._arrivals_ms.popitem(last=False)[1])
-            yield verdict

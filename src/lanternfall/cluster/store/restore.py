@@ -12,6 +12,7 @@ import shutil
 import time
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
+from functools import partial
 from operator import attrgetter, itemgetter
 from pathlib import Path
 
@@ -25,15 +26,16 @@ from lanternfall.cluster.store.archive.archiver import is_intact
 from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.archive.ranges import merged, without
 from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
-from lanternfall.cluster.store.recount import recount
+from lanternfall.cluster.store.recount import LogCopy
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
-from lanternfall.cluster.store.sources import Config, DiskSource, Source
+from lanternfall.cluster.store.restored_usage import ALL_TIME, UsageRestore
+from lanternfall.cluster.store.sources import Config, DiskSource, Source, part_of
 from lanternfall.config.errors import InputError
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_in, checkpoint_key
 from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_name
 from lanternfall.records.log import PARTITIONS
-from lanternfall.records.usage import missing_days
+from lanternfall.records.marks import FOREVER_MS, Gap
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.store import UNOPENED, table_config
@@ -120,7 +122,8 @@ class Merge:
         self._folder = folder
         self._warn = warn
         self._keys: dict[str, Message] = {}  # By subject.
-        self._torn_tables: set[str] = set()  # They lack a key that is older than one which they have.
+        # By each table that lacks a key which is older than one that it has: when the lost keys were written.
+        self._lost_keys: dict[str, Gap] = {}
 
     def write_to(self, target: Path, max_bytes: int) -> list[Restored]:
         named = [source for source in self._sources if source.store_id]
@@ -135,6 +138,7 @@ class Merge:
             self._warn(f"{lack}, so it begins empty")  # A node copies its streams in no particular order.
             configs[CONTROL_TABLE] = table_config(CONTROL_TABLE)
             streams.append(CONTROL_TABLE)
+        founded = configs[CONTROL_TABLE]  # A stream's numbers begin at the microsecond of its making.
         results = [self._merge_table(name, configs[name]) for name in streams if is_table(configs[name])]
         logs = {name: config for name, config in configs.items() if not is_table(config)}
         room_bytes = min(
@@ -157,44 +161,33 @@ class Merge:
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
             if config.get("subjects") == [f"{UNOPENED}.{result.stream}"]:  # A half-made copy may have that.
                 configs[result.stream]["subjects"] = [f"{result.stream}.>"]
-        if USAGE_TABLE in self._torn_tables:
-            self._mend_usage({each.stream: origin_of(logs[each.stream]) for each in results if each.left})
-        prefix = f"{USAGE_TABLE}."
-        for key in missing_days(
-            [each.removeprefix(prefix) for each in self._keys if each.startswith(prefix)]
-        ):
-            self._keys[prefix + key] = Message(0, 0, prefix + key, b"", b"1")
+        self._mend_usage(results, origin_of(founded) // 1000)
         if settings := self._keys.get(subject := f"{CONTROL_TABLE}.{SETTINGS_KEY}"):
             self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 
-    def _mend_usage(self, partly_restored: dict[str, int]) -> None:
-        """Takes the origin of each such log. Each total knows which verdicts it has, so none counts twice."""
-        self._warn("usage will be counted again from the records")
-        prefix = f"{USAGE_TABLE}."
+    def _mend_usage(self, results: list[Restored], founded_ms: int) -> None:
+        usage, logs = (
+            UsageRestore(self._keys, founded_ms, self._warn),
+            {each.stream: each for each in results},
+        )
         for partition in range(PARTITIONS):
-            stream = stream_name(partition)
-            if stream in partly_restored and (checkpoint := self._checkpoint(stream)):
-                self._warn("that includes those that are left in the sources, so all of them are now read")
-                usage = {
-                    name.removeprefix(prefix): key.body
-                    for name, key in self._keys.items()
-                    if name.startswith(prefix)
-                }
-                origin = partly_restored[stream]
-                for key, value in recount(
-                    self._sources, partition, origin, checkpoint, usage, self._warn
-                ).items():
-                    self._keys[prefix + key] = Message(0, 0, prefix + key, b"", value)
-                continue
-            if stream in partly_restored:
-                self._warn(
-                    f"lost totals will lack the requests of `{stream}` that are left in the sources, since its "
-                    "checkpoint is lost too; to count them, restore with room for all"
-                )
-            # Its settler then starts from the first.
-            self._keys.pop(prefix + checkpoint_key(partition), None)
+            log = logs.get(stream := stream_name(partition)) or Restored(stream, is_table=False)
+            usage.mend(partition, log, partial(self._copy_of, stream), self._lost_keys.get(USAGE_TABLE))
+        self._keys |= usage.new_keys()
+
+    def _copy_of(self, stream: str) -> LogCopy:
+        """The new disk's last file may have writes that the sources have only in their Raft logs."""
+        parts = [part for source in self._sources for part in source.parts(stream)]
+        files, end = Shelf(self._folder / stream), max((part.last for part in parts), default=0)
+        parts += (part_of(span, files.path(span)) for span in files.files if span.last > end)
+        return LogCopy(
+            parts,
+            origin_of(self._config(stream)),
+            max((source.config(stream) or {}).get("first_seq", 0) for source in self._sources),
+            merged(each for source in self._sources for each in source.skipped(stream)),
+        )
 
     def has_key(self, table: str, key: str) -> bool:
         return f"{table}.{key}" in self._keys
@@ -257,9 +250,11 @@ class Merge:
             result.gaps = without([(origin_of(config), result.last)], held)
         if not config.get("allow_msg_ttl") and (count := max(copy.key_count for copy in copies)) > len(keys):
             self._warn(f"`{table}` had at least {count:,} keys, and the sources have only {len(keys):,}")
-            self._torn_tables.add(table)
-        if result.gaps and any(key.seq > result.gaps[0][0] for key in keys.values()):
-            self._torn_tables.add(table)
+            self._lost_keys[table] = ALL_TIME
+        elif result.gaps and any(key.seq > result.gaps[0][0] for key in keys.values()):
+            before = (key.at_ns // 10**6 for key in keys.values() if key.seq < result.gaps[0][0])
+            after = (key.at_ns // 10**6 for key in keys.values() if key.seq > result.gaps[-1][1])
+            self._lost_keys[table] = max(before, default=0), min(after, default=FOREVER_MS)
         # Nodes list themselves again, and one that has left must not come back.
         kept = (
             [] if table == MEMBERS_TABLE else [k for k in keys.values() if _lives_at(k, result.newest_at_ns)]

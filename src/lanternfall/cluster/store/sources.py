@@ -43,6 +43,15 @@ class Part(NamedTuple):
     parse: Callable[[Future[bytes]], list[Message]]  # It raises `parquet.Unreadable` if the file is unusable.
 
 
+def part_of(span: Span, path: Path) -> Part:
+    """Takes a file of an archive on this machine."""
+
+    def parse(content: Future[bytes]) -> list[Message]:
+        return holdings.read_file(span, content.result()).messages
+
+    return Part(str(path), *span.range, path.stat().st_size, path.read_bytes, parse)
+
+
 @dataclass
 class TableCopy:
     """What one source has of a table."""

@@ -3,18 +3,24 @@
 import asyncio
 import zlib
 from collections import Counter
+from datetime import UTC, datetime
+from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from lanternfall.cluster.store import recount, seed
+from lanternfall.cluster.store import seed
 from lanternfall.cluster.store.archive import holdings, parquet
 from lanternfall.cluster.store.archive.shelf import Span
+from lanternfall.cluster.store.recount import LogCopy, Recount
+from lanternfall.cluster.store.sources import Part
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.log import Kind
-from lanternfall.records.usage import Query, add_usage, export_usage
+from lanternfall.records.marks import FOREVER_MS
+from lanternfall.records.usage import Query, add_usage, export_usage, key_of
 from lanternfall.records.verdicts import Verdict
 from lanternfall.runtime.archive import Message, release_subject
 from lanternfall_lab.emulation.memory_log import MemoryStore, MemoryTable
@@ -69,6 +75,9 @@ def fill(bucket, surviving, checkpoint=True):
         )
     for first, last in ((1, 10), (1, 15), (11, 20), (21, 30), (31, 40)):
         bucket.objects.update(log_file(first, last))
+    for other in ("records-1", "records-2", "records-3"):
+        lasts[other], mark = 1, Message(1, 1, f"{other}.{Kind.MARKS}.0", b"", zlib.compress(b""))
+        bucket.objects[f"id/{other}/{Span(1, 1).name}"] = parquet.encode([mark], CONFIGS[other])
     expected = {name: holdings.Expected(CONFIGS[name], last) for name, last in lasts.items()}
     bucket.objects["id/manifest"] = holdings.pack(expected)
 
@@ -100,14 +109,7 @@ def test_each_request_that_was_left_in_the_bucket_is_in_the_totals_once(bucket, 
     said = disk.restore()
     assert "Left in the sources: numbers 1 to 35" in said and "lack" not in said
     assert billed(disk) == owed(FIRSTS) and "usage.checkpoint.0" in disk.subjects()
-
-
-def test_a_repeat_that_is_too_late_to_recognise_is_not_counted(bucket, disk, monkeypatch):
-    monkeypatch.setattr(recount, "MAX_REMEMBERED", 12)
-    fill(bucket, ADAS)
-    disk.resize(1000)
-    assert "may lack 1 late verdicts" in disk.restore()
-    assert billed(disk) == owed(FIRSTS)
+    assert not export(disk).holes
 
 
 @pytest.mark.parametrize("fate", ["denied", "deleted"])
@@ -143,16 +145,72 @@ def test_a_repeat_of_a_verdict_that_no_source_has_is_not_added_to_a_total_that_h
     assert billed(disk) == owed(FIRSTS)
 
 
-def test_without_a_checkpoint_the_operator_is_told_how_to_count_them(bucket, disk):
+def test_without_a_checkpoint_every_verdict_is_counted(bucket, disk):
     fill(bucket, ADAS, checkpoint=False)
     disk.resize(1000)
-    assert "restore with room for all" in disk.restore()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only settlers write holes, from their marks.")
-def test_totals_that_cannot_be_made_up_show_a_hole(bucket, disk):
-    fill(bucket, ADAS)
-    del bucket.objects[f"id/{LOG}/{Span(21, 30).name}"]
-    disk.resize(1000)
     disk.restore()
-    assert export(disk).holes
+    assert billed(disk) == owed([n for n in range(1, LAST + 1) if n not in REPEATS])
+
+
+def is_in_a_hole(disk, n):
+    arrived = datetime.fromtimestamp(verdict(n).arrived_ms / 1000, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    return any(each.since <= arrived <= each.until for each in export(disk).holes)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+@pytest.mark.parametrize("files", [[(21, 30)], [(1, 10), (1, 15)]], ids=["in the middle", "expired"])
+def test_totals_that_cannot_be_made_up_show_a_hole(bucket, disk, files, has_room):
+    fill(bucket, ADAS)
+    for each in files:
+        del bucket.objects[f"id/{LOG}/{Span(*each).name}"]
+    disk.resize(10**9 if has_room else 1000)
+    disk.restore()
+    assert all(is_in_a_hole(disk, n) for n in range(files[0][0], files[0][1] + 1))
+    assert not is_in_a_hole(disk, COUNTED)
+
+
+def test_a_log_that_is_restored_empty_shows_a_hole(bucket, disk):
+    """As from a backup that is older than the first mark, by which a settler would date the loss."""
+    fill(bucket, FIRSTS)
+    manifest = holdings.unpack(bucket.objects["id/manifest"], holdings.Manifest)
+    del manifest["records-1"], bucket.objects[f"id/records-1/{Span(1, 1).name}"]
+    bucket.objects["id/manifest"] = holdings.pack(manifest)
+    disk.restore()
+    assert is_in_a_hole(disk, COUNTED)
+
+
+@pytest.mark.parametrize("draw", range(40))
+def test_lost_totals_are_made_up_from_their_own_time(draw):
+    """An entry comes every ten minutes. Some requests stay open for hours, and some verdicts are repeated."""
+    random, store = Random(draw), MemoryStore()
+    firsts, messages, keys, fetched = list[Verdict](), list[Message](), dict[str, Message](), set[int]()
+    for n in range(1, 300):
+        at_ms = 600_000 * n
+        if is_repeat := firsts and random.random() < 0.1:
+            its = random.choice(firsts[-30:])
+        else:
+            arrived_ms = max(at_ms - random.choice([1, 1, 1, 4 * 3600_000]), 0)
+            its = replace(verdict(1), id=f"req-{n}", arrived_ms=arrived_ms, tenant=random.choice("abc"))
+        subject = f"{LOG}.{Kind.VERDICTS}.{its.arrived_ms // 3600_000}"
+        messages.append(Message(n, at_ms * 10**6, subject, b"", zlib.compress(pack([its]))))
+        if not is_repeat:
+            firsts.append(its)
+            asyncio.run(add_usage(MemoryTable(store), 0, [(n, its)], n))
+            key = key_of(its, 0)
+            keys[key] = Message(n, at_ms * 10**6, key, b"", store.table[key].value)
+    after_ms = 600_000 * random.randrange(300)
+    lost = after_ms, after_ms + 3600_000
+    surviving = {key: each for key, each in keys.items() if not lost[0] < each.at_ns // 10**6 < lost[1]}
+    parts = [
+        Part("", each.seq, each.seq, 1, bytes, lambda _, each=each: fetched.add(each.seq) or [each])
+        for each in messages
+    ]
+    recount = Recount(0, LogCopy(parts, 1, 1, []), surviving)
+    made_up = recount.run(lost, 299, FOREVER_MS)
+
+    def rows(values):
+        store.table |= {key: StoreEntry(value, 1) for key, value in values.items()}
+        return asyncio.run(export_usage(MemoryTable(store), Query())).data
+
+    assert made_up.keys() & keys.keys() == keys.keys() - surviving.keys() and not recount.unread
+    assert rows({}) == rows(made_up) and len(fetched) < 100

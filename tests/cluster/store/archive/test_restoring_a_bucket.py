@@ -32,6 +32,7 @@ CONFIGS = {each["name"]: {"max_bytes": -1} | each for each in [*stream_configs()
 LAST, UNSETTLED = 200, 171  # Each log has twenty files of ten messages.
 OLD = f"id/records-0/{Span(51, 60).name}"
 NEEDED = f"id/records-0/{Span(181, 190).name}"
+TOTAL = zlib.compress(pack([1, 0, {}]))
 OLD_TOTAL = f"id/usage/{Span(1, 1).name}"
 
 
@@ -46,7 +47,7 @@ def file_of(stream, first, last, config=None, version=0):
 def fill(bucket, released=UNSETTLED, checkpoint=None):
     tables = {
         "control": {"control.key": b"hash", **{release_subject(log): b"%d" % released for log in LOGS}},
-        "usage": {"usage.totals.7.0.0.0": b"old", "usage.totals.8.0.0.0": b"new"},
+        "usage": {"usage.totals.7.0.0.0": TOTAL, "usage.totals.8.0.0.0": TOTAL},
     }
     if checkpoint:
         tables["usage"]["usage.checkpoint.0"] = zlib.compress(pack(checkpoint))
@@ -189,7 +190,7 @@ def test_an_unusable_file_of_settled_records_costs_only_those(bucket, disk, monk
     assert "No source has numbers 51 to 60. They were settled" in said and "could not be fetched" not in said
 
 
-@pytest.mark.parametrize("how", FAULTS)
+@pytest.mark.parametrize("how", [each for each in FAULTS if each not in (403, 409)])
 def test_an_unusable_file_of_needed_records_is_reported(bucket, disk, monkeypatch, how):
     fill(bucket)
     for key in (NEEDED, OLD_TOTAL):
@@ -198,15 +199,16 @@ def test_an_unusable_file_of_needed_records_is_reported(bucket, disk, monkeypatc
     assert len(disk.numbers()) == LAST - 10 and {"control.key", "usage.totals.8.0.0.0"} <= disk.subjects()
     assert "No source has numbers 181 to 190. Their requests may not have been settled" in said
     assert "No source has numbers 1 to 1. A key that was last written then is missing" in said
-    assert said.count("could not be fetched") == (2 if how in (403, 409) else 0)
+    assert "could not be fetched" not in said
 
 
+@pytest.mark.parametrize("status", [403, 409, 503])
 @pytest.mark.parametrize("key", [NEEDED, OLD_TOTAL])
 def test_a_bucket_that_fails_for_a_needed_file_fails_the_command_though_the_rest_is_restored(
-    bucket, disk, key
+    bucket, disk, key, status
 ):
     fill(bucket)
-    bucket.statuses[key] = 503
+    bucket.statuses[key] = status
     assert "Run this again" in disk.fail_to_restore()
     assert "control.key" in disk.subjects()
 
@@ -272,7 +274,7 @@ def test_history_ends_where_two_old_files_disagree(bucket, disk):
 def test_files_in_cold_storage_are_not_all_tried(bucket, disk, monkeypatch):
     monkeypatch.setattr(restored_log, "MAX_UNUSABLE", 3)
     monkeypatch.setattr(read_ahead, "MAX_FILES", 2)
-    fill(bucket)
+    fill(bucket, checkpoint=Checkpoint(through=UNSETTLED - 1))
     bucket.statuses = {f"id/records-0/{Span(n, n + 9).name}": 403 for n in range(1, 150, 10)}
     said = disk.restore()
     assert "Left in the sources: numbers 1 to 150" in said and "No source" not in said

@@ -37,10 +37,6 @@ _REQUEST_S = 30
 _USUAL_BYTES_PER_S, _LEAST_BYTES_PER_S = 250_000, 10_000
 
 
-class Unanswered(OSError):
-    """A bucket failed or stayed silent, as opposed to refusing. Another try may well succeed."""
-
-
 class Fingerprint(NamedTuple):
     """Changes whenever a file's content does."""
 
@@ -264,10 +260,9 @@ def open_place(url: str) -> Place:
 
 @contextmanager
 def _as_os_error() -> Iterator[None]:
-    from obstore.exceptions import BaseError, GenericError
+    from obstore.exceptions import BaseError
 
     try:
         yield
     except BaseError as error:
-        kind = Unanswered if isinstance(error, GenericError) else OSError
-        raise kind(str(error).partition("\n")[0]) from None
+        raise OSError(str(error).partition("\n")[0]) from None

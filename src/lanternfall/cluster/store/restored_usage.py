@@ -1,0 +1,77 @@
+"""Makes a restored usage table true: each total is whole, or its time has a hole.
+
+Settlers find the holes that lost records leave from then on. They cannot see that a total is gone, or that a log
+was restored with nothing in it, so those holes are written here, under a key that settlers leave alone.
+"""
+
+import time
+from collections.abc import Callable
+
+from lanternfall.cluster.store.recount import CLOCK_SLACK_MS, LogCopy, Recount, Unread
+from lanternfall.cluster.store.restored_log import Restored
+from lanternfall.records.checkpoint import checkpoint_in, checkpoint_key
+from lanternfall.records.facts import pack
+from lanternfall.records.holes import RESTORED_HOLES, decode_holes
+from lanternfall.records.jetstream import USAGE_TABLE
+from lanternfall.records.marks import FOREVER_MS, Gap
+from lanternfall.records.usage import missing_days
+from lanternfall.runtime.archive import Message
+
+ALL_TIME = 0, FOREVER_MS
+_OPEN_MS = 9 * 24 * 3600_000  # A request with no new fact is settled sooner than this after its arrival.
+_MAX_NAMED = 10
+
+
+class UsageRestore:
+    def __init__(self, keys: dict[str, Message], founded_ms: int, warn: Callable[[str], None]) -> None:
+        """Takes all restored keys by their subjects."""
+        prefix = f"{USAGE_TABLE}."
+        self._usage = {
+            name.removeprefix(prefix): key for name, key in keys.items() if name.startswith(prefix)
+        }
+        self._founded_ms = founded_ms
+        self._warn = warn
+        self._now_ms = time.time_ns() // 10**6
+        self._changed: dict[str, bytes] = {}
+        self.holes: list[Gap] = []
+
+    def mend(self, partition: int, log: Restored, copy: Callable[[], LogCopy], lost: Gap | None) -> None:
+        """`lost` is the time in which any keys that the table lacks were written."""
+        saved = self._usage.get(checkpoint_key(partition))
+        checkpoint, saved_ms = (checkpoint_in(saved.body), saved.at_ns // 10**6) if saved else (None, 0)
+        if not checkpoint and (log.left or log.dropped):
+            lost = ALL_TIME  # The log was released by a settler of which the table knows nothing.
+        if lost and log.last:
+            self._warn("usage will be counted again from the records")
+            recount = Recount(partition, copy(), self._usage)
+            last = checkpoint.through if checkpoint else log.last
+            begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint and checkpoint.horizons else FOREVER_MS
+            self._changed |= recount.run(lost, last, begun_ms)
+            self._note_unread(log.stream, recount.unread)
+        if not log.count:
+            self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._founded_ms, FOREVER_MS)
+        elif checkpoint and any(last > checkpoint.through for _, last in log.dropped):
+            self._add_hole(saved_ms - _OPEN_MS, log.oldest_at_ns // 10**6 + CLOCK_SLACK_MS)
+
+    def new_keys(self) -> dict[str, Message]:
+        """Returns those to add or replace, by their subjects."""
+        values = self._changed | dict.fromkeys(missing_days({*self._usage, *self._changed}), b"1")
+        if self.holes:
+            earlier = decode_holes(key.body) if (key := self._usage.get(RESTORED_HOLES)) else []
+            values[RESTORED_HOLES] = pack(sorted({*earlier, *self.holes}))
+        keys = (Message(0, 0, f"{USAGE_TABLE}.{key}", b"", value) for key, value in values.items())
+        return {each.subject: each for each in keys}
+
+    def _note_unread(self, stream: str, unread: list[Unread]) -> None:
+        for each in unread:
+            self._add_hole(each.after_ms - _OPEN_MS, each.until_ms)
+        if unread:
+            named = ", ".join(f"{each.first} to {each.last}" for each in unread[:_MAX_NAMED])
+            more = f", and {len(unread) - _MAX_NAMED:,} more ranges," if len(unread) > _MAX_NAMED else ""
+            self._warn(
+                f"lost totals may lack the requests that were settled in numbers {named}{more} of `{stream}`, "
+                "or soon after, since no source has those in a readable file; exports will list a hole"
+            )
+
+    def _add_hole(self, after_ms: int, through_ms: int) -> None:
+        self.holes.append((max(after_ms, 0), min(through_ms, self._now_ms)))
