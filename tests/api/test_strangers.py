@@ -228,7 +228,7 @@ async def test_a_store_node_describes_its_replicas_only_to_its_own_cluster(tmp_p
     node.comparison.replicas = {"requests": Replica()}
     async with await asyncio.start_server(node.port.greet, "127.0.0.1", port := PORTS.take()):
         for secret, told in ((b"secret", node.comparison.replicas), (b"guess", None)):
-            assert await node_with(secret)._survey.replicas_of(f"127.0.0.1:{port}", node.me) == told
+            assert await node_with(secret)._survey.replicas_of(f"127.0.0.1:{port}", node.me, {}) == told
 
 
 async def test_a_connection_that_is_accepted_as_its_port_closes_is_served_or_ended():

@@ -12,9 +12,18 @@ from lanternfall.cluster.store import disk, eras
 from lanternfall.cluster.store.disk import META_GROUP
 from lanternfall.cluster.store.eras import Logs, era_of
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, superseded_from
-from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_doubled, streams_lacking
+from lanternfall.cluster.store.replicas import (
+    STEADY_TABLES,
+    Reader,
+    Replica,
+    Replicas,
+    sole_copies,
+    streams_doubled,
+    streams_lacking,
+)
 from lanternfall.cluster.store.reports import Report, ask_closed, reports_with_logs
 from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.summaries import Summary, summary_of
 from lanternfall.cluster.store.survey import Survey
 
 log = logging.getLogger(__name__)
@@ -34,6 +43,8 @@ class Comparison:
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
         self.is_outvoted = False  # Most nodes are of another history, so the store owes this disk nothing.
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
+        self._summarised: tuple[Replicas | None, Summary] = None, {}
+        self._answers: list[Replicas] = []  # At the last comparison.
 
     def owed(self, logs: Logs) -> Logs:
         """Returns those of this disk's logs that may hold a write which the store has confirmed."""
@@ -41,14 +52,16 @@ class Comparison:
 
     async def compare(self, peers: dict[str, PeerStatus]) -> bool:
         """Compares this disk with those peers'. Returns False if it must be done again."""
+        summary = await self._summary()
         asked = {
-            address: self._survey.replicas_of(address, peer)
+            address: self._survey.replicas_of(address, peer, summary)
             for address, peer in peers.items()
             if self.replicas and peer.disk_status in (DiskStatus.RUNNING, DiskStatus.OLD)
         }
         answers = dict(zip(asked, await asyncio.gather(*asked.values()), strict=True))
         if None in answers.values():  # That one may be needed to tell which of the rest count.
             return False
+        self._answers = list(filter(None, answers.values()))
         if not self._me.has_compared and not await self._compare_histories(peers):
             return False
         logs = self._survey.logs_seen
@@ -69,6 +82,16 @@ class Comparison:
             )
             return False
         return True
+
+    async def _summary(self) -> Summary:
+        if (replicas := self.replicas) is not self._summarised[0]:
+            self._summarised = replicas, await asyncio.to_thread(summary_of, replicas or {})
+        return self._summarised[1]
+
+    def doubtful_gaps(self, table: Replica) -> list[range]:
+        """Returns those that may hide a lost key. Where a peer has the same keys of a steady table, none does."""
+        copies = [each[table.name] for each in self._answers if table.name in each.keys() & STEADY_TABLES]
+        return [gap for gap in table.gaps if not any(each.shares(gap.start, gap.stop - 1) for each in copies)]
 
     async def _compare_histories(self, peers: dict[str, PeerStatus]) -> bool:
         """Finds out if this disk or a peer's is of a history that the store has left.
@@ -153,7 +176,8 @@ class Comparison:
         groups = (disk.groups_of(site.disk, committed) | {META_GROUP}) - me.joined
         streams = {stream for group, stream in disk.groups_in(site.disk).items() if group.name in groups}
         replicas = {name: each for name, each in (self.replicas or {}).items() if name in streams}
-        reports = await reports_with_logs(site, {name: each.last_seq for name, each in replicas.items()})
+        seqs = {name: each.last_seq for name, each in replicas.items()}
+        reports = await reports_with_logs(site, seqs, await self._summary())
         logs = {group: position for group, position in me.logs.items() if group in groups}
         # In a store that was made anew its streams have other groups, so it may have joined its own.
         strays = {

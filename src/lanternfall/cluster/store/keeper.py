@@ -28,7 +28,15 @@ from lanternfall.cluster.store.pacer import say
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
-from lanternfall.cluster.store.reports import WITH_LOGS, Report, add_logs, subject_of, superseded_tails
+from lanternfall.cluster.store.reports import (
+    SUMMARY_HEADER,
+    WITH_LOGS,
+    Report,
+    add_logs,
+    headers_with,
+    subject_of,
+    superseded_tails,
+)
 from lanternfall.cluster.store.roster import read_roster
 from lanternfall.cluster.store.server import (
     ROUTES_ABOVE,
@@ -38,6 +46,7 @@ from lanternfall.cluster.store.server import (
     lifelines,
 )
 from lanternfall.cluster.store.streams import open_all
+from lanternfall.cluster.store.summaries import Summary, abridged, summary_of
 from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.relays import RelayNotice, notice_subject
@@ -348,8 +357,11 @@ class Keeper:
 
     async def _keep_exchanging(self) -> None:
         heard: list[Report] = []
+        inbox = ""
 
         async def answer(request: Msg) -> None:
+            if request.reply.startswith(inbox):  # It is this keeper's own round.
+                return
             report = Report(
                 self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
             )
@@ -363,7 +375,11 @@ class Keeper:
             if request.data.startswith(WITH_LOGS):
                 seqs = msgspec.msgpack.decode(request.data.removeprefix(WITH_LOGS), type=dict[str, int])
                 add_logs(report, self._site.disk, self._reader, seqs)
-            await request.respond(msgspec.msgpack.encode(report))
+            if theirs := (request.headers or {}).get(SUMMARY_HEADER):
+                summary = msgspec.json.decode(theirs, type=Summary)
+                report.replicas = await asyncio.to_thread(abridged, report.replicas, summary)
+            # `respond` would send the summary back.
+            await self._connection.client.publish(request.reply, msgspec.msgpack.encode(report))
 
         async def tell_size(request: Msg) -> None:
             await request.respond(
@@ -380,16 +396,24 @@ class Keeper:
 
         while True:
             with suppress(StoreAway, NatsError, OSError):
-                client = self._connection.client
+                inbox = (client := self._connection.client).new_inbox()
                 for subject in (_EVERY_KEEPER, subject_of(self._site.name)):
                     await client.subscribe(subject, cb=answer)
                 await client.subscribe(f"{DISK_SIZES}.{self._site.rank}", cb=tell_size)
-                await client.subscribe(f"{(inbox := client.new_inbox())}.*", cb=hear)
+                await client.subscribe(f"{inbox}.*", cb=hear)
                 while client.is_connected:
                     known = msgspec.msgpack.encode(list(eras.read(self._site.disk)))
-                    await client.publish(_EVERY_KEEPER, known, f"{inbox}.{1000 * time.monotonic():.0f}")
-                    size_bytes = len(msgspec.msgpack.encode(self._good))
-                    await rest(max(_EXCHANGE_S, size_bytes / _EXCHANGE_BYTES_PER_S))
+                    began_s = time.process_time()
+                    headers = headers_with(await asyncio.to_thread(summary_of, self._good))
+                    await client.publish(
+                        _EVERY_KEEPER, known, f"{inbox}.{1000 * time.monotonic():.0f}", headers
+                    )
+                    # Each peer does as much work to answer.
+                    await rest(
+                        max(_EXCHANGE_S, len(self._site.peers) * (time.process_time() - began_s) / _CPU_SHARE)
+                    )
+                    size_bytes = max(map(len, map(msgspec.msgpack.encode, [headers, *heard])))
+                    await rest(max(size_bytes / _EXCHANGE_BYTES_PER_S - _EXCHANGE_S, 0))
                     self._reports, heard[:] = heard[:], []
             await rest(_POLL_S)
 

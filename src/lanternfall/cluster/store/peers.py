@@ -52,6 +52,7 @@ class PeerStatus(Struct):
     can_lend: bool = False  # A node of 0.3.1 says no while it may know of a backup that is not noted.
     is_lending: bool = False  # It is ready to send its files to the node that merges.
     is_merging: bool = False  # It wants its peers' files. With `has_seed`, it has all that they held.
+    takes_summaries: bool = False  # A waiting node of 0.4.0 always lists every key.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))

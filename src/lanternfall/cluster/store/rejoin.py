@@ -80,6 +80,7 @@ class Admission:
             name=site.name,
             era=disk.current_era(),
             can_lend=True,
+            takes_summaries=True,
             is_merging=has_merged,
         )
         self.may_be_behind = False  # When it is let in.
@@ -254,7 +255,7 @@ class Admission:
             )
             # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
             tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
-            gaps = [(table.name, gap) for table in tables for gap in table.gaps]
+            gaps = [(table.name, gap) for table in tables for gap in self.comparison.doubtful_gaps(table)]
             connection = server.system_connection() if server else connection
             async with connection.kept():
                 self.comparison.has_lost = self.comparison.has_lost or any(

@@ -23,6 +23,7 @@ from isal import isal_zlib
 from msgspec import Struct
 
 from lanternfall.cluster.store import disk
+from lanternfall.cluster.store.archive.ranges import Ranges, reach
 from lanternfall.runtime.process import read_if_present
 
 MAX_MESSAGE_BYTES = 8 * 2**20
@@ -32,7 +33,7 @@ _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
 _FLOORS = "floors"
 # No key of these is replaced by one that expires sooner: ever (0), or for that long, less an hour for clocks.
-_STEADY_TABLES = {"control": 0, "usage": 0, "coverage": 47 * 3600}
+STEADY_TABLES = {"control": 0, "usage": 0, "coverage": 47 * 3600}
 
 
 class Run(NamedTuple):
@@ -47,6 +48,9 @@ class Run(NamedTuple):
 class Value(NamedTuple):
     seq: int = 0
     expires_ns: int = 0  # Or 0 for never.
+
+
+_NO_VALUE = Value()
 
 
 class Limits(Struct):
@@ -84,6 +88,7 @@ class Replica(Struct):
     # Of a stopped node: how far its Raft snapshot goes, and the keys that its Raft log has yet to write again.
     snapshot_seq: int = 0
     logged_keys: set[str] = set()
+    shared: Ranges = []  # In an answer: revisions whose keys are left out, since the asker has the same.
 
     @property
     def first_seq(self) -> int:
@@ -127,14 +132,20 @@ class Replica(Struct):
     def _lacks_a_key(self, other: "Replica", expired_ns: int) -> bool:
         # The latest message that neither has. It may have replaced any key before it, and expired.
         unseen_seq = 0
-        if self.name not in _STEADY_TABLES:
+        if self.name not in STEADY_TABLES:
             gaps = _gaps(sorted(self.runs + other.runs), self.last_seq)
             unseen_seq = max((gap.stop - 1 for gap in gaps), default=0)
         return any(
-            max(self.keys.get(key, Value()).seq, unseen_seq) < value.seq <= self.last_seq
+            max(self.keys.get(key, _NO_VALUE).seq, unseen_seq) < value.seq <= self.last_seq
             for key, value in other.keys.items()
-            if key not in self.logged_keys and not 0 < value.expires_ns < expired_ns
+            if self.keys.get(key) != value
+            and not self.shares(value.seq, value.seq)
+            and key not in self.logged_keys
+            and not 0 < value.expires_ns < expired_ns
         )
+
+    def shares(self, first_seq: int, last_seq: int) -> bool:
+        return reach(self.shared, first_seq) >= last_seq
 
     def is_outvoted(self, others: Iterable["Replica"], after_seq: int) -> bool:
         """Whether some of its messages read differently at every other replica that has them."""
@@ -254,7 +265,7 @@ class _Block:
         held.size_bytes += record.size_bytes
         held.largest_bytes = max(held.largest_bytes, record.size_bytes)
         if table:
-            keep_s = keep_s_of(record.headers) or _STEADY_TABLES.get(table, 0)
+            keep_s = keep_s_of(record.headers) or STEADY_TABLES.get(table, 0)
             held.keys[key_digest(record.subject)] = Value(
                 record.seq, keep_s and record.at_ns + keep_s * 10**9
             )

@@ -17,11 +17,15 @@ from lanternfall.cluster.store.peers import ask_status, of_whole_logs, supersede
 from lanternfall.cluster.store.replicas import Reader, Replicas, key_digest
 from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.summaries import Summary
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
 from lanternfall.runtime.tls import key_for
 
 WITH_LOGS = b"logs"
+SUMMARY_HEADER = (
+    "Lanternfall-Summary"  # A keeper of 0.4.0 neither sends nor reads it, and so lists every key.
+)
 ANSWER_S = 15.0  # To fetch a peer's replicas across a slow link.
 _POLL_S = 0.1
 _STARTING_S = 2.0
@@ -50,10 +54,21 @@ def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -
     report.logs = {group: each for group, each in positions.items() if each.last_index or group in in_use}
 
 
+def headers_with(summary: Summary) -> dict[str, str]:
+    return {SUMMARY_HEADER: msgspec.json.encode(summary).decode()}
+
+
 async def ask(
-    site: StoreSite, address: str, name: str, *, with_logs: bool = False, seqs: dict[str, int] | None = None
+    site: StoreSite,
+    address: str,
+    name: str,
+    *,
+    with_logs: bool = False,
+    seqs: dict[str, int] | None = None,
+    summary: Summary | None = None,
 ) -> Report:
-    """Asks an open node's keeper. The report is empty if that has yet to start."""
+    """Asks an open node's keeper. The report is empty if that has yet to start, and has keys only for a summary."""
+    headers = headers_with(summary or {})
     connection = site.connection_to([address])
     question = (WITH_LOGS + msgspec.msgpack.encode(seqs or {})) * with_logs
     async with connection.kept():
@@ -61,7 +76,7 @@ async def ask(
             await rest(_POLL_S)
         for _ in range(round(_STARTING_S / _POLL_S)):
             with suppress(NoRespondersError):
-                reply = await connection.client.request(subject_of(name), question, ANSWER_S)
+                reply = await connection.client.request(subject_of(name), question, ANSWER_S, headers=headers)
                 return msgspec.msgpack.decode(reply.data, type=Report)
             await rest(_POLL_S)
     return Report()
@@ -84,14 +99,18 @@ async def ask_closed(site: StoreSite, address: str, seqs: dict[str, int]) -> Rep
     return None
 
 
-async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None) -> list[Report]:
+async def reports_with_logs(
+    site: StoreSite, seqs: dict[str, int] | None = None, summary: Summary | None = None
+) -> list[Report]:
     """Returns the reports of the peers that are open, and answer."""
 
     async def report_of(address: str) -> Report:
         with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
             async with asyncio.timeout(ANSWER_S):
                 if (peer := await ask_status(address)) and peer.server_name:
-                    return await ask(site, address, peer.server_name, with_logs=True, seqs=seqs)
+                    return await ask(
+                        site, address, peer.server_name, with_logs=True, seqs=seqs, summary=summary
+                    )
         return Report()
 
     return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
@@ -111,6 +130,11 @@ async def superseded_tails(site: StoreSite) -> dict[str, disk.LogPosition]:
 
 def subject_of(name: str) -> str:
     return f"replicas.{key_digest(name.encode())}"
+
+
+def abridged_request(site: StoreSite) -> bytes:
+    """Returns the line that asks for less than `replicas_request` does. A line with a summary follows it."""
+    return f"{key_for('store-replicas', site.secret)}!\n".encode()
 
 
 def replicas_request(site: StoreSite) -> bytes:

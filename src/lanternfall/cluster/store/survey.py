@@ -13,6 +13,7 @@ from lanternfall.cluster.store.peers import PeerStatus, ask_status, cold_era
 from lanternfall.cluster.store.replicas import Replicas
 from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.summaries import Summary
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
@@ -81,16 +82,22 @@ class Survey:
                         logs[address] = closed.logs
         return {address: each for address, each in logs.items() if each}
 
-    async def replicas_of(self, address: str, peer: PeerStatus) -> Replicas | None:
+    async def replicas_of(self, address: str, peer: PeerStatus, summary: Summary) -> Replicas | None:
         """Returns `None` if that peer does not answer, or has yet to read its disk."""
         with suppress(*_NO_ANSWER):
             async with asyncio.timeout(reports.ANSWER_S):
                 if peer.server_name:
-                    return (await reports.ask(self._site, address, peer.server_name)).replicas
+                    report = await reports.ask(self._site, address, peer.server_name, summary=summary)
+                    return report.replicas if report.name else None
                 reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
                 with closing(writer):
                     await reader.readline()
-                    writer.write(reports.replicas_request(self._site))
+                    if peer.takes_summaries:
+                        writer.write(
+                            reports.abridged_request(self._site) + msgspec.json.encode(summary) + b"\n"
+                        )
+                    else:
+                        writer.write(reports.replicas_request(self._site))
                     return msgspec.json.decode(await reader.read(), type=Replicas | None)
         return None
 

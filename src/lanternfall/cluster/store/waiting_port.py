@@ -12,8 +12,16 @@ from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.cluster.store.peers import PeerStatus
 from lanternfall.cluster.store.replicas import Reader
-from lanternfall.cluster.store.reports import ANSWER_S, Report, add_logs, replicas_request, report_request
+from lanternfall.cluster.store.reports import (
+    ANSWER_S,
+    Report,
+    abridged_request,
+    add_logs,
+    replicas_request,
+    report_request,
+)
 from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.summaries import Summary, abridged
 from lanternfall.runtime.store import TIMEOUT_S
 
 MAX_CALLERS = 64
@@ -28,7 +36,8 @@ class WaitingPort:
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
         self._answering: dict[asyncio.Task[None], asyncio.StreamWriter] = {}
         self._replicas_request = replicas_request(site)
-        self._report_request = report_request(site)  # Both requests have the same length.
+        self._abridged_request = abridged_request(site)
+        self._report_request = report_request(site)  # All requests have the same length.
 
     def greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Anyone may call, so only a few may stay, and not for long. The oldest makes way.
@@ -46,14 +55,23 @@ class WaitingPort:
         self._callers = [each for each in self._callers if each is not writer]
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError):
+        with suppress(OSError, msgspec.DecodeError):
             writer.write(bytes(self._me))
             async with asyncio.timeout(TIMEOUT_S):
                 request = await reader.read(len(self._report_request))
                 if hmac.compare_digest(request, self._report_request):
                     seqs = msgspec.json.decode(await reader.readline() or b"{}", type=dict[str, int])
                     writer.write(msgspec.json.encode(await self._report(seqs)))
-            if hmac.compare_digest(request, self._replicas_request):
+            if hmac.compare_digest(request, self._abridged_request):
+                line = await asyncio.wait_for(reader.readline(), ANSWER_S)
+                summary, replicas = (
+                    msgspec.json.decode(line or b"{}", type=Summary),
+                    self._comparison.replicas,
+                )
+                writer.write(
+                    msgspec.json.encode(replicas and await asyncio.to_thread(abridged, replicas, summary))
+                )
+            elif hmac.compare_digest(request, self._replicas_request):
                 writer.write(msgspec.json.encode(self._comparison.replicas))
             writer.close()
             async with asyncio.timeout(ANSWER_S):
