@@ -33,7 +33,7 @@ from lanternfall.cluster.store.restored_usage import ALL_TIME, UsageRestore
 from lanternfall.cluster.store.sources import Config, DiskSource, Source, part_of
 from lanternfall.config.errors import InputError
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_in, checkpoint_key
-from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_name
+from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_configs, stream_name
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.marks import FOREVER_MS, Gap
 from lanternfall.runtime.archive import LEAP, ORIGIN, Message, is_table, origin_of, release_subject
@@ -161,21 +161,31 @@ class Merge:
             configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
             if config.get("subjects") == [f"{UNOPENED}.{result.stream}"]:  # A half-made copy may have that.
                 configs[result.stream]["subjects"] = [f"{result.stream}.>"]
-        self._mend_usage(results, origin_of(founded) // 1000)
+        if usage := self._mend_usage(results, origin_of(founded) // 1000):
+            self._keys |= usage
+            # A backup leaves out a stream that is empty.
+            configs.setdefault(
+                USAGE_TABLE, next(each for each in stream_configs() if each["name"] == USAGE_TABLE)
+            )
         if settings := self._keys.get(subject := f"{CONTROL_TABLE}.{SETTINGS_KEY}"):
             self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
 
-    def _mend_usage(self, results: list[Restored], founded_ms: int) -> None:
+    def _mend_usage(self, results: list[Restored], founded_ms: int) -> dict[str, Message]:
+        """Returns the keys to write. Before an earlier release's logs end, the record log had no request."""
+        ours = set(map(stream_name, range(PARTITIONS)))
+        earlier = (
+            each.newest_at_ns // 10**6 for each in results if not (each.is_table or each.stream in ours)
+        )
         usage, logs = (
-            UsageRestore(self._keys, founded_ms, self._warn),
+            UsageRestore(self._keys, max([founded_ms, *earlier]), self._warn),
             {each.stream: each for each in results},
         )
         for partition in range(PARTITIONS):
             log = logs.get(stream := stream_name(partition)) or Restored(stream, is_table=False)
             usage.mend(partition, log, partial(self._copy_of, stream), self._lost_keys.get(USAGE_TABLE))
-        self._keys |= usage.new_keys()
+        return usage.new_keys()
 
     def _copy_of(self, stream: str) -> LogCopy:
         """The new disk's last file may have writes that the sources have only in their Raft logs."""

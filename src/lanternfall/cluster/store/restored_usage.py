@@ -23,13 +23,13 @@ _MAX_NAMED = 10
 
 
 class UsageRestore:
-    def __init__(self, keys: dict[str, Message], founded_ms: int, warn: Callable[[str], None]) -> None:
-        """Takes all restored keys by their subjects."""
+    def __init__(self, keys: dict[str, Message], since_ms: int, warn: Callable[[str], None]) -> None:
+        """Takes all restored keys by their subjects, and the time before which the record log had no request."""
         prefix = f"{USAGE_TABLE}."
         self._usage = {
             name.removeprefix(prefix): key for name, key in keys.items() if name.startswith(prefix)
         }
-        self._founded_ms = founded_ms
+        self._since_ms = since_ms
         self._warn = warn
         self._now_ms = time.time_ns() // 10**6
         self._changed: dict[str, bytes] = {}
@@ -49,7 +49,7 @@ class UsageRestore:
             self._changed |= recount.run(lost, last, begun_ms)
             self._note_unread(log.stream, recount.unread)
         if not log.count:
-            self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._founded_ms, FOREVER_MS)
+            self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._since_ms, FOREVER_MS)
         elif checkpoint and any(last > checkpoint.through for _, last in log.dropped):
             self._add_hole(saved_ms - _OPEN_MS, log.oldest_at_ns // 10**6 + CLOCK_SLACK_MS)
 
