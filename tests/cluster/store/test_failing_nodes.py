@@ -17,7 +17,7 @@ from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.archive import LiveLog, LogReader
-from lanternfall.runtime.store import StoreAway, Table
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
 from tests.cluster.live import eventually, fetch, named, small_fleet
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_last_copies import Store
@@ -77,7 +77,7 @@ async def test_a_lone_node_archives_what_its_server_holds_before_it_ends_that(tm
     assert steps == ["archive", "end"]
 
 
-async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch):
+async def test_a_leader_whose_sync_takes_as_long_as_a_call_waits_steps_down(tmp_path, monkeypatch):
     async def answer(subject, _):
         if "PURGE" in subject:
             raise StoreAway
@@ -86,9 +86,8 @@ async def test_a_leader_whose_disk_has_stalled_steps_down(tmp_path, monkeypatch)
         return {"cluster": {"leader": "a"}}
 
     has_stepped_down = threading.Event()
-    monkeypatch.setattr(os, "fsync", lambda _: has_stepped_down.wait(60))
-    for name in ("_BEHIND_S", "_STALLED_S"):
-        monkeypatch.setattr(keeper, name, 0.01)
+    monkeypatch.setattr(os, "fsync", lambda _: has_stepped_down.wait(TIMEOUT_S))
+    monkeypatch.setattr(keeper, "_BEHIND_S", 0.01)
     write(tmp_path, span(1, 3), ROOMY)
     node = keeper.Keeper(StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"), Reader(tmp_path), 0)
     node._connection = AsyncMock(ask=answer)

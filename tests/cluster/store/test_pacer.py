@@ -6,7 +6,7 @@ import socket
 import time
 from bisect import bisect_left
 from collections import Counter
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from itertools import accumulate
 from random import Random
 from unittest.mock import AsyncMock, Mock
@@ -156,6 +156,25 @@ async def test_bytes_keep_their_order_when_some_wait_and_some_do_not(tmp_path, h
             await asyncio.sleep(rng.choice([0, 0.002]))
         assert await asyncio.wait_for(reader.readexactly(sum(map(len, pieces))), 60) == b"".join(pieces)
         writer.close()
+
+
+@on_uvloop
+async def test_a_route_that_the_pacer_has_stopped_reading_is_not_taken_for_silent(tmp_path, monkeypatch):
+    async def ping_and_read_late(reader, writer):
+        for _ in range(40):
+            writer.write(b".")
+            await asyncio.sleep(0.1)
+        with closing(writer), suppress(ConnectionError, EOFError):
+            await reader.readexactly(size_bytes)
+            writer.write(b"!")
+
+    monkeypatch.setattr(pacer, "_SILENT_S", 3)
+    size_bytes = 2**26  # More than the kernel holds.
+    async with pair(tmp_path, math.inf, ping_and_read_late) as (port, _):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with closing(writer):
+            writer.write(bytes(size_bytes))
+            await asyncio.wait_for(reader.readuntil(b"!"), 60)
 
 
 @on_uvloop

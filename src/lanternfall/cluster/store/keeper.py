@@ -57,7 +57,8 @@ _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
 _ARCHIVING_S = 10.0
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
-_BEHIND_S = _STALLED_S = 3.0
+_BEHIND_S = 3.0
+_STALLED_S = TIMEOUT_S / 2  # A call waits for its own sync, and for the one that is under way.
 _LONG_STALL_S = 12.0
 _FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
 _ASKING_S, _TWIN_LOOKS = 5.0, 30

@@ -265,6 +265,11 @@ class RelayEnd(asyncio.BufferedProtocol):
     def resume_writing(self) -> None:
         self._is_drained.set()
 
+    @property
+    def is_listening(self) -> bool:
+        """Otherwise a chunk waits for its sink, and nothing more is read until that has gone."""
+        return self._sink is not None
+
     def _takes_more(self) -> bool:
         return self._is_drained.is_set() and not self.transport.is_closing()
 
@@ -344,7 +349,7 @@ class Pacer:
                 if pace.full_s % _SILENT_S == _SILENT_S - 1:
                     say(f"The quota towards peer {peer} is full, at {pace.quota_bytes_per_s / 1e6:.1f} MB/s")
             for route in self._routes:
-                route.silent_s += 1
+                route.silent_s += route.is_listening
                 if route.silent_s == _SILENT_S:
                     say(f"Nothing has come on a route for {_SILENT_S - 1} s, so it ends")
                     route.close()

@@ -118,10 +118,13 @@ async def until_level(
         expires = replica.limits.is_table or replica.limits.max_age  # By each node's own clock.
         if expires or not spans[name][0] or replica.first_seq <= max(replica.limits.first_seq, 1):
             return False
-        # After this the others have dropped whatever this node rightly has.
+        # After this the leader has dropped whatever this node rightly has.
         await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
-        is_behind_leader = 0 < (await span_of(name))[0] < replica.first_seq
-        return is_behind_leader or await any_replica_begins_before(connection, name, replica.first_seq)
+        if 0 < (await span_of(name))[0] < replica.first_seq:
+            return True
+        # A follower may have yet to apply the last trim, so it cannot accuse a copy that is as long as trims leave.
+        is_full = replica.may_be_full(replica)
+        return not is_full and await any_replica_begins_before(connection, name, replica.first_seq)
 
     streams = sorted(await commit_to_all(connection, on_waiting))
     spans = dict(zip(streams, await asyncio.gather(*map(span_of, streams)), strict=True))
