@@ -12,7 +12,7 @@
 
 **What was rejected.** Sending the whole list in pages would still move 78 MB between regions after five years, again and again. Leaving out old keys would hide the loss of old totals. Counts of keys prove nothing between nodes that are at different revisions.
 
-**Cost.** A digest of every key for each question. Each keeper still holds every key in memory, and looks less often as that takes longer.
+**Cost.** With five years of keys (2.8 million, in memory and not on real nodes), a summary has 7.6 KB and an answer between equal tables 14 KB, in place of 104 MB. Each takes 1.1 s of CPU, and a restart spends 8 s on passing over the gaps (one run, on a busy machine). Each keeper still holds every key in memory, and looks less often as that takes longer.
 
 **What is left.** A keeper of 0.4.0 cannot answer at that age, so such a store must be upgraded by stopping all of its nodes.
 

@@ -255,7 +255,10 @@ class Admission:
             )
             # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
             tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
-            gaps = [(table.name, gap) for table in tables for gap in self.comparison.doubtful_gaps(table)]
+            doubtful = {
+                each.name: await asyncio.to_thread(self.comparison.doubtful_gaps, each) for each in tables
+            }
+            gaps = [(name, gap) for name, some in doubtful.items() for gap in some]
             connection = server.system_connection() if server else connection
             async with connection.kept():
                 self.comparison.has_lost = self.comparison.has_lost or any(
