@@ -30,4 +30,6 @@ Only the last was built, so the others have no figures.
 ## What it does not cover
 
 - A key's first request, and a try that had begun when the binding was learnt.
+- `inference_geo` limits only the hints that a client follows. After a failure it may call any listed scheduler, as the manual allows: 2 of 102 bodies in one overloaded run.
+  To prefer those inside would keep a stream from a scheduler abroad that can reach its pods when those inside cannot.
 - A restore that loses an edit lowers the revision. Clients then keep the binding that they had, until the next edit or their restart.

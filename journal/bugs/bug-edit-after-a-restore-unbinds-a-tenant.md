@@ -12,6 +12,6 @@
 
 **Test.** `test_an_edit_after_a_restore_undoes_no_edit_of_another_setting`, and the seeded test of merges after it, in `tests/cluster/tenants/test_edits.py`.
 
-**Cost.** About 30 bytes for each setting of a record. While a scheduler of 0.4.0 runs, its copies still merge whole.
+**Cost.** About 30 bytes for each setting of a record. Taking up 50,000 records took 1.7 s of CPU, against 1.1 s, in one run on a busy machine. While a scheduler of 0.4.0 runs, its copies still merge whole.
 
 **What failed.** Merging by key only within one holder of a name is not associative, so the dates go by holder and key.

@@ -134,8 +134,9 @@ async def test_health_states_the_binding_of_the_tenant_that_is_named(rig, inside
     [
         {"tenants": (tenant("ada", models=("other",)), *EVERYONE[1:])},
         {"models": (Model(name="lanternfall", regions=(FAR,)), Model(name="other"))},
+        {"tenants": (tenant("ada", cache_domain="new"), *EVERYONE[1:])},
     ],
-    ids=["models", "regions"],
+    ids=["models", "regions", "cache_domain"],
 )
 async def test_narrower_settings_bind_a_request_that_waits_at_admission(inside, change):
     waiting = []

@@ -35,7 +35,6 @@ from lanternfall.protocol.residency import Residency, residency_of
 _OPENING_CHARACTERS = 2048
 _OPENING_TOKENS = 512
 _MAX_NAMES_IN_ERROR = 8
-_MOVED = ApiError(503, "geos_changed", "`models` or `regions` changed while the request waited. Try again.")
 
 
 @dataclass(slots=True)
@@ -187,15 +186,15 @@ class ModelDirectory:
             raise self._not_found(allowed) if tenant else _not_found_among([])
         return named[name]
 
-    def change_since(
+    def still_allows(
         self, model: ApiModel, allowed: Collection[str] | None, residency: Residency | None
-    ) -> ApiError | None:
-        """Returns the refusal of a new request whose model is no longer its tenant's, or has lost regions."""
+    ) -> bool:
+        """Whether a request's model is still one of its tenant's, and still runs wherever the request may go."""
         named, aliases, fleet = self._offering
         is_allowed = not allowed or any(model.name in aliases.get(name, (name,)) for name in allowed)
         regions = residency.regions if residency else fleet.region_named
         is_inside = all(map(named.get(model.name, model).spec.may_run_in, regions))
-        return None if is_allowed and is_inside else replace(_MOVED)
+        return is_allowed and is_inside
 
     def for_resume(self, tag: int) -> ApiModel:
         """A model that is unknown here may have just been published, so its client is told to try again."""

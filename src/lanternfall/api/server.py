@@ -83,6 +83,9 @@ _REUSE_METRICS_S = 1.0
 REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
 _MODEL_PATH = b"/v1/models/"
 _NOT_FOUND = ApiError(404, "unknown_url", "Nothing is served at this path.")
+_RESET = ApiError(
+    503, "geos_changed", "`models`, `regions` or `cache_domain` changed while the request waited. Try again."
+)
 _NOT_STORED = replace(
     _NOT_FOUND, message="Responses are not stored. `/v1/requests/{id}` has each one's outcome."
 )
@@ -232,7 +235,10 @@ class ApiServer:
         error = self._geographies.change_since(tenant, residency)
         if error or parsed.resume_token:
             return error
-        return self._models.change_since(parsed.model, tenant.models, residency)
+        is_stale = parsed.request.arrived_s < parsed.account.changed_domain_s
+        if is_stale or not self._models.still_allows(parsed.model, tenant.models, residency):
+            return replace(_RESET)
+        return None
 
     async def wait_until_connected(self) -> None:
         """Waits briefly for the fleet's time, so that even the first requests' deadlines are written in it."""

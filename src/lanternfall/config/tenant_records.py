@@ -76,7 +76,7 @@ class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
         revoked = self.revoked | other.revoked
         return replace(
-            self if other is self else self._with_later_settings(other),
+            self if other == self else self._with_later_settings(other),
             is_removed=self.is_removed or other.is_removed,
             is_added=self.is_added or other.is_added,
             keys=(self.keys | other.keys) - revoked,

@@ -57,7 +57,7 @@ class Account:
         self._waiting_streams = 0
         self.opened_s = self._called_s = time.monotonic()
         self._recent_calls = 0.0
-        self._paid_until_s = float("-inf")
+        self._paid_until_s = self.changed_domain_s = float("-inf")
 
     def note_call(self, now_s: float) -> None:
         self._recent_calls = self.recent_calls(now_s) + 1
@@ -77,6 +77,8 @@ class Account:
     def set_tenant(self, tenant: Tenant) -> None:
         if tenant.max_requests_per_s != self.tenant.max_requests_per_s:
             self._paid_until_s = float("-inf")
+        if tenant.cache_domain != self.tenant.cache_domain:
+            self.changed_domain_s = time.monotonic()
         self.tenant, self.cache_domain = tenant, _cache_domain(tenant)
         self.has_token_limits = _has_token_limits(tenant)
         self._publish()
