@@ -25,9 +25,11 @@ the target load.
 the totals if they are ahead of the checkpoint, say how late the requests of the lost entries began, and any request from
 before then that has no verdict is waived and in doubt.
 
-**What is given up.** A total is a sum, and only the lost verdicts said which requests it has. Two histories, in which
+**A third attempt.** A model's script lost one file of each partition while eight long replies were open, and all eight went free. A checkpoint now names the requests that it awaits (`records/awaited.py`), and those are billed. It names at most 32,768, oldest pages first, which bounds the cost that had ruled this out at 256 KiB and as many hashes for each checkpoint. Comparing each total with its surviving verdicts would cost nothing until a restore, but clears only tenants that lost no verdict in that hour.
+
+**What is given up.** This is left for requests that no surviving checkpoint names. A total is a sum, and only the lost verdicts said which requests it has. Two histories, in which
 different requests of one size had been counted, leave the same sources. So some request must either go free or be billed
-twice, and we choose the first. `test_a_request_that_was_still_open_at_such_a_gap_is_billed` is expected to fail.
+twice, and we choose the first.
 
 ## The exact conditions of the limit
 

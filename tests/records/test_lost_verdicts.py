@@ -9,12 +9,14 @@ from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Shelf, Span
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
+from lanternfall.records import awaited
 from lanternfall.records.checkpoint import Checkpoint, read_checkpoint
 from lanternfall.records.facts import pack
 from lanternfall.records.jetstream import stream_configs
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.reading import PageCache
+from lanternfall.records.traces import TRACE_BYTES
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.store import table_config
 from tests.records.rig import NOON_MS, Rig, View, ended, opened, request
@@ -58,7 +60,6 @@ async def test_nor_is_one_whose_facts_were_lost_too_and_are_shipped_again(is_che
     assert [row.requests for row in await rig.usage()] == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its verdict may have been among those lost.")
 async def test_a_request_that_was_still_open_at_such_a_gap_is_billed():
     rig = Rig()
     await rig.ship(ended(request(0)), opened(request(1)))
@@ -67,6 +68,29 @@ async def test_a_request_that_was_still_open_at_such_a_gap_is_billed():
     await rig.ship(ended(request(1)))
     await rig.settle()
     assert [row.requests for row in await rig.usage()] == [2]
+
+
+async def test_one_that_the_checkpoint_awaited_and_later_totals_counted_is_not_billed_again():
+    rig = Rig()
+    await rig.ship(opened(request(0)), opened(request(1)))
+    await rig.settle()
+    earlier = rig.store.table["checkpoint.0"]
+    await rig.ship(ended(request(0)))
+    await rig.settle()
+    lose_verdicts(rig)
+    rig.store.table["checkpoint.0"] = earlier
+    await rig.ship(ended(request(0)))
+    await rig.settle()
+    await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [1]
+
+
+async def test_a_checkpoint_names_only_so_many_requests(monkeypatch):
+    monkeypatch.setattr(awaited, "MAX_BYTES", TRACE_BYTES)
+    rig = Rig()
+    await rig.ship(opened(request(0)), opened(request(1)))
+    await rig.settle()
+    assert not (await read_checkpoint(rig.table, 0))[0].awaited
 
 
 async def test_a_request_whose_lost_verdict_was_never_counted_is_billed():

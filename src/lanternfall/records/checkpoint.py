@@ -66,6 +66,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     forgotten: Horizon = NOTHING_COUNTED
     traced_ms: int = 0  # No request with a trace began later.
     expired: dict[int, Gap] = {}  # By hour: when the requests arrived that may have expired unbilled.
+    awaited: dict[int, bytes] = {}  # See `Awaited`.
 
 
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode

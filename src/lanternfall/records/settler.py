@@ -20,6 +20,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from lanternfall.records.awaited import Awaited
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim, Contests
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
@@ -88,6 +89,7 @@ class Settler:
         self._asleep: dict[int, tuple[int, int]] = {}
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
         self._doubted_until_ms = start.doubted_until_ms
+        self._awaited = Awaited(start.awaited)
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
         self._patient_until_ms = start.patient_until_ms
         self._skipped = start.skipped.copy()
@@ -169,6 +171,7 @@ class Settler:
         for number, page in self._pages.items():
             self._note_first_end(number, page)
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)
+        oldest_first = sorted(self.open_pages, key=lambda number: self.open_pages[number].first_sequence)
         return Checkpoint(
             through=self.through,
             coverage=self.coverage.state(),
@@ -186,6 +189,7 @@ class Settler:
             forgotten=self.forgotten,
             traced_ms=self._traced_ms,
             expired=self._expired_arrivals.copy(),
+            awaited=self._awaited.state(oldest_first, self._pages),
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
             ),
@@ -277,6 +281,8 @@ class Settler:
             if entry.sequence < doubted_before:
                 for pending in page.pending.values():
                     pending.may_be_counted = True
+        if doubted_through or self._doubted_until_ms:
+            self._awaited.lift_doubts(page)
         # All of these were noted when their entries were first read.
         self.contradicted, page.accepted_ms, page.judged_from_ms = contradicted, 0, 0
         if known:
@@ -333,6 +339,7 @@ class Settler:
         if counted.through <= self.through:
             self._skipped.append((self.through + 1, last))
         else:
+            self._awaited.forget()
             for pending in (each for page in self._pages.values() for each in page.pending.values()):
                 pending.may_be_counted = True
             if counted.begun_ms < FOREVER_MS:
@@ -536,6 +543,7 @@ class Settler:
     def _drop(self, number: int) -> None:
         page = self._pages.pop(number)
         self._note_first_end(number, page)
+        self._awaited.note(page)
         self._held -= page.size
         self._unheld_until_ms = max(self._unheld_until_ms, page.last_arrival_ms)
 

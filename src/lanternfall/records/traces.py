@@ -16,7 +16,7 @@ from lanternfall.records.log import Entry, Kind
 from lanternfall.records.plain import decode_outlines
 from lanternfall.records.verdicts import decode_verdicts
 
-_TRACE_BYTES = 8
+TRACE_BYTES = 8
 _ENTRY_BYTES = 256 * 1024
 
 
@@ -36,7 +36,7 @@ _decode = msgspec.msgpack.Decoder(
 
 
 def trace_of(request_id: str) -> bytes:
-    return blake2b(request_id.encode(), digest_size=_TRACE_BYTES).digest()
+    return blake2b(request_id.encode(), digest_size=TRACE_BYTES).digest()
 
 
 def decode_traces(body: bytes) -> Traces:
@@ -45,7 +45,7 @@ def decode_traces(body: bytes) -> Traces:
 
 
 def each_trace(traces: Traces) -> Iterator[bytes]:
-    return (traces.joined[at : at + _TRACE_BYTES] for at in range(0, len(traces.joined), _TRACE_BYTES))
+    return (traces.joined[at : at + TRACE_BYTES] for at in range(0, len(traces.joined), TRACE_BYTES))
 
 
 class Tracer:
