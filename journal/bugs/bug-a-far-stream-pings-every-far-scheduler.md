@@ -10,6 +10,8 @@
 
 **Fix.** It pings after 220 ms. It asks one scheduler in each of two cells, and keeps to those two for as long as both answer.
 
+It also pings those two every 30 s while a region is in use. Without that, their connections closed, and a ping that waited for two dials looked like a cut.
+
 **What failed.** The first draft asked four fixed schedulers in turn, two at a time. Both of a pair could be in one dead cell, which would read as a cut. The second moved on only if the last ping was a round trip old, which is never so when the round trip is longer than the time between pings.
 
 **Cost.** By the constants, a cut link is noticed up to 0.14 s later. That was not measured. Live, a scheduler made 20.7 writes a second at rest and 19.9 with the stream (one run, 2.6% steal).

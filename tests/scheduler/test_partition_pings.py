@@ -61,3 +61,11 @@ def test_others_are_asked_once_those_two_do_not_answer():
     pause_often(rig, 3)
     later = set(pause_often(rig, 3))
     assert len(later) == 2 and not later & first
+
+
+def test_both_are_asked_now_and_then_so_that_their_connections_stay_open():
+    rig = serving_abroad()
+    rig.ask(100, 20_000, scheduler=ASKER, model=far(rig))
+    rig.run_for(5)
+    names = pinged(rig, 50)
+    assert len(set(names)) == 2 and len(names) <= 4

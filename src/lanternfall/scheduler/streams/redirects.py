@@ -391,6 +391,7 @@ def _step_s(pod: PodState) -> float:
 
 _PARTITION_TICK_S = 0.05
 _PING_AFTER_S = 0.22  # Of silence, and between pings. A pod's frames come every 0.2 s.
+_KEEP_OPEN_S = 30.0  # Between pings otherwise, since one that had to wait for two dials would look like a cut.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
 # A cut that heals at once was a stall, and moved streams for nothing. That link then gets a longer timeout, for a
 # while.
@@ -546,7 +547,7 @@ class PartitionDetector:
     def _check(self, contact: _Contact, now_s: float) -> None:
         region, silent_s = contact.region, now_s - contact.heard_s
         interval_s = _PARTITION_HINT_EVERY_S if contact.is_cut else _PING_AFTER_S
-        if silent_s > _PING_AFTER_S and now_s - contact.pinged_s > interval_s:
+        if now_s - contact.pinged_s > (interval_s if silent_s > _PING_AFTER_S else _KEEP_OPEN_S):
             contact.pinged_s = now_s
             if not contact.asked or now_s - contact.asked_s > region.rtt_s + _PONG_SLACK_S:
                 contact.turn += bool(contact.asked)
