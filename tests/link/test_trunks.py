@@ -147,6 +147,30 @@ def test_a_cut_link_is_not_taken_for_a_failed_relay():
     finish(stage)
 
 
+def test_a_collapsed_link_makes_a_scheduler_dial_only_one_pod_now_and_then():
+    stage = stage_of(fleet_of(pods=12, rtt_ms=80))
+    for _ in range(40):
+        ask(stage, 1500)
+        stage.run_for(0.05)
+    stage.run_for(1)
+    for pair in "ab", "ba":
+        stage.network.set_capacity(*pair, 1e-5)
+    stage.run_for(14)
+    assert stage.network.connections.open(of_pods=True) <= 4
+
+
+def test_streams_go_directly_if_both_far_relays_die():
+    stage = stage_of(fleet_of(rtt_ms=80))
+    client = ask(stage)
+    stage.run_for(1)
+    stage.cluster.store.down = set(stage.cluster.store.regions)  # So that they stay listed.
+    batches = stage.sent["TrunkBatch"]
+    for name in FAR, STANDBY[1]:
+        stage.cluster.kill(name)
+    finish(stage)
+    assert path_of(stage) == DIRECT and stall_s(client) < 2 and stage.sent["TrunkBatch"] - batches < 100
+
+
 def test_a_scheduler_dials_a_pod_that_its_relay_has_lost_and_so_finds_it_dead():
     stage = stage_of()
     client, downs = ask(stage), []

@@ -44,6 +44,9 @@ _encode, _decode = msgpack.Encoder().encode, msgpack.Decoder(_KINDS).decode
 _TICK_S = 0.06
 _SWEEP_S = 1.0
 _KEPT_S = 3.0
+_UNHEARD_S = (
+    15.0  # By then a pod has stopped a silent scheduler's streams, so a slow link makes it dial nobody.
+)
 _REMEMBERED_S = 10.0  # At least: a peer that is not in use, and the numbers of its messages.
 
 Deliver = Callable[[str, Message], None]
@@ -175,8 +178,11 @@ class PodEnd(TrunkEnd):
         return True
 
     def _path_to(self, peer: _Peer) -> Path:
-        """Its scheduler watches a path only while that is in use."""
-        return peer.path if self._io.now_s() - peer.path_s < IN_USE_S else DIRECT
+        """Its scheduler watches a path only while that is in use, and its word to leave one may have been lost."""
+        now_s = self._io.now_s()
+        if now_s - peer.used_s > IN_USE_S or now_s - peer.path_s > _UNHEARD_S:
+            peer.path = DIRECT
+        return peer.path
 
     def _receive(self, path: Path, envelope: Envelope, message: Message) -> None:
         if not self._is_far(region := self._node.region_of(envelope.sender)):

@@ -1,8 +1,8 @@
 """Chooses the path by which a scheduler reaches one other region's pods.
 
 There are three: a trunk, a standby with two other relays, and the direct one. A scheduler leaves a silent path only
-for one that has answered a later probe. So a link that is cut or full, where no path does better, makes no new
-connections to pods, and a relay that has frozen costs about 0.4 s and two round trips.
+for one that has answered a later probe. So a link that is cut or full, where no path does better, keeps its
+trunks, and a relay that has frozen costs about 0.4 s and two round trips.
 """
 
 from collections.abc import Callable, Collection
@@ -51,7 +51,7 @@ class PathChooser:
         self._trunks: list[Path] = []
         self._rtt_s, self._probe, self._on_change = rtt_s, probe, on_change
         self._used_s = self._message_s = self._heard_s = -inf
-        self._probed_s = self._tried_others_s = self._probed_all_s = self._failed_s = -inf
+        self._probed_s = self._tried_others_s = self._probed_all_s = self._failed_s = self._dialled_s = -inf
         self._unanswered_s = inf  # When the first probe since it last heard anything was sent.
 
     def set_trunks(self, trunks: list[Path], now_s: float) -> None:
@@ -85,7 +85,8 @@ class PathChooser:
                 self._change(path, now_s, has_failed=False)
 
     def on_unreached(self, relay: str, now_s: float) -> None:
-        if relay in self.path:
+        """If this path has not answered since the last one failed, probes must find another."""
+        if relay in self.path and self._heard_s > self._failed_s:
             others = [path for path in self._trunks if relay not in path]
             self._change(others[0] if others else DIRECT, now_s, has_failed=True)
 
@@ -112,8 +113,9 @@ class PathChooser:
             for path in self._trunks:
                 if path != self.path:
                     self._probe(path)
-            if waited_s > self._rtt_s + _TRUNKS_HEAD_START_S:
-                self._probe(DIRECT)
+        if waited_s > self._rtt_s + _TRUNKS_HEAD_START_S and now_s - self._dialled_s > _STAY_S:
+            self._dialled_s = now_s
+            self._probe(DIRECT)
 
     def _rank(self, path: Path) -> int:
         return self._trunks.index(path) if path in self._trunks else len(self._trunks)
