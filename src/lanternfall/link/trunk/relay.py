@@ -22,6 +22,7 @@ Path = tuple[str, ...]  # Its two relays, the nearer first. The direct path has 
 DIRECT: Path = ()
 
 SPACING_S = 0.02  # Between a trunk's writes.
+_SLACK_S = 0.004
 _FRESH_S = 0.1
 _MAX_CATCH_UP_S = 0.5
 _FROZEN_S = 3.0  # After such a stall, what has waited is dropped. Its senders have sent it by another path.
@@ -91,7 +92,7 @@ class Relay:
             self._write(partner, trunk)
         if not trunk.envelopes:
             trunk.due_s = max(self._io.now_s(), min(trunk.due_s, self._io.now_s()) + SPACING_S)
-            self._io.call_at(trunk.due_s, self._write_if_due, partner, trunk, trunk.due_s)
+            self._io.call_near(trunk.due_s, _SLACK_S, self._write_if_due, partner, trunk, trunk.due_s)
         trunk.envelopes.append(envelope)
         trunk.size_bytes += size_bytes
 
