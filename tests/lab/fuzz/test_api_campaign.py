@@ -23,6 +23,7 @@ from lanternfall.records.withdrawals import Withdrawals
 from lanternfall.records.writer import Writer
 from lanternfall.scheduler.streams import recovery
 from lanternfall.scheduler.streams.continuing import Way
+from lanternfall_lab.fuzz.api.last_tokens import SEEDS_OF_LAST_TOKENS
 from lanternfall_lab.fuzz.api.run import (
     CALM_EVERY,
     ENGINES,
@@ -77,6 +78,11 @@ def test_no_resume_hangs_in_a_fleet_whose_log_has_never_worked(monkeypatch):
     monkeypatch.setattr(Records, "takes_requests", property(lambda records: records.is_store_writable))
     breaches = (breach for seed in SEEDS_OF_OUTAGES[:8:2] for breach in run_api_seed(seed).breaches)
     assert any("before the log worked" in breach for breach in breaches)
+
+
+@pytest.mark.parametrize("seed", SEEDS_OF_LAST_TOKENS[:4])
+def test_a_reply_ends_where_it_should_if_its_client_leaves_at_its_last_tokens(seed):
+    assert run_api_seed(seed).breaches == []
 
 
 def test_a_request_in_a_lasting_gap_is_final_soon_after_its_deadline():

@@ -36,7 +36,7 @@ def replies_to(client: Client) -> list[list[int]]:
         prompt,
         world.alphabet,
         client.body["max_tokens"],
-        sim_output_tokens=client.body["sim_output_tokens"],
+        sim_output_tokens=client.body.get("sim_output_tokens"),
     )
     return [reply(salt=world.fleet.model_named[name].salt)[0] for name in names]
 

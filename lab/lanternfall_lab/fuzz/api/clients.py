@@ -10,6 +10,7 @@ import json
 import time
 from array import array
 from base64 import b64encode
+from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, field
@@ -25,6 +26,7 @@ from lanternfall_lab.fuzz.api.world import World
 
 SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
 _LOOK_UP_S = 20.0
+_UNREAD_S = 1.5  # For so long a busy scheduler reads tokens, and not the hang-up that came before them.
 
 
 class Habit(Enum):
@@ -80,6 +82,8 @@ class Client:
     dialect: str = ""  # The path that it calls, if not that of completions.
     text: str = ""  # Its message there. The `prompt` of `body` is then the tokens that this will become.
     image_url: str = ""  # It follows that text.
+    sends_text: bool = True  # With each resume.
+    leaves_at: Callable[[int], bool] | None = None  # It hangs up once, at the first such position.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
     events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
@@ -133,16 +137,16 @@ class Client:
         await asyncio.sleep(after_s)
         breaks = self.rng.randrange(5) if self.habit.resumes else self.rng.random() < 0.3
         while not self.ending:
-            await self.try_once(may_break=self.tries < breaks)
+            was_to_leave = self.leaves_at is not None
+            await self.try_once(may_break=self.tries < breaks and not was_to_leave)
             may_go_on = self.habit.resumes if self.id else self.habit is Habit.OURS and self.tries < 4
             if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < self.gives_up:
                 self.ending = self.ending or "left"
             self.ended_s = time.monotonic()
-            await asyncio.sleep(
-                self.rng.choice(
-                    [0.01, 0.3, 0.3, 2, self.long_pause_s] + [11] * 3 * (self.habit is Habit.LIES)
-                )
-            )
+            pauses_s = [0.01, 0.3, 0.3, 2, self.long_pause_s] + [11] * 3 * (self.habit is Habit.LIES)
+            if was_to_leave and not self.leaves_at:
+                pauses_s += [self.long_pause_s] * 8
+            await asyncio.sleep(self.rng.choice(pauses_s))
 
     def headers(self, event: tuple[str, int] | None, *, is_latest: bool, tries: int) -> dict[str, Any]:
         headers: dict[str, Any] = {"X-Deadline-Ms": round(1000 * self.allowed_s)}
@@ -153,8 +157,9 @@ class Client:
         if self.habit is Habit.OURS:
             headers["X-Call-Key"] = self.name
         if event:
-            text = b64encode(array("I", self.tokens[: event[1]]).tobytes()).decode()
-            headers |= {"Last-Event-ID": event[0], "X-Delivered-Text": text, "X-Is-Latest": int(is_latest)}
+            headers |= {"Last-Event-ID": event[0], "X-Is-Latest": int(is_latest)}
+        if event and self.sends_text:
+            headers["X-Delivered-Text"] = b64encode(array("I", self.tokens[: event[1]]).tobytes()).decode()
         return headers
 
     async def try_once(self, *, may_break: bool) -> None:
@@ -248,6 +253,8 @@ class Client:
                 position = self._take(event, position)
                 self.events += [(event_id, position)] * bool(event_id)
                 event_id = ""
+                if self._leaves(call, position):
+                    return
 
     async def _read_dialect(
         self, event_id: str, call: Exchange, position: int, *, loses_the_end: bool
@@ -276,6 +283,15 @@ class Client:
                     self._readers[event_id], event_id = deepcopy(reader), ""
                 if reader.has_ended:
                     self._complete(position, is_heard=True)
+                elif self._leaves(call, position):
+                    return
+
+    def _leaves(self, call: Exchange, position: int) -> bool:
+        if not (self.leaves_at and position and self.leaves_at(position)):
+            return False
+        self.leaves_at = None
+        call.hang_up(unread_s=_UNREAD_S)
+        return True
 
     async def _next_line(self, call: Exchange) -> bytes | None:
         if not call.lines.empty():

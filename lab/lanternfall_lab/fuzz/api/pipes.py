@@ -78,11 +78,15 @@ class Pipe(asyncio.Transport):
             self._host.spend(self._host.read_s)
             self._protocol.data_received(data)
 
-    def close(self) -> None:
+    def close(self, unread_s: float = 0.0) -> None:
+        """For `unread_s`, only the kernel at the other end knows."""
         if not self._is_closing:
             self._is_closing = True
             self._host.loop.call_soon(self._lose)
-            self.other._host.loop.call_soon(self.other.close)
+            if unread_s:
+                self.other._host.loop.call_later(unread_s, self.other.close)
+            else:
+                self.other._host.loop.call_soon(self.other.close)
 
     abort = close
 
@@ -194,9 +198,10 @@ class Exchange(asyncio.Protocol):
         if self._pipe:
             self._pipe.other.flow()
 
-    def hang_up(self) -> None:
-        self.has_hung_up |= bool(self._pipe and not self._pipe.is_closing())
-        self.close()
+    def hang_up(self, unread_s: float = 0.0) -> None:
+        if self._pipe:
+            self.has_hung_up |= not self._pipe.is_closing()
+            self._pipe.close(unread_s)
 
     def close(self) -> None:
         if self._pipe:

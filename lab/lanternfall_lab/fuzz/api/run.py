@@ -29,6 +29,7 @@ from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.floods import flood
+from lanternfall_lab.fuzz.api.last_tokens import SEEDS_OF_LAST_TOKENS, leave_near_the_end
 from lanternfall_lab.fuzz.api.shelves import SEEDS_OF_SHELVES
 from lanternfall_lab.fuzz.api.upheavals import Backup, Upheaval, back_up, befall
 from lanternfall_lab.fuzz.api.visitors import visit, with_visitors
@@ -97,6 +98,7 @@ class Pace(NamedTuple):
 _BRISK = Pace(16.0, 40.0, (5.0, 5.0))
 # Its faults, and its clients' pauses, outlast the 30 s for which an event is recent and a completion unsettled.
 _SLOW = Pace(50.0, 100.0, (24.0, 38.0))
+_FORGETFUL = Pace(16.0, 120.0, (32.0, 38.0))  # Its clients' pauses outlast a pod's memory of a reply.
 _SLOW_EVERY = 7  # Seeds.
 
 
@@ -289,7 +291,13 @@ async def _story(report: SeedReport, world: World) -> None:
     if is_unborn := world.is_log_away:
         report.breaches += await _check_no_resume_hangs(world, rng)
     pace = _BRISK if report.seed % _SLOW_EVERY != _SLOW_EVERY - 1 else _SLOW
+    if leaves_late := report.seed in SEEDS_OF_LAST_TOKENS:
+        pace = _FORGETFUL
     clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
+    for number, client in enumerate(clients if leaves_late else ()):
+        if world.engines and report.seed % 3 == 0:
+            give_dialect(client)
+        leave_near_the_end(client, number)
     has_plugin = report.seed in SEEDS_OF_PLUGINS
     for client in clients if has_plugin else ():
         let_continue(client)

@@ -3,6 +3,9 @@
 The loss of a busy pod can stall its schedulers, whose clients then resume elsewhere. If they send no text back, the
 scheduler that they left has the only copy of their tokens, and to decode those again may take longer than is left.
 No resume names that scheduler, so one that is far behind asks its witnesses.
+
+A client may leave just as its reply ends, and tokens do not show that. So the last token is never kept or taken.
+It is made again, and if it ends the reply then the engine says so.
 """
 
 from collections import OrderedDict
@@ -46,7 +49,7 @@ class UnfinishedReplies:
         request_id = stream.request.id
         if stream.rules.attempts_may_differ or self._sequencer.position(stream) < _WORTH_ASKING_TOKENS:
             return
-        tokens = max(self._sequencer.reply(stream), self._forget(request_id), key=len)
+        tokens = max(self._sequencer.reply(stream)[:-TOKEN_BYTES], self._forget(request_id), key=len)
         self._kept[request_id] = _Kept(self._io.now_s() + _KEPT_S, tokens, stream.request.residency)
         self._kept_bytes += len(tokens)
         self._trim()
@@ -76,7 +79,8 @@ class UnfinishedReplies:
                 continue
             if len(tokens) % TOKEN_BYTES or not _is_far_beyond(tokens, self._sequencer.position(stream)):
                 continue
-            self._sequencer.take(stream, 0, tokens, GOES_ON, self._io.now_s())
+            # A scheduler of 0.4.0 sends the last token too.
+            self._sequencer.take(stream, 0, tokens[:-TOKEN_BYTES], GOES_ON, self._io.now_s())
             if self._sequencer.holds(stream):
                 self._dispatcher.fail_over(stream, None)
 
