@@ -517,9 +517,9 @@ class Preprocessor:
             )
         if dialect:
             return b'{"input_tokens":%d}' % len(tokens)
-        texts = [model.tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        names = model.tokenizer.names_of(tokens) if options.return_token_strs else None
         sizes = {"count": len(tokens), "max_model_len": self._models.window_tokens(model)}
-        return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
+        return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": names})
 
     def _token_limit(
         self, model: ApiModel, options: RequestOptions, prompt_tokens: int, chat: bool, is_resume: bool

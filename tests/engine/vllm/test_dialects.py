@@ -14,7 +14,7 @@ from openai.types.responses import ResponseStreamEvent
 from pydantic import TypeAdapter
 
 from lanternfall.api.dialects import messages, responses
-from lanternfall.api.dialects.base import ReplyOptions
+from lanternfall.api.dialects.base import RAW, ReplyOptions
 from lanternfall.api.dialects.messages import MessagesEncoder
 from lanternfall.api.dialects.responses import ResponsesEncoder
 from lanternfall.api.errors import ApiError
@@ -191,9 +191,8 @@ def test_a_run_of_one_text_becomes_one_delta():
 
 
 def messages_encoder(arguments="", mark=""):
-    tools = b'{"weather":{"properties":{"city":{}}}}'
-    options = ReplyOptions("req-1", 0, "model", True, True, False, False, "", True, mark, True, tools, "")
-    return MessagesEncoder(options, lambda field: arguments)
+    options = ReplyOptions("req-1", 0, "model", True, True, False, False, "", True, mark, True, b"", "")
+    return MessagesEncoder(options, lambda field: arguments + "Done" * (field == RAW))
 
 
 def parsed(message, finish=None):
@@ -216,7 +215,7 @@ def test_a_stop_sequence_hides_only_a_call_that_it_cut_short(arguments, reason):
         Usage(1, 0, 2),
     )
     choice = {"message": message, "finish_reason": finish.reason, "stop_reason": finish.stop_reason}
-    whole = messages_encoder().whole(WholeReply(array("I"), [choice], finish), usage)
+    whole = messages_encoder(arguments).whole(WholeReply(array("I"), [choice], finish), usage)
     encoder = messages_encoder(arguments)
     for event in parsed(message), parsed({}, finish):
         encoder.event(event, usage)
@@ -354,21 +353,29 @@ CLOSED_OR_CUT = {
     "a closed string has a marker": (JSON_CITY + '<function="}}</tool_call>Done', "Done", "{}", True),
     "prose quotes a marker": (f'Use "<tool_call>": {XML_CALL}</function>Done', "Done", "{}", True),
     "its markers are unknown": ("[CALL]weather{} Done", "Done", "{}", False),
+    "it is cut in its last value, and its markers are unknown": (
+        "[CALL]weather city=Os Done",
+        "Done",
+        '{"city":"Os"}',
+        False,
+    ),
+    "its tokens are hidden": ("!!!!", "Done", '{"city":"Os"}', False),
+    "its JSON is cut, with no marker": ('{"parameters": {"city": "Os Done', "Done", '{"city":"Os"}', False),
+    "its JSON is closed, with no marker": (
+        '{"parameters": {"city": "Os"}} Done',
+        "Done",
+        '{"city":"Os"}',
+        True,
+    ),
+    "its stop spans tokens": (XML_CALL + "</function>\U0001fae0", "\U0001fae0", "{}", True),
 }
-
-
-CUT_UNSEEN = pytest.param(
-    *("[CALL]weather city=Os Done", "Done", '{"city":"Os"}', False),
-    id="it is cut in its last value, and its markers are unknown",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has every parameter."),
-)
 
 
 @both
 @pytest.mark.parametrize("stream", [False, True])
 @pytest.mark.parametrize(
     ("text", "stop", "arguments", "is_run"),
-    [*(pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()), CUT_UNSEEN],
+    [pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()],
 )
 async def test_after_a_stop_sequence_a_call_is_run_if_the_model_closed_it(
     rig, monkeypatch, path, stream, text, stop, arguments, is_run

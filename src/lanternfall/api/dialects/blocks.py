@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.api.dialects.base import RAW, Frame, ReplyOptions, Said, to_json
-from lanternfall.api.dialects.call_markers import is_last_call_closed
+from lanternfall.api.dialects.call_markers import ends_with_arguments, is_last_call_closed
 from lanternfall.api.errors import ApiError
 from lanternfall.api.options.body import Fields, Refused, without_nulls
 from lanternfall.native.events import HOLE
@@ -62,10 +62,6 @@ class Block(Struct, array_like=True, gc=False):
     # Its place in all the reply's text of its kind. A reply that no engine parses is one block, with no `end`.
     start: int = 0
     end: int | None = None
-
-
-class _Schema(Struct):
-    properties: dict[str, Any] = {}
 
 
 def read_mark(mark: str) -> tuple[int, bool, list[Block]]:
@@ -148,24 +144,18 @@ class BlockEncoder(ABC):
         return self._has_calls and isinstance(finish.stop_reason, str)
 
     def _is_whole(self, last: Block, text: str, finish: Finish) -> bool:
-        """Some parsers close the JSON of a cut call. So unless its markers tell, it must have every parameter."""
-        if (is_closed := is_last_call_closed(self._said(RAW), str(finish.stop_reason))) is False:
-            return (
-                False  # A parser may have ended the call at a marker in its value, and made text of the rest.
-            )
+        """Some parsers close the JSON of a cut call, so only what the model wrote can show that it is whole."""
+        raw, stop = self._said(RAW), str(finish.stop_reason)
+        # Even if text follows: a parser may have ended the call at a marker in its value.
+        if (is_closed := is_last_call_closed(raw, stop)) is False:
+            return False
         try:
             if last.kind is not Kind.CALL:
                 return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(self._said(Kind.CALL)))
             given = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
-            if is_closed:
-                return True
-            return given.keys() >= msgspec.convert(self._schema_of(last.name), _Schema).properties.keys()
         except (msgspec.DecodeError, RecursionError):
             return False
-
-    @abstractmethod
-    def _schema_of(self, name: str) -> Fields | None:
-        """Returns that of a tool's parameters."""
+        return is_closed or (bool(given) and ends_with_arguments(raw, stop, text))
 
     def _take_delta(self, message: dict[str, Any]) -> tuple[list[bytes], str]:
         """Returns the events that must come before a delta's text, and that text. It adds to one block at most."""

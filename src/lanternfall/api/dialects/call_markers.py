@@ -49,3 +49,10 @@ def is_last_call_closed(text: str, stop: str) -> bool | None:
         elif not open_values and found[0] == awaited:
             awaited = ""
     return None if awaited is None else not awaited
+
+
+def ends_with_arguments(text: str, stop: str, arguments: str) -> bool:
+    """Whether the model wrote that JSON itself, just before the stop string. Some close a call with no marker."""
+    written, arguments = ("".join(each.split()) for each in (text.rpartition(stop)[0], arguments))
+    _, found, rest = written.rpartition(arguments)
+    return bool(found) and not rest.strip("}]")

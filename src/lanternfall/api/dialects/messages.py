@@ -3,7 +3,6 @@
 import json
 from typing import Annotated, Any, Literal
 
-import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
@@ -173,7 +172,6 @@ def _translate(fields: Fields) -> Translation:
     elif body.thinking:
         chat["thinking_token_budget"] = body.thinking.budget_tokens
     has_later_system = any(message.role == "system" for message in body.messages)
-    schemas = {tool.name: tool.input_schema for tool in body.tools if body.stop_sequences or "stop" in fields}
     chat = with_other_fields(chat, fields, OWN_FIELDS)
     if only_prefills := is_neutral(chat.get("max_tokens", 1), _ZEROS):
         chat["max_tokens"], chat["max_completion_tokens"] = 0, 1
@@ -181,7 +179,6 @@ def _translate(fields: Fields) -> Translation:
         chat["top_p"] = _LEAST_TOP_P
     return Translation(
         chat,
-        echo=to_json(schemas),
         may_join_system_messages=has_later_system,
         wants_least_effort=is_disabled,
         only_prefills=only_prefills,
@@ -288,9 +285,6 @@ def _event(name: bytes, members: bytes = b"") -> bytes:
 
 
 class MessagesEncoder(BlockEncoder):
-    def _schema_of(self, name: str) -> Fields | None:
-        return msgspec.json.decode(self._options.echo, type=dict[str, Fields]).get(name)
-
     def _first_event(self, usage: Usage) -> bytes:
         """It leaves out the cache hit, which is not certain before the first token."""
         message = self._message([], _GOES_ON, Usage(usage.prompt_tokens, None, 0))

@@ -13,6 +13,7 @@ from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, without_nulls
 from lanternfall.api.options.conversation import (
+    ImageDetail,
     call_fields,
     check_callers,
     described,
@@ -93,6 +94,7 @@ _Part = _Text | _InputText | _OutputText | _ReasoningText | _SummaryText | _Refu
 
 class _Image(Struct, tag="input_image"):
     image_url: str | None = None  # One that names a `file_id` has none.
+    detail: ImageDetail = None
 
 
 class _Message(Struct, tag="message"):
@@ -455,12 +457,6 @@ class ResponsesEncoder(BlockEncoder):
         else:
             call |= {"type": "function_call", "arguments": text or ""}
         return to_json(call | without_nulls({"name": tool.name, "namespace": namespace}))
-
-    def _schema_of(self, name: str) -> Fields | None:
-        _, tool = msgspec.json.decode(self._options.echo, type=_Tools).by_chat_name().get(name, (None, None))
-        if tool is None:
-            return None
-        return _CUSTOM_PARAMETERS if tool.type == "custom" else tool.parameters or {}
 
     def _is_custom(self, block: Block) -> bool:
         return block.kind is Kind.CALL and self._tool_of(block)[1].type == "custom"

@@ -36,8 +36,16 @@ class _ToolReference(Struct, tag="tool_reference", gc=False):
     text: str = field(name="name")
 
 
-class _ImageUrl(Struct, gc=False):
+# An engine sees each image in as much detail as its model allows, and no request can ask for less or more.
+ImageDetail = Literal["auto", "high"] | None
+
+
+class _ImageUrl(Struct, gc=False, omit_defaults=True):
     url: str
+    detail: ImageDetail = None
+
+    def __post_init__(self) -> None:
+        self.detail = None  # It asks for nothing, so it stays out of a call's digest.
 
 
 class ImagePart(Struct, tag="image_url", gc=False):

@@ -8,13 +8,14 @@ token depends on those before it, which a resume does not have, so a real engine
 import codecs
 import re
 import unicodedata
-from collections.abc import Mapping, Sequence
+from array import array
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, cached_property
 from hashlib import blake2s
 from importlib.util import find_spec
-from itertools import islice
+from itertools import accumulate, islice
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -194,6 +195,14 @@ _ALPHABET_PIECE = re.compile("[Ġ▁ ][a-z]{3,}")  # Vocabularies spell a space 
 _LONE_BYTE = re.compile("<0x([0-9A-F]{2})>")
 
 
+class _Spelling(NamedTuple):
+    texts: list[str]
+    fragments: dict[int, bytes]
+    controls: set[int]
+    names: str  # Joined, since a list would take several times the memory.
+    name_starts: Sequence[int]
+
+
 class Tokenizer:
     """The vocabulary of any `tokenizer.json`: how ids are spelled, and the encoder that turns text into them.
 
@@ -221,12 +230,12 @@ class Tokenizer:
     @cached_property
     def texts(self) -> list[str]:
         """The text of each id. A token that holds part of a character has U+FFFD in its place."""
-        return self._spelling[0]
+        return self._spelling.texts
 
     @cached_property
     def detokenizer(self) -> IncrementalDetokenizer:
         """As in vLLM, special tokens such as EOS have no text."""
-        texts, fragments, controls = self._spelling
+        texts, fragments, controls, *_ = self._spelling
         return IncrementalDetokenizer(
             ["" if token in controls else text for token, text in enumerate(texts)], fragments
         )
@@ -282,21 +291,32 @@ class Tokenizer:
         if any(model.abilities.renders_chats for model in fleet.model_named.values()):
             _ = self.leaves_text_to_engine(b""), self.added_tokens_checksum
 
-    def decode(self, tokens: Tokens | list[int]) -> str:
-        return "".join(map(self.texts.__getitem__, tokens))
+    def decode(self, tokens: Iterable[int]) -> str:
+        """Has the special tokens too."""
+        return IncrementalDetokenizer(self.texts, self._spelling.fragments).text(list(tokens))
+
+    def names_of(self, tokens: Iterable[int]) -> list[str]:
+        """As the vocabulary spells them."""
+        *_, names, starts = self._spelling
+        return [names[starts[token] : starts[token + 1]] for token in tokens]
 
     @cached_property
-    def _spelling(self) -> tuple[list[str], dict[int, bytes], set[int]]:
+    def _spelling(self) -> _Spelling:
         spec = self._read()
         byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
         spell, added = from_byte_level if byte_level else _from_metaspace, spec.get("added_tokens") or ()
-        known = {token: spell(piece) for token, piece in _pieces(spec).items()}
+        pieces = _pieces(spec)
+        known = {token: spell(piece) for token, piece in pieces.items()}
         known |= {
             each["id"]: (str.encode if each.get("special") else spell)(each["content"]) for each in added
         }
         texts = [known.get(token, b"").decode(errors="replace") for token in range(max(known) + 1)]
         fragments = {token: known[token] for token, text in enumerate(texts) if "\ufffd" in text}
-        return texts, fragments, {each["id"] for each in added if each.get("special")}
+        pieces |= {each["id"]: each["content"] for each in added}
+        names = [pieces.get(token, "") for token in range(len(texts))]
+        controls = {each["id"] for each in added if each.get("special")}
+        starts = array("I", accumulate(map(len, names), initial=0))
+        return _Spelling(texts, fragments, controls, "".join(names), starts)
 
     def _read(self) -> dict[str, Any]:
         """The parsed file is not kept: it is far larger than the tables made from it."""

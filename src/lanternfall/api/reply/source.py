@@ -1,11 +1,9 @@
 """The first stage of a reply: what the scheduler core delivers goes in, and `ReplyEvent`s come out."""
 
-from collections.abc import Callable, Iterable
-from functools import partial
+from collections.abc import Callable
 from typing import Protocol
 
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.reply.text import TextSource
 from lanternfall.api.reply.transcript import DeltaSource, Transcript
 from lanternfall.protocol.reply import Delta, Finish, ReplyEvent, WholeReply
@@ -71,11 +69,6 @@ class Source(Protocol):
         """Gives back the room that it holds."""
 
 
-def _raw_text(tokenizer: Tokenizer, tokens: Iterable[int]) -> str:
-    """Has the special tokens too. A model may make ids that its tokenizer lacks."""
-    return tokenizer.decode([token for token in tokens if token < tokenizer.vocabulary_size])
-
-
 def source_for(parsed: ParsedRequest) -> Source:
     token, sampling = parsed.resume_token, parsed.request.sampling
     end, mark = (token.end, token.source_mark) if token else (GOES_ON, "")
@@ -91,7 +84,7 @@ def source_for(parsed: ParsedRequest) -> Source:
             is_resumable=parsed.is_resumable,
             in_blocks=parsed.dialect.has_blocks,
             end=end,
-            spell=partial(_raw_text, parsed.model.tokenizer)
+            spell=parsed.model.tokenizer.decode
             if parsed.dialect.has_blocks and b'"stop"' in sampling.passthrough.fields
             else None,
         )
