@@ -180,6 +180,8 @@ def test_one_tools_id_is_not_anothers():
         read_options(BODY | {"tools": tools}, 1000, samples=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No engine can be told to forget one prefix.")
-def test_a_limit_on_cache_retention_is_not_dropped():
-    assert read_options({"prompt_cache_retention": "24h"}, 100) != read_options({}, 100)
+@pytest.mark.parametrize("retention", ["24h", "in_memory"])
+def test_a_limit_on_cache_retention_is_not_dropped(retention):
+    with pytest.raises(ApiError) as raised:
+        read_options({"prompt_cache_retention": retention}, 100)
+    assert raised.value.param == "prompt_cache_retention"

@@ -1,5 +1,7 @@
 """Every option that the installed SDK can send is honoured, or refused by name."""
 
+import json
+
 import pytest
 from openai.types.chat import (
     ChatCompletionAssistantMessageParam,
@@ -10,8 +12,12 @@ from openai.types.chat import (
 from openai.types.chat.completion_create_params import CompletionCreateParamsStreaming as Chat
 from openai.types.completion_create_params import CompletionCreateParamsStreaming as Completion
 
+from lanternfall.api.dialects.messages import MESSAGES
+from lanternfall.api.dialects.responses import RESPONSES
+from lanternfall.api.errors import ApiError
 from lanternfall.api.options.conversation import ChatMessage, TextPart
 from lanternfall.api.options.fields import KNOWN_FIELDS, StreamOptions, read_options
+from tests.api.rig import TOKENIZER
 from tests.api.test_front import BODIES
 
 
@@ -50,7 +56,7 @@ async def answer(site, **fields):
 
 
 async def test_fields_that_change_no_reply_are_taken(site):
-    harmless = {"store": True, "verbosity": "low", "prompt_cache_retention": "24h", "max_tokens": 5.0}
+    harmless = {"store": True, "verbosity": "low", "max_tokens": 5.0}
     harmless |= {"prediction": {"type": "content", "content": "Fig."}, "include_reasoning": False}
     reply = await answer(site, service_tier="priority", **harmless)
     assert (reply["choices"], reply["service_tier"]) == ((await answer(site))["choices"], "default")
@@ -87,6 +93,60 @@ async def test_an_echoed_prompt_comes_once_however_the_stream_is_resumed(site):
     assert (await site.run(body | {"echo": True}, last_event_id=echoed.marks[0][0])).text == plain.text
 
 
+SPANNING = "a \U0001fae0 and \u9c7b"  # Its rare characters each take several tokens.
+
+
+async def test_a_prompt_of_ids_is_echoed_with_whole_characters(site):
+    prompt = memoryview(TOKENIZER.encoder.encode(SPANNING)).cast("I").tolist()
+    body = {"prompt": prompt, "max_tokens": 1, "stream": True}
+    assert (await site.run(body | {"echo": True})).text == SPANNING + (await site.run(body)).text
+
+
+async def test_token_strs_are_the_vocabularys_names(site):
+    spec = json.loads(TOKENIZER.path.read_bytes())
+    names = {token: name for name, token in spec["model"]["vocab"].items()}
+    names |= {each["id"]: each["content"] for each in spec["added_tokens"]}
+    body = {"messages": [{"role": "user", "content": SPANNING}], "return_token_strs": True}
+    answer = (await site.open(body, path="/tokenize")).response.json()
+    assert answer["token_strs"] == [names[token] for token in answer["tokens"]]
+
+
+def chat_with_image(**fields):
+    part = {"type": "image_url", "image_url": {"url": "data:;base64,AA=="} | fields}
+    return {"messages": [{"role": "user", "content": [part]}]}
+
+
+def message_with_image(**fields):
+    block = {"type": "image", "source": {"type": "base64", "data": "AA=="}} | fields
+    return MESSAGES.translate({"messages": [{"role": "user", "content": [block]}]})[0]
+
+
+def response_with_image(**fields):
+    part = {"type": "input_image", "image_url": "data:;base64,AA=="} | fields
+    return RESPONSES.translate({"input": [{"role": "user", "content": [part]}]})[0]
+
+
+@pytest.mark.parametrize(
+    ("body_with", "name", "asking", "neutral"),
+    [
+        (chat_with_image, "detail", "low", "auto"),
+        (response_with_image, "detail", "low", "auto"),
+        (response_with_image, "detail", "original", "high"),
+        (
+            message_with_image,
+            "transformations",
+            {"oversized_image": "error"},
+            {"oversized_image": "downsize"},
+        ),
+    ],
+)
+def test_an_option_of_an_image_is_refused_unless_it_asks_for_nothing(body_with, name, asking, neutral):
+    with pytest.raises(ApiError) as raised:
+        read_options(body_with(**{name: asking}), 100)
+    assert raised.value.status == 400 and "content[0]." in raised.value.param and name in raised.value.param
+    assert read_options(body_with(**{name: neutral}), 100) == read_options(body_with(), 100)
+
+
 async def test_a_truncated_prompt_of_ids_is_echoed_whole(site):
     body = {"prompt": [1001, 1002, 1003, 1004], "max_tokens": 1, "stream": True}
     cut = body | {"truncate_prompt_tokens": 2}
@@ -102,7 +162,9 @@ async def test_a_truncated_prompt_of_ids_is_echoed_whole(site):
         ("data_residency", "eu", "global"),
         ("allowed_model_region", "eu", "global"),
         ("storage_routing", {"routing_key": "eu"}, {}),
-        ("prompt_cache_retention", "none", "in_memory"),
+        ("inferenceGeo", "eu", "global"),
+        ("Data-Residency", "eu", "global"),
+        ("extra_body", {"inference_geo": "eu"}, {}),
     ],
 )
 async def test_a_limit_on_where_content_goes_is_refused_alike_on_every_route(site, route, name, narrow, wide):

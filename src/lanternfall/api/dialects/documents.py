@@ -37,11 +37,19 @@ class SearchResultBlock(Struct, tag="search_result"):
     citations: _Citations | None = None
 
 
+class _Transformations(Struct, forbid_unknown_fields=True):
+    oversized_image: Literal["downsize", "error"] | None = None
+
+
 class ImageBlock(Struct, tag="image"):
     source: _Source = _Source("file")
+    transformations: _Transformations | None = None
 
     def as_part(self, place: str) -> Fields:
         """A source with no data is refused as one that would have to be fetched."""
+        if self.transformations and self.transformations.oversized_image == "error":
+            why = "an engine scales an image down without saying so"
+            raise unsupported(f"{place}.transformations.oversized_image", why)
         return image_fields(f"data:;base64,{self.source.data}" if self.source.data else "", place)
 
 

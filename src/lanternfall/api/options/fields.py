@@ -4,6 +4,7 @@ An option is honoured, passed on to a real engine, or refused by name. One that 
 silently ignored.
 """
 
+import re
 import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
@@ -54,6 +55,12 @@ _PASSED_ON: dict[str, tuple[Any, ...]] = {
 _LIMITS_ON_REASONING = {"include_reasoning", "reasoning_effort", "thinking_token_budget"}
 _PROMPT_LOGPROBS = "the logprobs of a prompt take memory that no pod has reserved, and can kill its engine"
 _NO_SEARCH = "tokens are sent as they are made, so no reply is chosen from several"
+_OTHER_GEO_NAMES = "data_residency", "allowed_model_region"  # In OpenAI's SDKs, and in LiteLLM.
+_NOT_THE_GEO = Refused("use `inference_geo`", (ANY_GEO,))
+# To drop a geography would send content outside it, so one is known in any case and with any separator.
+_ANY_GEO_NAME = re.compile(
+    "|".join(("inference_geo", *_OTHER_GEO_NAMES)).replace("_", "[-_. ]?"), re.IGNORECASE
+)
 _REFUSED = {
     **dict.fromkeys(("use_beam_search", "early_stopping"), Refused(_NO_SEARCH, (False,))),
     **dict.fromkeys(("best_of", "length_penalty"), Refused(_NO_SEARCH, (1,))),
@@ -80,10 +87,9 @@ _REFUSED = {
         Refused("a reply does not describe its prompt, which /tokenize shows", (False, 0)),
     ),
     **dict.fromkeys(("moderation", "web_search_options"), Refused("only the named model is run")),
-    # The name for a geography in OpenAI's SDKs, and LiteLLM's.
+    **dict.fromkeys(_OTHER_GEO_NAMES, _NOT_THE_GEO),
     **dict.fromkeys(
-        ("data_residency", "allowed_model_region"),
-        Refused("use `inference_geo`", (ANY_GEO,)),
+        ("extra_body", "extraBody"), Refused("only an SDK unwraps it, so put its fields at the top", ({},))
     ),
     "storage_routing": Refused("no response is stored", ({},)),
     "logprob_token_ids": Refused("vLLM would change the top logprobs of other callers' requests", ([],)),
@@ -91,9 +97,7 @@ _REFUSED = {
         "tenants' shares decide the order. Work that can wait may use `service_tier: flex`", (0,)
     ),
     "prompt_cache_options": Refused("every prefix is cached", ({}, {"mode": "implicit"})),
-    "prompt_cache_retention": Refused(
-        "a prefix stays in memory until its room is needed", ("in_memory", "in-memory", "24h")
-    ),
+    "prompt_cache_retention": Refused("a prefix stays cached until its room is needed, however long that is"),
     "prompt_logprobs": Refused(_PROMPT_LOGPROBS),
     "sampling_seed": Refused("use `seed`"),
     "stop_regex": Refused("use `stop`", ([],)),
@@ -234,6 +238,8 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
     if "best_of" in given and given["best_of"] == given.get("n"):
         del given["best_of"]
     check_refused(given, _REFUSED)
+    if unknown := given.keys() - KNOWN_FIELDS:
+        check_refused(given, dict.fromkeys(filter(_ANY_GEO_NAME.fullmatch, unknown), _NOT_THE_GEO))
     asking = [
         name
         for name in sorted(given.keys() & _PASSED_ON.keys())
@@ -246,7 +252,6 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
     if options.tools or options.chat_template_kwargs or any(map(_tool_calls_of, options.messages or ())):
         _refuse_deep_json(options, size_bytes + _FREE_LEVELS)
     if samples:
-        unknown = given.keys() - KNOWN_FIELDS
         _refuse_places(given, unknown)
         asking += given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.
         names = {
