@@ -63,3 +63,20 @@ def test_a_resume_counts_though_its_scheduler_is_new_to_the_others_and_then_dies
         assert (answers[-1]["final"], answers[-1]["usage"]["completion_tokens"]) == (True, len(client.tokens))
 
     run_in_virtual_time(0, story)
+
+
+def test_a_latest_resume_goes_on_at_a_restarted_pod_that_its_scheduler_takes_for_the_old_one(monkeypatch):
+    async def story(world):
+        client, (one, other, _) = long_client(world), world.schedulers
+        await read_from(client, one, None, 8 * TOKEN_S)
+        del client.events[-2:], client.tokens[client.events[-1][1] :]  # Those were lost on the way.
+        pod = client.runs[-1].pod
+        old = world.host(pod).me.incarnation
+        world.kill(pod)
+        await world.restart(pod)
+        await asyncio.sleep(8)
+        monkeypatch.setattr(Outcome, "pod_run", lambda *_: pod_run_of(old))
+        await read_from(client, other, -1, 100)
+        return client.ending, client.wrongs
+
+    assert run_in_virtual_time(0, story) == ("completed", [])

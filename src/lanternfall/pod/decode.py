@@ -74,7 +74,7 @@ class DecodeStreams:
 
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, DecodeStream] = {}
-        self.replay_buffer = ReplayBuffer()
+        self.replay_buffer = ReplayBuffer(pod.io.me.incarnation)
         self._replays = PieceSender(pod)
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
         self.owners = OwningSchedulers(pod)

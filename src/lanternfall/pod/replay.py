@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from lanternfall.config.abilities import Recovery
 from lanternfall.pod.frames import FRAME_BYTES
@@ -46,7 +47,8 @@ class _Kept(NamedTuple):
 class ReplayBuffer:
     """Keeps a reply's tokens for a while after it stops, so that a client can resume through another scheduler."""
 
-    def __init__(self) -> None:
+    def __init__(self, incarnation: int) -> None:
+        self._incarnation = incarnation
         self.replies: OrderedDict[AttemptName, _Kept] = OrderedDict()  # Oldest first.
         self._size_bytes = 0
         self._not_begun: OrderedDict[AttemptName, float] = OrderedDict()  # Likewise, when each expires.
@@ -91,9 +93,12 @@ class ReplayBuffer:
         if deltas:
             yield from passthrough_messages(attach.attempt, deltas, end)
         if not tokens and attach.name in self._not_begun:
-            yield Replay(attach.attempt, 0, b"", end, running=False, has_not_begun=True)
+            yield Replay(
+                attach.attempt, 0, b"", end, running=False, has_not_begun=True, incarnation=self._incarnation
+            )
         else:
-            yield from replay_of(attach, tokens, end, hit_tokens, running=False)
+            for piece in replay_of(attach, tokens, end, hit_tokens, running=False):
+                yield replace(piece, incarnation=self._incarnation)
 
     def _forget(self, name: AttemptName) -> None:
         if kept := self.replies.pop(name, None):

@@ -88,10 +88,11 @@ class ApiServerInterface(Protocol):
         """Whether its client has any of the reply. One that is not streamed has none until the end."""
         return True
 
-    def attempt_stopped(self, request: Request) -> None:
+    def attempt_stopped(self, request: Request, incarnation: int = 0) -> None:
         """Says that a resume's pod is well, but no longer runs the attempt. The core will start another.
 
         The API server prevents that by cancelling the request, and may submit it again later.
+        `incarnation` is the pod's, if it said.
         """
         return
 

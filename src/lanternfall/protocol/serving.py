@@ -336,6 +336,9 @@ class Replay(Message, tag="Replay"):
     cached_tokens: TokenCount | None = None  # The request's cache hit, if this pod knows it.
     is_last: bool = True  # Of the pieces in which a long reply is sent.
     has_not_begun: bool = False  # The pod was offered the reply's start, and has made no token of it.
+    incarnation: int = (
+        0  # Of the pod, if it does not run the attempt. Its scheduler may know only an earlier one.
+    )
 
 
 class Claimed(Message, tag="Claimed"):

@@ -175,7 +175,6 @@ def test_a_request_that_a_lone_scheduler_dated_by_a_fast_clock_is_final_in_time(
     run_in_virtual_time(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The pod seems to have stopped the attempt.")
 @pytest.mark.parametrize("seed", [714_001_534, 714_200_463])
 def test_a_latest_resume_goes_on_though_its_scheduler_has_not_heard_that_its_pod_restarted(seed):
     assert run_api_seed(seed).breaches == []

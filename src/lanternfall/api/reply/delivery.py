@@ -236,6 +236,8 @@ class OutputProcessor(SweptStreams):
     def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
         if stream := request.client:
             stream.place(placement, attempt_number)
+            if resolver := self._resolvers.get(stream):
+                resolver.on_placed()
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
@@ -305,9 +307,9 @@ class OutputProcessor(SweptStreams):
         was_answered = request.resume is not None and request.resume.sent is not None
         return request.client is None or request.client.parsed.streamed or was_answered
 
-    def attempt_stopped(self, request: Request) -> None:
+    def attempt_stopped(self, request: Request, incarnation: int = 0) -> None:
         if resolver := self._resolvers.get(request.client):
-            resolver.on_attempt_stopped()
+            resolver.on_attempt_stopped(incarnation)
 
     def start_afresh(self, request: Request) -> None:
         request.client.source.start_afresh()

@@ -45,6 +45,7 @@ OPEN_WAIT_S = 5.0  # For the open to be saved. The request is then refused.
 _ERROR_WAIT_S = 1.0  # For a failure to be saved. Its client is then told anyway.
 _SUGGEST_MOVING_S = 1.5  # If this scheduler can save nothing for so long, another may do better.
 _TIMER_WITHIN_S = 1.0  # Nearly every wait for the record is over long before its limit, and needs no timer.
+_FROZEN = "scheduler_frozen"
 _NO_TEXT = Text(array("I"), "")
 _WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
 
@@ -55,6 +56,7 @@ class StreamOwner(Protocol):
     health_headers: bytes
     patience_header: bytes
 
+    def was_just_frozen(self) -> bool: ...
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def note_accepted(self, stream: "ResponseStream") -> None: ...
@@ -100,7 +102,8 @@ class ResponseStream:
         self._owner = owner
         self._kept = services.kept
         self._holds = 0  # Nothing of the reply is written while there are any.
-        self._awaits_usage = False  # Nor is its ending, while this is set.
+        self._ending_holds = 0  # Nor is its ending, while there are any of these.
+        self._taken: asyncio.Event | None = None  # While a task waits for its next tokens.
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._early_failure: ApiError | None = None  # It came while the open was being saved.
@@ -232,6 +235,8 @@ class ResponseStream:
             self.fail(DEADLINE)
             return
         source.take(tokens, end)
+        if self._taken:
+            self._taken.set()
         self.stall_watch.token_s = now_s
         self.outcome.keeps_branch &= not tokens
         if source.end and (self.parsed.is_resumable or self.parsed.repeats_reply):
@@ -274,13 +279,19 @@ class ResponseStream:
         self._holds -= 1
         self.on_flow()
 
-    def end_after(self, learn_usage: Callable[[], Awaitable[None]]) -> None:
+    def next_tokens(self) -> asyncio.Event:
+        """Is set once it has taken more tokens, or its end. Only a stream that is held takes every token."""
+        if not self._taken or self._taken.is_set():
+            self._taken = asyncio.Event()
+        return self._taken
+
+    def end_after(self, job: Callable[[], Awaitable[None]]) -> None:
         async def wait() -> None:
-            await learn_usage()
-            self._awaits_usage = False
+            await job()
+            self._ending_holds -= 1
             self.on_flow()
 
-        self._awaits_usage = True
+        self._ending_holds += 1
         self.start(wait())
 
     def _save_move(self) -> None:
@@ -389,9 +400,12 @@ class ResponseStream:
     def _abandon(self, ending: Ending, reason: str) -> None:
         if not self.closed:
             request = self.parsed.request
-            is_overdue = request.arrived_s < request.give_up_s < time.monotonic()
-            if reason == HUNG_UP.code and is_overdue and self.accepted and not self.sse_encoder.position:
-                ending, reason = "failed", DEADLINE.code  # This process was frozen, and its client gave up.
+            # A client that gives up on a frozen scheduler, with no token, owes nothing.
+            if reason == HUNG_UP.code and self.accepted and not self.sse_encoder.position:
+                if request.arrived_s < request.give_up_s < time.monotonic():
+                    ending, reason = "failed", DEADLINE.code
+                elif self._owner.was_just_frozen():
+                    reason = _FROZEN
             request.may_resume &= self.accepted
             self._owner.withdraw(self)
             self.outcome.end(ending, reason, is_after_fault=ending == "failed" and reason != DEADLINE.code)
@@ -414,7 +428,7 @@ class ResponseStream:
         return has_changed
 
     def on_flow(self) -> None:
-        if self.stage is not Stage.OPEN or self._holds or (self._awaits_usage and self.source.end):
+        if self.stage is not Stage.OPEN or self._holds or (self._ending_holds and self.source.end):
             return
         has_ended, connection = self.source.end, self.connection
         if has_ended and self.parsed.may_be_hedged and self._may_have_lost_status_line():

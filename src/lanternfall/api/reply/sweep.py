@@ -5,6 +5,7 @@ few that do with one native call. So a stream whose tokens flow costs nothing he
 """
 
 import time
+from math import inf
 from socket import socket
 
 from lanternfall.api import errors
@@ -34,6 +35,12 @@ class SweptStreams:
         self._unchecked: list[SseEncoder] = []
         self._check_at_s = 0.0
         self._awake_s = time.monotonic()
+        self._thawed_s = -inf  # When its last long pause ended.
+
+    def was_just_frozen(self) -> bool:
+        """Whether a hang-up that is read now may have come during a long pause of this process."""
+        now_s = time.monotonic()
+        return now_s > self._awake_s + _LONG_PAUSE_S or now_s < self._thawed_s + _LONG_PAUSE_S
 
     def sweep(self, now_s: float) -> None:
         self._note_awake(now_s)
@@ -52,6 +59,7 @@ class SweptStreams:
                 stream.sse_encoder.transport = None
                 stream.connection.transport.abort()
         if now_s > self._awake_s + _LONG_PAUSE_S:
+            self._thawed_s = now_s
             self._records.lookups.note_woken()
         self._awake_s = now_s
 

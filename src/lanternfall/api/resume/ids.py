@@ -65,6 +65,10 @@ class Attempt(NamedTuple):
     pod_run: int  # Changes when its decode pod restarts. 0 if it is not known.
 
 
+def pod_run_of(incarnation: int) -> int:
+    return incarnation % 0xFFFF + 1 if incarnation else 0
+
+
 class Dating(StrEnum):
     """How an event id's age is told. Only tokens renew it, or a client could keep an old id young for ever."""
 

@@ -9,6 +9,9 @@ served. Beyond that, there are three kinds:
 - Any other is *checked* against all of the request's records, by `rules.decide`. So is a latest one whose pod is
   well but has stopped the attempt. A tenant can arrange that, and a new branch would drop what it was sent before
   from its bill.
+
+Two resumes that each begin an attempt would make two replies. So the earlier gives way once it finds the later in
+the records, where it looks before its first new token and again before its ending.
 """
 
 import asyncio
@@ -26,11 +29,11 @@ from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.stages import LATE_MARGIN_S
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume import rules
-from lanternfall.api.resume.ids import Dating, ResumeToken
+from lanternfall.api.resume.ids import Dating, ResumeToken, pod_run_of
 from lanternfall.protocol.attempts import AWAIT_INTERVAL_S, AwaitAttempt
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
-from lanternfall.protocol.reply import UNKNOWN_EXTENT
+from lanternfall.protocol.reply import TAKEN_OVER, UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes
@@ -112,6 +115,7 @@ class Resolver:
         # What has taken the stream out of the core: an error, or None for an attempt that has stopped.
         self._setbacks: asyncio.Queue[ApiError | None] = asyncio.Queue()
         self._timeout: asyncio.Timeout | None = None
+        self._has_own_attempt = False
 
     def begin(self, engines_repeat_themselves: bool) -> None:
         stream, token = self._stream, self._token
@@ -127,15 +131,23 @@ class Resolver:
         stream.accept_resume(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
         stream.start(self._run(is_late))
 
-    def on_attempt_stopped(self) -> None:
+    def on_attempt_stopped(self, incarnation: int) -> None:
         outcome, attempt = self._stream.outcome, self._token.stem.attempt
         if self._on_stop is _OnStop.MAKE_AGAIN:
             outcome.keeps_branch = True
         elif self._on_stop is _OnStop.CHECK and attempt:
-            pod_runs = {attempt.pod_run, outcome.pod_run(self._token.stem.plan.decode_pod)}
+            now_run = pod_run_of(incarnation) or outcome.pod_run(self._token.stem.plan.decode_pod)
+            pod_runs = {attempt.pod_run, now_run}
             if 0 in pod_runs or len(pod_runs) == 1:  # Otherwise the pod has restarted, which is a fault.
                 self._take_back()
                 self._setbacks.put_nowait(None)
+
+    def on_placed(self) -> None:
+        stream = self._stream
+        if stream.outcome.leg.resumes is Resumes.ANY_REPLY and not self._has_own_attempt:
+            self._has_own_attempt = True
+            stream.hold()
+            stream.end_after(partial(self._give_way_to_later_resumes, stream.next_tokens()))
 
     def on_first_token(self) -> None:
         if self._stream.outcome.cached_tokens is None and not self._token.position:
@@ -174,13 +186,12 @@ class Resolver:
             self._timeout = None
 
     async def _serve_ending(self) -> None:
-        """A resume from the last event is sent no token, so it waits only as any ending does."""
+        """A resume from the last event is sent no token. But a verdict waits only for a leg whose open is saved."""
+        if time.monotonic() > self._request.deadline_s:
+            raise TimeoutError
         if attempt := self._token.stem.attempt:
             self._stream.outcome.adopt(attempt.number, attempt.branch, self._token.stem.plan)
-        if self._token.stem.retired:  # Any trio takes an end, even one that no verdict waits for.
-            await self._open()
-        else:
-            self._stream.release()
+        await self._open()
 
     async def _serve(self) -> None:
         stream, leg = self._stream, self._stream.outcome.leg
@@ -319,6 +330,30 @@ class Resolver:
         if is_overtaken(view.facts):
             self._stream.outcome.is_checked = True
             self._stream.fail(errors.MISMATCH)
+
+    async def _give_way_to_later_resumes(self, first_tokens: asyncio.Event) -> None:
+        """A fault may hold a view up, so tokens wait only a moment for one."""
+        stream = self._stream
+        if not stream.source.end:
+            await first_tokens.wait()
+        await self._give_way_within(_FIRST_TOKEN_S)
+        stream.release()
+        while not stream.source.end:
+            await stream.next_tokens().wait()
+        await self._give_way_within(self._longest_view_s())
+
+    async def _give_way_within(self, seconds: float) -> None:
+        """The later one may be a try that its client gave up. So this breaks the connection, and ends nothing."""
+        stream = self._stream
+        if stream.outcome.dating is Dating.COMPLETED:  # It only repeats a reply.
+            return
+        is_superseded = partial(rules.is_superseded, own=stream.outcome.leg)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(seconds, self._left_s / 2)):
+                view = await self._services.records.views.view(self._token.signed_id, is_superseded)
+            stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
+            if is_superseded(view.facts):
+                stream.break_off(TAKEN_OVER)
 
     async def _learn_cache_hit(self) -> None:
         """An event from before the first token has no hit. The records have it.

@@ -84,6 +84,13 @@ def has_last_word(facts: list[Fact], own: Fact) -> bool:
     )
 
 
+def is_superseded(facts: list[Fact], own: Fact) -> bool:
+    """Whether a later resume, which is held to none of this one's tokens, may complete another reply."""
+    legs = legs_of([*facts, own])
+    later = legs[[leg.leg for leg in legs].index(own.leg) + 1 :]
+    return any(leg.is_latest and leg.ending in (None, "completed") for leg in later)
+
+
 def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
     """Returns a completion to repeat to a client that has nothing beyond its event. The view may be partial."""
     completion = winning_completion(standing([leg for leg in _legs(facts) if leg.leg != own.leg]))

@@ -172,7 +172,7 @@ class Replies:
             # The pod is well, so if this is a resume, it was probably the client that hung up.
             stream.running.was_hung_up = True
             stream.running.yields_until_s = self._io.now_s() + RESUME_YIELDS_S
-            self._replace_stopped_attempt(stream)
+            self._replace_stopped_attempt(stream, replay.incarnation)
 
     def _take_replayed_hit(self, sender: str, replay: Replay) -> None:
         """A resume's old pod may bring the request's first token after all, and the hit is then that attempt's."""
@@ -185,9 +185,9 @@ class Replies:
         elif replay.cached_tokens is not None:
             self.on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
 
-    def _replace_stopped_attempt(self, stream: Stream) -> None:
+    def _replace_stopped_attempt(self, stream: Stream, incarnation: int = 0) -> None:
         if stream.request.resume and not stream.running.was_granted:
-            self._sequencer.api_server.attempt_stopped(stream.request)
+            self._sequencer.api_server.attempt_stopped(stream.request, incarnation)
         if self._sequencer.holds(stream):
             self._dispatcher.fail_over(stream, None)
 
