@@ -46,6 +46,7 @@ Policies with a planted bug show that each check can fail: `dropped-layer-unveri
 | 12,000,000, with `--api` | Streams that move off draining real engines |
 | 16,000,000, with `--api` | Engines with Mamba layers, or that ignore a chat's token ids |
 | 70,000,000, with `--api` | Replies that are continued, where all or some engines have the plugin. From 70,500,000, a proxy also swaps an engine for another model and back |
+| 18,000,000, with `--api` | Long replies, whose clients hang up at each of the last four tokens and resume, with their text or without |
 | 14,000,000, with `--api` | A scheduler that hands over its port |
 
 ### Through the API

@@ -6,6 +6,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.reply.outcome import Outcome
+from lanternfall.api.resume.ids import pod_run_of
 from lanternfall_lab.fuzz.api.clients import Habit
 from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
 from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from, slow_client

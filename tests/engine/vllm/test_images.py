@@ -39,7 +39,7 @@ URL = "http://127.0.0.1:9/cat.png"
 
 def chat(*urls, before="Look:", after="What is it?", **more):
     pictures = [
-        {"type": "image_url", "image_url": {"url": url, "detail": "low"}, "uuid": "a"} for url in urls
+        {"type": "image_url", "image_url": {"url": url, "detail": "auto"}, "uuid": "a"} for url in urls
     ]
     parts = [{"type": "text", "text": before}, *pictures, {"type": "text", "text": after}]
     body = {"messages": [{"role": "user", "content": parts}], "stream_options": {"include_usage": True}}

@@ -1,0 +1,15 @@
+# Five options were ignored
+
+**Status:** fixed
+
+**Found by:** models that tested the API against SDKs' documents, and the project's own list of known issues.
+
+**How it showed.** A request with `{"extra_body": {"inference_geo": "eu"}}` or `inferenceGeo` was served in the US. An image that must not be scaled down was. `prompt_cache_retention` and an image's `detail` changed nothing.
+
+**Cause.** Unknown fields are let through, and unknown keys of an image are dropped. The retention was taken for a hint.
+
+**Fix.** Each gets a `400` that names it. A geography's name is known in any case and with any separator. Values that ask for nothing are still accepted: an empty `extra_body`, `global`, `downsize`, and a `detail` of `auto` or `high`. Other unknown fields are treated as before.
+
+**Test.** `test_a_limit_on_where_content_goes_is_refused_alike_on_every_route` and `test_an_option_of_an_image_is_refused_unless_it_asks_for_nothing` in `tests/api/test_options.py`, and `test_a_limit_on_cache_retention_is_not_dropped` in `tests/api/test_harmless_forms.py`.
+
+**Cost.** A program that sends one of them must stop. `oversized_image: "error"` is refused for a small image too, since only the engine knows what it scales.
