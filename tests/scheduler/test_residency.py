@@ -130,7 +130,9 @@ def test_a_pod_sends_no_bound_cache_or_tokens_to_a_node_outside():
         assert heard_from(rig, pod, sender, message) == [Declined(7, pod, DeclineReason.CLOSED)]
     for _ in ("while it runs", "once it has ended"):
         attach = Attach(9, client.id, 0, claim=True)
-        assert heard_from(rig, pod, "r0-scheduler-0", attach) == [Replay(9, 0, b"", 0, running=False)]
+        assert heard_from(rig, pod, "r0-scheduler-0", attach) == [
+            Replay(9, 0, b"", 0, running=False, incarnation=rig.pod(pod).io.me.incarnation)
+        ]
         rig.tamper = lambda sender, to, each: each
         finish(rig)
     assert heard_from(rig, pod, "r2-scheduler-0", attach)[0].tokens

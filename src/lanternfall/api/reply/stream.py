@@ -102,8 +102,9 @@ class ResponseStream:
         self._owner = owner
         self._kept = services.kept
         self._holds = 0  # Nothing of the reply is written while there are any.
-        self._ending_holds = 0  # Nor is its ending, while there are any of these.
-        self._taken: asyncio.Event | None = None  # While a task waits for its next tokens.
+        self._awaits_usage = False  # Nor is its ending, while this is set.
+        self._vet: Callable[[], Awaitable[None]] | None = None
+        self._vets_next = False
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._early_failure: ApiError | None = None  # It came while the open was being saved.
@@ -149,6 +150,7 @@ class ResponseStream:
             for task in self._tasks:
                 task.cancel()
             self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
+            self._vet = None
             self.source.close()
             self._owner.note_closed(self)
         if stage is Stage.ENDED:
@@ -235,8 +237,10 @@ class ResponseStream:
             self.fail(DEADLINE)
             return
         source.take(tokens, end)
-        if self._taken:
-            self._taken.set()
+        if self._vet and (self._vets_next or source.end):
+            self._vets_next = False
+            self.hold()
+            self.start(self._release_after(self._vet))
         self.stall_watch.token_s = now_s
         self.outcome.keeps_branch &= not tokens
         if source.end and (self.parsed.is_resumable or self.parsed.repeats_reply):
@@ -279,19 +283,22 @@ class ResponseStream:
         self._holds -= 1
         self.on_flow()
 
-    def next_tokens(self) -> asyncio.Event:
-        """Is set once it has taken more tokens, or its end. Only a stream that is held takes every token."""
-        if not self._taken or self._taken.is_set():
-            self._taken = asyncio.Event()
-        return self._taken
+    def vet_with(self, vet: Callable[[], Awaitable[None]]) -> None:
+        """Its next tokens will wait for that job, and so will its last."""
+        self._vet, self._vets_next = vet, True
+        self.sse_encoder.transport = None
 
-    def end_after(self, job: Callable[[], Awaitable[None]]) -> None:
+    async def _release_after(self, job: Callable[[], Awaitable[None]]) -> None:
+        await job()
+        self.release()
+
+    def end_after(self, learn_usage: Callable[[], Awaitable[None]]) -> None:
         async def wait() -> None:
-            await job()
-            self._ending_holds -= 1
+            await learn_usage()
+            self._awaits_usage = False
             self.on_flow()
 
-        self._ending_holds += 1
+        self._awaits_usage = True
         self.start(wait())
 
     def _save_move(self) -> None:
@@ -428,7 +435,7 @@ class ResponseStream:
         return has_changed
 
     def on_flow(self) -> None:
-        if self.stage is not Stage.OPEN or self._holds or (self._ending_holds and self.source.end):
+        if self.stage is not Stage.OPEN or self._holds or (self._awaits_usage and self.source.end):
             return
         has_ended, connection = self.source.end, self.connection
         if has_ended and self.parsed.may_be_hedged and self._may_have_lost_status_line():
@@ -470,7 +477,7 @@ class ResponseStream:
                 self.fail(UNREAD, "cancelled")
         elif source.end:
             self._finish_events()
-        elif has_streamed and source.may_be_bypassed:
+        elif has_streamed and source.may_be_bypassed and not self._vets_next:
             self._sign()
             self.writer.allow_native(self._encoder.text_pattern)
         else:

@@ -115,7 +115,6 @@ class Resolver:
         # What has taken the stream out of the core: an error, or None for an attempt that has stopped.
         self._setbacks: asyncio.Queue[ApiError | None] = asyncio.Queue()
         self._timeout: asyncio.Timeout | None = None
-        self._has_own_attempt = False
 
     def begin(self, engines_repeat_themselves: bool) -> None:
         stream, token = self._stream, self._token
@@ -143,11 +142,8 @@ class Resolver:
                 self._setbacks.put_nowait(None)
 
     def on_placed(self) -> None:
-        stream = self._stream
-        if stream.outcome.leg.resumes is Resumes.ANY_REPLY and not self._has_own_attempt:
-            self._has_own_attempt = True
-            stream.hold()
-            stream.end_after(partial(self._give_way_to_later_resumes, stream.next_tokens()))
+        if self._stream.outcome.leg.resumes is Resumes.ANY_REPLY:
+            self._stream.vet_with(self._give_way_to_later_resumes)
 
     def on_first_token(self) -> None:
         if self._stream.outcome.cached_tokens is None and not self._token.position:
@@ -331,22 +327,12 @@ class Resolver:
             self._stream.outcome.is_checked = True
             self._stream.fail(errors.MISMATCH)
 
-    async def _give_way_to_later_resumes(self, first_tokens: asyncio.Event) -> None:
-        """A fault may hold a view up, so tokens wait only a moment for one."""
-        stream = self._stream
-        if not stream.source.end:
-            await first_tokens.wait()
-        await self._give_way_within(_FIRST_TOKEN_S)
-        stream.release()
-        while not stream.source.end:
-            await stream.next_tokens().wait()
-        await self._give_way_within(self._longest_view_s())
-
-    async def _give_way_within(self, seconds: float) -> None:
-        """The later one may be a try that its client gave up. So this breaks the connection, and ends nothing."""
+    async def _give_way_to_later_resumes(self) -> None:
+        """A later one may be a try that its client gave up. So this breaks the connection, and ends nothing."""
         stream = self._stream
         if stream.outcome.dating is Dating.COMPLETED:  # It only repeats a reply.
             return
+        seconds = self._longest_view_s() if stream.source.end else _FIRST_TOKEN_S  # A fault can hold it up.
         is_superseded = partial(rules.is_superseded, own=stream.outcome.leg)
         with suppress(TimeoutError):
             async with asyncio.timeout(min(seconds, self._left_s / 2)):
