@@ -12,4 +12,8 @@
 
 **Test.** `test_a_latest_resume_goes_on_at_a_restarted_pod_that_its_scheduler_takes_for_the_old_one` in `tests/api/test_resumes_after_restarts.py`.
 
-**Cost.** One more field in a `Replay`.
+**Cost.** One more field in a `Replay`. On real engines, schedulers keep hung-up replies for a minute, within 32 MiB, and a latest resume with no usable text sends one question to each witness.
+
+**That alone changed nothing live:** 22 of 40 streams still failed. Each had sent back a text that did not tokenise as it was made, so nobody knew its tokens. The scheduler that a client leaves now keeps them on real engines too, and the resume takes those that match its event's digest. `test_the_scheduler_that_a_client_left_has_its_tokens_if_its_pod_is_gone` shows that. Then 4 of 120 streams failed.
+
+**What is left.** Those four are probably replies that are passed through, which no engine without the plugin can continue. 2.5% of that load's random prompts end inside a character, and so are passed through. We did not trace each.

@@ -26,4 +26,5 @@
 | A handover between simulated pods | A stream that has ended has left the batch |
 | Completed replies | They store the ending. A stop string is found again |
 | A client's text | `restore` leaves the last token out |
+| Kept tokens on real engines | A resume takes only those that its client has |
 | Event ids | The last token's id has the ending |

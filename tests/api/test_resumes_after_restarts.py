@@ -82,3 +82,17 @@ def test_a_latest_resume_goes_on_at_a_restarted_pod_that_its_scheduler_takes_for
         return client.ending, client.wrongs
 
     assert run_in_virtual_time(0, story) == ("completed", [])
+
+
+@pytest.mark.parametrize("resumes_at", [0, 1])
+def test_the_scheduler_that_a_client_left_has_its_tokens_if_its_pod_is_gone(resumes_at):
+    async def story(world):
+        client = long_client(world)
+        client.sends_text = False
+        await read_from(client, world.schedulers[0], None, 8 * TOKEN_S)
+        del client.events[-2:], client.tokens[client.events[-1][1] :]
+        world.kill(client.runs[-1].pod)
+        await read_from(client, world.schedulers[resumes_at], -1, 100)
+        return client.ending, client.wrongs, len(client.tokens)
+
+    assert run_in_virtual_time(0, story) == ("completed", [], TOKENS)

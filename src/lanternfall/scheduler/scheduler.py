@@ -254,6 +254,7 @@ class Scheduler(Node):
         self.watch.add(stream)
         self.note_content(request.residency)
         if request.resume:
+            self.unfinished.seek_clients_tokens(stream, request.resume)
             self.resumes.begin(stream, request.resume)
             return
         if self.dispatcher.fails_for_its_size(stream):
