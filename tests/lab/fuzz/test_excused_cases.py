@@ -180,6 +180,5 @@ def test_a_latest_resume_goes_on_though_its_scheduler_has_not_heard_that_its_pod
     assert run_api_seed(seed).breaches == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trio's marks have a gap.")
 def test_a_regrouping_while_the_store_is_away_leaves_no_doubt():
     assert run_api_seed(714_002_562).breaches == []
