@@ -8,7 +8,7 @@
 
 **Cause.** A pod lets only one resume claim an attempt. With the pod gone, nothing chose between two latest resumes.
 
-**Fix.** A resume that begins an attempt reads its request's records before its first new token, and again before its ending. If it finds a later latest resume that is open or has completed, it breaks its connection. Legs have one order, so the last never gives way.
+**Fix.** A resume that begins an attempt reads its request's records before its first new token, and again before its ending. If it finds a later resume that is open or has completed, and is latest or on another branch, it breaks its connection. At first it gave way only to a latest one, and seed 10 of `tests/engine/vllm/test_rival_replies.py` showed a checked one with another reply. Legs have one order, so the last never gives way.
 
 **Test.** `tests/api/test_open_resumes.py`.
 

@@ -88,7 +88,10 @@ def is_superseded(facts: list[Fact], own: Fact) -> bool:
     """Whether a later resume, which is held to none of this one's tokens, may complete another reply."""
     legs = legs_of([*facts, own])
     later = legs[[leg.leg for leg in legs].index(own.leg) + 1 :]
-    return any(leg.is_latest and leg.ending in (None, "completed") for leg in later)
+    return any(
+        leg.ending in (None, "completed") and (leg.is_latest or leg.branch not in (None, own.branch))
+        for leg in later
+    )
 
 
 def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
