@@ -112,7 +112,7 @@ gate: # Only a fleet of several regions has gates.
   storage: 5Gi
   resources:
     requests: { cpu: 250m, memory: 256Mi }
-    limits: { memory: 1280Mi }
+    limits: { memory: 4Gi } # A large fleet's settlers take up to 3 GB of it.
 
 controller:
   replicas: 2 # In the whole fleet. Of several regions, the first ones have one each.
@@ -120,7 +120,7 @@ controller:
   storage: 5Gi
   resources:
     requests: { cpu: 250m, memory: 256Mi }
-    limits: { memory: 1280Mi }
+    limits: { memory: 4Gi } # A large fleet's settlers take up to 3 GB of it.
 
 store:
   replicas: 3 # 1, 3 or 5. It cannot change later. With `regions`, their `stores` take its place.

@@ -1,6 +1,7 @@
 """What each request costs its tenant, and how little a tenant can get for nothing."""
 
 import zlib
+from itertools import permutations
 from random import Random
 
 import pytest
@@ -13,7 +14,12 @@ from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
-from lanternfall.records.waivers import BILLED_PER_WAIVED, FIRST_CREDIT_TOKENS
+from lanternfall.records.waivers import (
+    BILLED_PER_WAIVED,
+    FIRST_CREDIT_TOKENS,
+    OVERDRAFT_TOKENS,
+    OVERDRAWING_REPEATS,
+)
 from lanternfall.runtime.store import StoreAway
 from tests.records.rig import DEADLINE_MS, NOON_MS, PLAN, Rig, View, ended, opened, request
 
@@ -227,12 +233,11 @@ async def test_a_resume_from_before_the_first_token_keeps_the_cache_hit(rig, sec
 
 
 @pytest.mark.parametrize("seed", range(5))
-async def test_hang_ups_repeats_and_hopeless_deadlines_gain_no_more_than_the_credit(rig, seed):
+async def test_hang_ups_repeats_and_mismatches_gain_no_more_than_the_credit(rig, seed):
     rng, runner, used_tokens = Random(seed), rig.runner(), 0
     tricks = [
         ("cancelled", "client_disconnected"),
         ("cancelled", "engine_rejected"),
-        ("failed", "deadline_exceeded"),
         ("failed", "resume_mismatch"),
         ("completed", "stop"),
     ]
@@ -255,20 +260,87 @@ async def test_hang_ups_repeats_and_hopeless_deadlines_gain_no_more_than_the_cre
     assert (
         FIRST_CREDIT_TOKENS
         < used_tokens - paid_tokens
-        <= FIRST_CREDIT_TOKENS + paid_tokens / BILLED_PER_WAIVED
+        <= FIRST_CREDIT_TOKENS + paid_tokens / BILLED_PER_WAIVED + OVERDRAWING_REPEATS * 20_500
     )
 
 
-async def test_tries_that_are_all_hung_up_on_are_each_billed(rig):
+@pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])
+@pytest.mark.parametrize("positions", list(permutations((0, 9, 4))))
+async def test_of_tries_that_are_all_hung_up_on_the_one_with_most_tokens_is_billed(rig, positions, restarts):
+    runner = None if restarts else rig.runner()
+    refs = [request(n, 4 * n, NOON_MS + 1000 * n) for n in range(3)]
     await rig.ship(
-        *(unfinished("cancelled", "client_disconnected", 9, request(n), call=CALL) for n in range(3))
+        *(
+            unfinished("cancelled", "client_disconnected", position, ref, call=CALL)
+            for position, ref in zip(positions, refs, strict=True)
+        )
     )
-    assert await billed(rig) == [(3, 300, 27, 0)]
+    for at_ms in NOON_MS + 5000, *(each.deadline_ms for each in refs):
+        await rig.mark(at_ms)
+        await rig.settle(runner)
+    assert await billed(rig) == [(1, 100, 9, 2)]
 
 
-async def test_our_own_failures_use_up_no_credit(rig):
+async def test_a_try_that_is_hung_up_on_after_another_was_billed_is_waived(rig):
+    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
+    await billed(rig)
+    await rig.ship(unfinished("cancelled", "client_disconnected", 9, NEXT, call=CALL))
+    assert await billed(rig) == [(1, 100, 1, 1)]
+
+
+async def test_a_try_that_waits_for_longer_than_calls_are_remembered_is_still_waived(rig):
+    await rig.ship(unfinished("cancelled", "client_disconnected", call=CALL), ended(NEXT, call=CALL))
+    await billed(rig, NOON_MS + 5000)
+    checkpoint, _ = await read_checkpoint(rig.table, 0)
+    await rig.table.put("checkpoint.0", zlib.compress(pack(replace(checkpoint, calls=b""))))
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+async def test_a_verdict_that_is_on_its_way_as_its_settler_dies_does_not_bill_a_call_twice(rig):
+    append, held = rig.log.append, []
+
+    async def hold_verdicts(kind, page, body):
+        if kind is not Kind.VERDICTS:
+            return await append(kind, page, body)
+        held.append((kind, page, body))
+        raise StoreAway
+
+    await rig.ship(replace(UNSENT, call=CALL))
+    await rig.start("scheduler-0", NOON_MS + 2000)
+    await rig.mark(DEADLINE_MS)
+    rig.log.append = hold_verdicts
+    with pytest.raises(StoreAway):
+        await rig.settle()
+    del rig.log.append
+    await rig.ship(ended(NEXT, call=CALL))
+    await rig.log.append(*held[0])
+    assert await billed(rig) == [(1, 100, 10, 1)]
+
+
+async def test_a_call_that_has_spent_the_credit_takes_nothing_from_other_calls(rig):
+    await rig.ship(*(ended(request(n), call=CALL, prompt_tokens=8000) for n in range(200)))
+    await billed(rig)
+    others = [ended(request(n, 4), call=b"%d" % (n // 2), prompt_tokens=8000) for n in range(40)]
+    await rig.ship(
+        *others, late := unfinished("failed", "deadline_exceeded", ref=request(0, 8), prompt_tokens=8000)
+    )
+    await billed(rig)
+    waived = waived_tries(rig)
+    assert [waived[each.request.id] for each in (*others, late)] == [False, True] * 20 + [True]
+    assert sum(waived[request(n).id] for n in range(200)) == FIRST_CREDIT_TOKENS // 8010
+
+
+async def test_many_calls_that_are_all_repeated_gain_no_more_than_the_overdraft(rig):
+    size = FIRST_CREDIT_TOKENS - 10
+    await rig.ship(*(ended(request(n), call=b"%d" % (n // 4), prompt_tokens=size) for n in range(100)))
+    [(requests, _, _, waived)] = await billed(rig)
+    assert 0 < (waived - 1 - requests / BILLED_PER_WAIVED) * FIRST_CREDIT_TOKENS <= OVERDRAFT_TOKENS
+
+
+@pytest.mark.parametrize("reason", ["engine_error", "deadline_exceeded"])
+async def test_our_own_failures_use_up_no_credit(rig, reason):
     size = {"prompt_tokens": FIRST_CREDIT_TOKENS}
-    await rig.ship(*(unfinished("failed", "engine_error", ref=request(n), **size) for n in range(2, 5)))
+    await rig.ship(*(unfinished("failed", reason, ref=request(n), **size) for n in range(2, 5)))
     await rig.settle()
     await rig.ship(ended(REF, call=CALL), ended(NEXT, call=CALL))
     assert await billed(rig) == [(1, 100, 10, 4)]
@@ -323,7 +395,9 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
     for after_ms in marks_ms:
         await rig.mark(DEADLINE_MS + after_ms)
         if is_withdrawn and after_ms == marks_ms[-1]:
-            await rig.ship(replace(unsent, step=2, ending="cancelled", reason="client_disconnected"))
+            await rig.ship(
+                replace(unsent, step=2, ending="cancelled", reason="client_disconnected", position=0)
+            )
         await rig.settle(runner)
     await rig.settle(runner)
     assert waived_tries(rig) == ({REF.id: False} if is_withdrawn else {REF.id: True, later.id: False})

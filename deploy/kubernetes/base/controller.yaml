@@ -32,7 +32,7 @@ spec:
             - --kubernetes=/etc/lanternfall/places/places.toml
           resources:
             requests: { cpu: 250m, memory: 256Mi }
-            limits: { memory: 1280Mi }
+            limits: { memory: 4Gi } # A large fleet's settlers take up to 3 GB of it.
           volumeMounts:
             - { name: places, mountPath: /etc/lanternfall/places, readOnly: true }
             - { name: access, mountPath: /etc/lanternfall/access, readOnly: true }

@@ -34,7 +34,7 @@ spec:
             - --log-to-stdout
           resources:
             requests: { cpu: 250m, memory: 256Mi }
-            limits: { memory: 1280Mi }
+            limits: { memory: 4Gi } # A large fleet's settlers take up to 3 GB of it.
   volumeClaimTemplates: # The first gate hosts a recorder.
     - metadata: { name: state }
       spec:

@@ -42,7 +42,7 @@ Spans = list[tuple[float, float]]
 
 class Call(NamedTuple):
     arrived_s: float
-    completed_s: float  # Infinite for a hang-up.
+    completed_s: float  # Infinite if a try is hung up on.
     over_s: float  # Its last try can no longer be resumed.
     bill: tuple[int, int, int]  # Requests, their completion tokens, and waived requests.
 
@@ -137,7 +137,7 @@ class World:
             tenant, tokens = f"tenant-{len(self.calls)}", rng.randint(1, 999)
             call = rng.choice((b"", b"\0" + rng.randbytes(15)))
             tries = 2 if call and rng.random() < 0.2 else 1
-            is_hung_up, ends_s = tries == 1 and rng.random() < 0.1, []
+            hang_ups, ends_s = [rng.random() < (0.1 if tries == 1 else 0.4) for _ in range(tries)], []
             allowed_s = rng.choice((100, 300))
             for number, place in enumerate(rng.sample(range(len(names)), tries)):
                 page = pages[names[place]].next(b"\0", at_s)
@@ -156,7 +156,7 @@ class World:
                 )
                 ends_s.append(end_s := at_s + min(rng.expovariate(1 / 14), 90))
                 end = replace(first, step=1, at_ms=_ms(end_s), position=tokens, ending="completed")
-                if is_hung_up:
+                if hang_ups[number]:
                     facts = [first, replace(end, ending="cancelled", reason="client_disconnected")]
                 else:
                     facts = [first, replace(end, is_unsent=True), replace(end, step=2)]
@@ -165,7 +165,7 @@ class World:
                     # A trio takes a few facts of others' schedulers, when theirs is slow to answer.
                     trio = self._trios[place % _TRIOS] if rng.random() < 0.95 else rng.choice(self._trios)
                     trio.due[tick].append(fact)
-            completed_s = inf if is_hung_up else max(ends_s)
+            completed_s = inf if any(hang_ups) else max(ends_s)
             self.calls[tenant] = Call(at_s, completed_s, at_s + allowed_s, (1, tokens, tries - 1))
 
     def _plan_faults(self) -> None:

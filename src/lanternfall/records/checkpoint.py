@@ -12,6 +12,7 @@ from lanternfall.records.facts import pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, SchedulerHorizons
 from lanternfall.records.log import Table
 from lanternfall.records.marks import FOREVER_MS, CoverageState, Gap
+from lanternfall.records.tries import TriesState
 
 
 class OpenPage(Struct, array_like=True, gc=False):
@@ -67,6 +68,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     traced_ms: int = 0  # No request with a trace began later.
     expired: dict[int, Gap] = {}  # By hour: when the requests arrived that may have expired unbilled.
     awaited: dict[int, bytes] = {}  # See `Awaited`.
+    tries: TriesState = {}
+    waived_tries: dict[bytes, int] = {}
 
 
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode

@@ -23,13 +23,13 @@ _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds o
 
 
 class CallClaim(NamedTuple):
-    """A try of a call, whose whole reply was written."""
+    """A try of a call that is billed as completed."""
 
     request_id: str
     tenant: str
     call: bytes
     tokens: int
-    at_ms: int
+    at_ms: int  # 0 if it has no receipt. Its settler has waited long for one, so it takes no other's place.
 
 
 class _Word(NamedTuple):
@@ -67,7 +67,7 @@ class Contests:
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
         leader = self._claims.get(claim.call)
-        if not leader or leader.at_ms <= claim.at_ms:
+        if not leader or not 0 < claim.at_ms < leader.at_ms:
             return claim
         del self._claims[claim.call]
         self.begin(claim)

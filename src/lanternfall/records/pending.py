@@ -35,6 +35,7 @@ class Pending(Struct, gc=False):
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
     is_decided: bool = False
+    is_claiming: bool = False  # Its settler has made a claim for it, which has yet to be read back.
     retired: tuple[int, ...] | None = None  # As in its receipt, if it is plain.
 
     def decoded_facts(self) -> list[Fact]:
@@ -57,6 +58,8 @@ class Pending(Struct, gc=False):
             self.has_completion = True
             if self.completed_tokens is None and (is_receipt(fact) or not needs_receipt):
                 self.completed_tokens, self.completed_ms = fact.prompt_tokens + fact.position, fact.at_ms
+            elif self.completed_tokens is None and fact.is_claim:
+                self.completed_tokens = fact.prompt_tokens + fact.position
         if self.call and self.completed_tokens is not None:
             return CallClaim(
                 fact.request.id, fact.tenant, self.call, self.completed_tokens, self.completed_ms
@@ -88,9 +91,7 @@ class Page:
         0  # It may have been carried then, so an earlier lull may not outlast the next load.
     )
     is_kept_whole: bool = False  # It has been open since it was begun, so the log has dropped none of it.
-    judged_from_ms: int = (
-        0  # While it is loaded, a fact that began earlier was judged when it was first read.
-    )
+    is_loading: bool = False
     size: int = 0
     settled: set[str] = field(default_factory=set)
     traced: set[bytes] = field(default_factory=set)  # Others that are settled, whose verdicts may be gone.

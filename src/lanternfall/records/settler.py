@@ -22,10 +22,10 @@ from msgspec.structs import replace
 
 from lanternfall.records.awaited import Awaited
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
-from lanternfall.records.contests import CallClaim, Contests
+from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
-from lanternfall.records.log import Entry, History, Kind
+from lanternfall.records.log import PAGE_S, Entry, History, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, Gap, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import ENDED, Page, Pending
@@ -87,6 +87,8 @@ class Settler:
         ] = []  # How far verdicts are traced, and those traces' last entry.
         # By page: how far trios must have shipped, or else marked, before it is worth another look.
         self._asleep: dict[int, tuple[int, int]] = {}
+        self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
+        self.has_put_off = False  # This round has left a verdict for the next.
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
         self._doubted_until_ms = start.doubted_until_ms
         self._awaited = Awaited(start.awaited)
@@ -101,7 +103,7 @@ class Settler:
         )
         self._carrying: dict[int, _Copies] = {}  # By page.
         self._reached_ms = 0  # No trio has been silent since before this time.
-        self._waivers = Waivers(calls, start.credits, start.repeats, Contests(start.contests))
+        self._waivers = Waivers(calls, start)
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._unheld_until_ms = (
@@ -188,6 +190,8 @@ class Settler:
             doubted_until_ms=self._doubted_until_ms,
             forgotten=self.forgotten,
             traced_ms=self._traced_ms,
+            tries=self._waivers.tries.state(),
+            waived_tries=dict(self._waivers.waived_tries),
             expired=self._expired_arrivals.copy(),
             awaited=self._awaited.state(oldest_first, self._pages),
             last_arrival_ms=max(
@@ -244,7 +248,7 @@ class Settler:
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
         if 0 < history.dropped_through <= self.forgotten.through:
             since_ms = min(since_ms, self.forgotten.begun_ms + 1)
-        page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms)
+        page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms, is_loading=True)
         for traces in (decode_traces(each.body) for each in entries if each.kind is Kind.TRACES):
             if traces.through <= self.through:
                 page.traced.update(each_trace(traces))
@@ -264,8 +268,9 @@ class Settler:
                 if fact.carried_through >= max(history.dropped_through, 1):
                     pending = Pending(arrived_ms=fact.request.arrived_ms)
                     page.pending[fact.request.id] = page.agenda[0][fact.request.id] = pending
+                    # The copy may be another settler's, and holds only while nothing later is dropped.
+                    page.first_sequence = min(page.first_sequence, fact.carried_through + 1)
         contradicted = self.contradicted.copy()
-        page.judged_from_ms = known.oldest_ms if known else FOREVER_MS
         doubted_before, doubted_through = max(filter(self._was_counted, history.lost), default=(0, 0))
         if doubted_through:
             known_ms = (each.begun_ms for each in self._horizons if each.through >= doubted_through)
@@ -284,9 +289,13 @@ class Settler:
         if doubted_through or self._doubted_until_ms:
             self._awaited.lift_doubts(page)
         # All of these were noted when their entries were first read.
-        self.contradicted, page.accepted_ms, page.judged_from_ms = contradicted, 0, 0
+        self.contradicted, page.accepted_ms, page.is_loading = contradicted, 0, False
         if known:
             page.admitted_ms = FOREVER_MS
+            if known.arrived_ms and all(each.arrived_ms > known.arrived_ms for each in page.pending.values()):
+                self._note_expired(
+                    f"page {number:x}", known.arrived_ms, known.arrived_ms + int(1000 * PAGE_S)
+                )
         page.heard_ms.clear()
         if known and known.carried_ms:
             page.first_sequence, page.begun_ms, page.carried_ms = (
@@ -368,6 +377,7 @@ class Settler:
 
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
+        self.has_put_off = False
         self._retirements = retirements_in(self.coverage)
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
@@ -455,10 +465,14 @@ class Settler:
         page = self._pages[number]
         requests = () if page.decided or page.undecidable_before > self.through else page.pending.values()
         page.copied_through, page.is_kept_whole = self.through, False
-        legs = [leg for each in requests for leg in legs_of(each.decoded_facts())]
+        legs = [
+            replace(leg, is_claim=each.has_claimed, carried_through=self.through)
+            for each in requests
+            for leg in legs_of(each.decoded_facts())
+        ]
         if legs:
             self._carrying[number] = _Copies(Horizon(self.through, self.begun_ms))
-        return [replace(leg, carried_through=self.through) for leg in legs]
+        return legs
 
     def note_carried(self, number: int, sequence: int) -> None:
         """Takes the last entry of the copies, or 0 if they could not be appended."""
@@ -653,7 +667,7 @@ class Settler:
         elif page.traced and trace_of(request.id) in page.traced:
             return None
         elif not self._is_new(page, begun_ms):
-            if begun_ms >= page.judged_from_ms:
+            if not page.is_loading:
                 self._expire(fact)
             return None
         else:
@@ -680,9 +694,12 @@ class Settler:
             at_ms <= saved_ms and arrived_ms <= back_ms for _, at_ms, back_ms in self.coverage.retirements()
         )
         if is_retired or not self._covers(arrived_ms, saved_ms):
-            self.expired[fact.request.id] += 1
-            after_ms, through_ms = self._expired_arrivals.get(hour := arrived_ms // _HOUR_MS, (FOREVER_MS, 0))
-            self._expired_arrivals[hour] = min(after_ms, arrived_ms - 1), max(through_ms, arrived_ms)
+            self._note_expired(fact.request.id, arrived_ms, arrived_ms)
+
+    def _note_expired(self, name: str, first_ms: int, last_ms: int) -> None:
+        self.expired[name] += 1
+        after_ms, through_ms = self._expired_arrivals.get(hour := first_ms // _HOUR_MS, (FOREVER_MS, 0))
+        self._expired_arrivals[hour] = min(after_ms, first_ms - 1), max(through_ms, last_ms)
 
     def _is_new(self, page: Page, begun_ms: int) -> bool:
         """Whether a request that the page does not know can have had no verdict that has been dropped.
@@ -763,9 +780,11 @@ class Settler:
         covered_ms, pending.latest_ms = due_of(found)
         if found.status != "completed":
             pending.ended_ms = FOREVER_MS
+        is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
-            may_be_repeat = self._unread_pages or self._waivers.may_be_claimed(found.call)
+            may_be_repeat = is_news or self._unread_pages or self._waivers.may_be_claimed(found.call)
+            self.has_put_off |= bool(is_news) and covered_ms <= self.covered_ms
             if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
                 pending.covered_ms = covered_ms
                 return None
@@ -784,6 +803,8 @@ class Settler:
                 )
             if pending.may_be_counted:
                 return pack(verdict_of(replace(found, is_in_doubt=True, bill=Bill.NOTHING)))
+            if found.call and found.lacks_receipt and not self._is_claim_decided(found, pending):
+                return None
             return pack(verdict_of(found, is_from_credit=self._waivers.grant(found, pending.has_claimed)))
         self._resize(page, _FACT_SIZE * (len(found.legs) - pending.count))
         pending.keep(found.legs)  # A leg's last fact stands alone.
@@ -794,6 +815,15 @@ class Settler:
         else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
             pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)
         return None
+
+    def _is_claim_decided(self, found: Outcome, pending: Pending) -> bool:
+        """Another try's receipt may reach the log before this one's verdict would, so the log must order them."""
+        if pending.has_claimed or self._waivers.is_claimed(found.call):
+            return True
+        if not pending.is_claiming:
+            self.claims[found.deciding.request.id] = replace(found.deciding, call=found.call, is_claim=True)
+        pending.is_claiming, pending.covered_ms = True, 0
+        return False
 
     def _is_lost(self, found: Outcome, through_ms: int) -> bool:
         """Whether all that the request still lacks was on disks that have been lost."""

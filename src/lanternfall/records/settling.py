@@ -8,7 +8,7 @@ that fails undoes another's work.
 import asyncio
 import logging
 from collections import Counter, deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -40,6 +40,7 @@ _AFTER_BUG_S = 10.0
 _MAX_UNWRITTEN, _MAX_UNCOUNTED = 200_000, 400_000  # Verdicts.
 _TURN_BYTES = 128 * 1024  # Applied in one turn of the event loop, which takes about a millisecond.
 _STEP_BYTES = 4 * 2**20  # Applied before it looks at the other stages' work.
+_CLAIMS_AT_ONCE = 1000
 _TRACED_BYTES = 256 * 2**20  # Of entries, whose traces are appended together.
 _TRACES_BYTES_PER_S = 2**20  # Otherwise a store that they alone fill would be sent them without end.
 
@@ -226,6 +227,7 @@ class _Stages:
         self._is_log_away = False
         self._unwritten: dict[int, dict[str, bytes]] = {}  # Packed verdicts, by page and request.
         self._appending: set[int] = set()
+        self._is_claiming = False
         self._untrimmed_loads = 0
         self._wanted_through = 0
 
@@ -365,6 +367,9 @@ class _Stages:
         for page in self._unwritten.keys() - self._appending:
             self._appending.add(page)
             self._spawn(self._append(page))
+        if settler.claims and not self._is_claiming:
+            self._is_claiming = True
+            self._spawn(self._claim())
         # While it is behind, most of what is pending will end further on, and copies would only add to the backlog.
         wanted = [] if self._has_more else settler.pages_to_carry(self._wanted_through)
         for page in wanted:
@@ -375,7 +380,7 @@ class _Stages:
                 await rest(0)
         self._loader.discard_unhurried(but={*due, *wanted})
         self._trim()
-        return is_done
+        return is_done and not (settler.claims or settler.has_put_off)
 
     async def _append(self, page: int) -> None:
         async def attempt() -> None:
@@ -390,10 +395,23 @@ class _Stages:
         finally:
             self._appending.remove(page)
 
-    async def _carry(self, page: int, facts: list[Fact]) -> None:
-        packed, sequence = [PackedFact(each.request.id, page, pack(each)) for each in facts], 0
+    async def _ship(self, facts: Iterable[Fact]) -> int:
+        packed = [PackedFact(each.request.id, each.request.page, pack(each)) for each in facts]
+        return await self._appends.call(partial(Shipper(self._log).ship, packed))
+
+    async def _claim(self) -> None:
+        claims = dict(islice(self._settler.claims.items(), _CLAIMS_AT_ONCE))
         try:
-            sequence = await self._appends.call(partial(Shipper(self._log).ship, packed))
+            await self._ship(claims.values())
+            for name in claims:
+                del self._settler.claims[name]
+        finally:
+            self._is_claiming = False
+
+    async def _carry(self, page: int, facts: list[Fact]) -> None:
+        sequence = 0
+        try:
+            sequence = await self._ship(facts)
         finally:
             self._settler.note_carried(page, sequence)
 

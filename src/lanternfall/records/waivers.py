@@ -1,18 +1,22 @@
 """Bills a call once, though its client sent it several times and each try became a request.
 
 All tries of a call are in one partition. Each whose receipt is in the log claims the call, and all but the first
-(see `contests`) are waived. That depends on the log alone, so settlers that overlap bill the same try.
+(see `contests`) are waived. A settler claims for a completion that will get no receipt, by appending it again. So
+claims depend on the log alone, and settlers that overlap bill the same try. If no try completes, see `tries`.
 
 Waivers are paid from a tenant's credit, which grows with what it is billed. Otherwise one call key would buy any
-number of samples. The same credit pays for prompts that got no token for a reason that a tenant can bring about.
+number of samples. A call's first few repeats may overdraw it, so one that has spent it takes nothing from others.
+The same credit pays for prompts that got no token for a reason that a tenant can bring about.
 """
 
 from collections import Counter, OrderedDict, defaultdict, deque
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.contests import CallClaim, Contests
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.outcome import Bill, Outcome
+from lanternfall.records.tries import DECIDED, NO_BILL, Tries
 from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
@@ -21,6 +25,9 @@ MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of
 FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
 MAX_CREDIT_TOKENS = 100_000_000
 BILLED_PER_WAIVED = 10
+OVERDRAWING_REPEATS = 8  # Of each call.
+OVERDRAFT_TOKENS = 16 * FIRST_CREDIT_TOKENS
+_MAX_REPEATED_CALLS = 5000  # A checkpoint holds them all.
 _FIRST_SHARE, _MAX_SHARE = FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED
 MAX_CREDITS = 50_000  # Tenants in each partition. A checkpoint holds them all, and must fit in one message.
 _BUCKETS = 32_768
@@ -78,6 +85,11 @@ def _key_of(call: bytes) -> bytes:
     return call[-KEY_BYTES:].rjust(KEY_BYTES, b"\0")
 
 
+def _unfinished(call: bytes) -> bytes:
+    """Returns the key under which `Calls` remembers that an unfinished try was billed."""
+    return bytes(byte ^ 0xFF for byte in _key_of(call))
+
+
 def _keys_in(keys: bytes) -> list[bytes]:
     return [keys[at : at + KEY_BYTES] for at in range(0, len(keys), KEY_BYTES)]
 
@@ -106,16 +118,16 @@ class Credits:
 class Waivers:
     """Decides which of one partition's requests are paid for from credit."""
 
-    def __init__(self, calls: Calls, shares: dict[str, int], repeats: set[str], contests: Contests) -> None:
-        self.contests = contests
-        self.credits = Credits(shares)
-        self.repeats = repeats.copy()  # The pending requests whose completions are to be waived.
+    def __init__(self, calls: Calls, start: Checkpoint) -> None:
+        self.contests = Contests(start.contests)
+        self.credits = Credits(start.credits)
+        self.repeats = start.repeats.copy()  # The pending requests whose completions are to be waived.
+        self.tries = Tries(start.tries)
+        self.waived_tries = OrderedDict(start.waived_tries)  # How many, of each call that lately had any.
         self._calls = calls
         # Waivers that have not been read back, and so not paid for: by request, and their sums by tenant.
         self._promises: dict[str, int] = {}
         self._promised_tokens = Counter[str]()
-        # By request, the calls that verdicts will claim once they are read back, for want of a receipt.
-        self._claiming: dict[str, bytes] = {}
         # By request, the calls that a completion may yet claim, and how many there are for each call.
         self._expected: dict[str, bytes] = {}
         self._expected_calls = Counter[bytes]()
@@ -133,15 +145,30 @@ class Waivers:
 
     def may_be_claimed(self, call: bytes) -> bool:
         """Whether a try has completed, but has neither a receipt nor a verdict, and so may yet be withdrawn."""
-        return call in self._expected_calls and not self._is_claimed(call, "")
+        return call in self._expected_calls and not self.is_claimed(call)
+
+    def is_claimed(self, call: bytes) -> bool:
+        """Whether a completed try carries the call's bill."""
+        return call in self._calls or self.tries.has_completed(call)
 
     def claim(self, claim: CallClaim) -> None:
-        is_taken = self._claiming and self._is_claimed(claim.call, claim.request_id)
-        if not is_taken and self._calls.add(claim.call):
+        self.tries.forget(claim.request_id)
+        if not self.tries.has_completed(claim.call) and self._calls.add(claim.call):
             self.contests.begin(claim)
-        elif (repeat := self.contests.loser(claim)).tokens <= self.credits.tokens(claim.tenant):
+            self.tries.note_completed(claim.call)
+        elif (repeat := self.contests.loser(claim)).tokens <= self._room_tokens(claim.tenant, claim.call):
             self.credits.spend(repeat.tenant, repeat.tokens)
             self.repeats.add(repeat.request_id)
+            self._note_waived(claim.call)
+
+    def note_waiting(self, found: Outcome) -> bool:
+        """Takes a try that has not claimed its call. Returns whether others that came with it should be heard."""
+        request, may_carry_bill = found.deciding.request, _is_unfinished_usage(found)
+        rank = (found.completion_tokens, request.arrived_ms) if may_carry_bill else NO_BILL
+        is_new = self.tries.note(request.id, found.call, rank)
+        if found.call in self._calls:
+            self.tries.note_completed(found.call)
+        return is_new and may_carry_bill
 
     def is_granted(self, request_id: str, has_claimed: bool) -> bool:
         """Returns what `grant` would for a completion with a receipt, to which it promises nothing new."""
@@ -149,25 +176,28 @@ class Waivers:
 
     def grant(self, found: Outcome, has_claimed: bool) -> bool:
         """Returns whether credit pays for a request that is being settled."""
-        request_id, tenant = found.deciding.request.id, found.deciding.tenant
+        request_id, tenant, call = found.deciding.request.id, found.deciding.tenant, found.call
         if has_claimed or request_id in self._promises:
             return self.is_granted(request_id, has_claimed)
-        is_repeat = bool(found.call) and self._is_claimed(found.call, request_id)
-        if found.call and found.lacks_receipt and not is_repeat:
-            self._claiming[request_id] = found.call
+        is_repeat = bool(call) and self.is_claimed(call)
+        if call and not is_repeat and _is_unfinished_usage(found):
+            is_repeat = _unfinished(call) in self._calls or self.tries.is_outranked(request_id, call)
+            if not is_repeat:
+                self.tries.note(request_id, call, DECIDED)
         if not (found.bill is Bill.FROM_CREDIT or (found.bill is Bill.USAGE and is_repeat)):
             return False
         tokens = found.deciding.prompt_tokens + found.completion_tokens
-        if tokens > self.credits.tokens(tenant) - self._promised_tokens[tenant]:
+        if tokens > self._room_tokens(tenant, call if is_repeat else b"") - self._promised_tokens[tenant]:
             return False
         self._promises[request_id] = tokens
         self._promised_tokens[tenant] += tokens
+        if is_repeat:
+            self._note_waived(call)
         return True
 
     def count(self, verdict: Verdict) -> None:
         """Takes a request's first verdict, as it is read from the log."""
         tenant, tokens = verdict.tenant, verdict.prompt_tokens + verdict.completion_tokens
-        self._claiming.pop(verdict.id, None)
         if promised_tokens := self._promises.pop(verdict.id, 0):
             self._promised_tokens[tenant] -= promised_tokens
             if not self._promised_tokens[tenant]:
@@ -176,18 +206,31 @@ class Waivers:
             self.repeats.remove(verdict.id)
         elif not verdict.is_waived:
             self.credits.earn(tenant, tokens)
-            if verdict.is_in_doubt:
-                self._claim_without_receipt(verdict)
+            if verdict.is_in_doubt or verdict.status != "completed":
+                self._note_bill_without_receipt(verdict)
         elif not verdict.is_free:
             self.credits.spend(tenant, tokens)
+        self.tries.forget(verdict.id)
 
-    def _claim_without_receipt(self, verdict: Verdict) -> None:
+    def _note_bill_without_receipt(self, verdict: Verdict) -> None:
+        """Release 0.4.0 bills a completion without having claimed its call."""
         legs = decode_facts(verdict.legs)
-        if any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs):
-            for call in filter(None, (leg.call for leg in legs)):
-                self._calls.add(call)
+        is_completed = any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs)
+        for call in filter(None, (leg.call for leg in legs)):
+            self._calls.add(call if is_completed else _unfinished(call))
 
-    def _is_claimed(self, call: bytes, request_id: str) -> bool:
-        """Whether another request than that one carries the call's bill."""
-        is_claiming = call in self._claiming.values() and request_id not in self._claiming
-        return is_claiming or call in self._calls
+    def _room_tokens(self, tenant: str, repeated_call: bytes) -> int:
+        may_overdraw = (
+            repeated_call and self.waived_tries.get(_key_of(repeated_call), 0) < OVERDRAWING_REPEATS
+        )
+        return self.credits.tokens(tenant) + (OVERDRAFT_TOKENS if may_overdraw else 0)
+
+    def _note_waived(self, call: bytes) -> None:
+        key = _key_of(call)
+        self.waived_tries[key] = self.waived_tries.pop(key, 0) + 1
+        if len(self.waived_tries) > _MAX_REPEATED_CALLS:
+            self.waived_tries.popitem(last=False)
+
+
+def _is_unfinished_usage(found: Outcome) -> bool:
+    return found.status != "completed" and found.bill is Bill.USAGE

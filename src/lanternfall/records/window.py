@@ -17,12 +17,17 @@ _RETRY_S = 0.5
 
 
 class Window:
-    """Each answer makes room for one more call at once. Calls that fail together halve the room once."""
+    """Each answer makes room for one more call at once, and calls that fail together halve the room.
+
+    While none is answered it goes on halving, in case they crowd a narrow link. But the store is more often away
+    or stalled, so the first answer undoes that.
+    """
 
     def __init__(self, size: int, largest: int, *, is_patient: bool) -> None:
         """Unless it `is_patient`, a call that fails raises `StoreAway`."""
         self._size, self._largest, self._is_patient = size, largest, is_patient
         self._running = self._halvings = 0
+        self._lent = 0  # Halvings that the next answer undoes, plus one.
         self._waiting: deque[asyncio.Future[None]] = deque()
 
     async def call(self, call: Callable[[], Awaitable[T]]) -> T:
@@ -32,11 +37,12 @@ class Window:
             halvings = self._halvings
             try:
                 result = await call()
-                self._size = min(self._size + 1, self._largest)
+                self._size, self._lent = min(self._size + 1, self._largest), 0
                 return result
             except StoreAway as away:
                 if halvings == self._halvings:
-                    self._size, self._halvings = max(self._size // 2, 1), halvings + 1
+                    self._size = self._size if self._lent else max(self._size // 2, 1)
+                    self._halvings, self._lent = halvings + 1, self._lent + 1
                 if not self._is_patient:
                     raise
                 clear_frames(away.__traceback__)  # They are a cycle, and our garbage collector seldom runs.
@@ -45,8 +51,12 @@ class Window:
             await rest(_RETRY_S)
             join = self._waiting.appendleft
 
+    @property
+    def _has_room(self) -> bool:
+        return self._running < max(self._size >> max(self._lent - 1, 0), 1)
+
     async def _enter(self, join: Callable[[asyncio.Future[None]], None]) -> None:
-        if self._running < self._size and not self._waiting:
+        if self._has_room and not self._waiting:
             self._running += 1
             return
         join(turn := asyncio.get_running_loop().create_future())
@@ -59,7 +69,7 @@ class Window:
 
     def _leave(self) -> None:
         self._running -= 1
-        while self._waiting and self._running < self._size:
+        while self._waiting and self._has_room:
             if not (turn := self._waiting.popleft()).done():
                 self._running += 1
                 turn.set_result(None)

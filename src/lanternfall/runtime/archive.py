@@ -32,7 +32,7 @@ NEAREST = (
 )
 ORIGIN = "origin"  # In a restored stream's metadata: the number that the log began with, in its first store.
 BATCH_BYTES = 2**20
-BULK_BYTES = 4 * BATCH_BYTES  # What an archiver gives at once to a reader beside it.
+BULK_BYTES = 4 * BATCH_BYTES  # The most that an archiver gives at once to a reader beside it.
 NO_LIMIT = 2**63 - 1
 LEAP = 2**32  # A restore skips so many numbers or more: more than a store can have taken since its last copy.
 GARBLED = cast(type[Exception], isal_zlib.error)  # Its stub calls the class an instance.
@@ -76,6 +76,7 @@ class ArchiveQuery(Struct, frozen=True):
     is_live: bool = (
         False  # Only for `beside`. An archive may have numbers that a store which went back uses again.
     )
+    max_bytes: int = BULK_BYTES  # Only for `beside` too.
 
 
 class ArchiveAnswer(Struct):
@@ -252,7 +253,7 @@ class LogReader:
     ) -> None:
         """`in_bulk` asks the archiver of the connection's server first, which answers with one large message."""
         self._connection, self._stream, self._in_bulk = connection, stream, in_bulk
-        self._live = LiveLog(connection, stream, batch_bytes)
+        self._live, self._batch_bytes = LiveLog(connection, stream, batch_bytes), batch_bytes
         self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
         self._silent_until_s: dict[int | str, float] = {}  # By rank.
 
@@ -307,7 +308,9 @@ class LogReader:
             return None
         is_live = after + 1 >= state.whole_from
         through = through if is_live else min(through, state.whole_from - 1)
-        answer = await self._ask(own, ArchiveQuery(self._stream, after, None, through, is_live))
+        answer = await self._ask(
+            own, ArchiveQuery(self._stream, after, None, through, is_live, self._batch_bytes)
+        )
         return answer.batch if answer else None
 
     async def _read_live(self, after: int, through: int, confirms_end: bool) -> Batch:

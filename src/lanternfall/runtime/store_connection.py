@@ -433,6 +433,11 @@ class RelayedConnection(StoreConnection):
             wait(), max(_FORGETTING * (self._patient_until_s - asked_s), TIMEOUT_S)
         )
 
+    def ask_for_batch(self, subject: str, query: dict[str, Any], within_s: float) -> Any:
+        """A replica across a link is as slow as a leader there."""
+        patience_s = _FORGETTING * (self._patient_until_s - time.monotonic())
+        return super().ask_for_batch(subject, query, max(patience_s, within_s))
+
     async def confirm_leader(self, stream: str) -> None:
         _ = self.client  # Brings `count` up to date, so that no commit on an earlier connection counts.
         await super().confirm_leader(stream)

@@ -133,10 +133,11 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     # A completion earns the waiver even if the client then went on with another branch of that request.
     steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
     has_earned_waivers = billed or (purchase.may_branch and "completed" in steps)
-    if not has_earned_waivers and any(
-        each.get("waived") and each["usage"]["completion_tokens"] for each in tries
-    ):
-        yield "a try with tokens is waived, and no billed one completed"
+    unfinished = [final["id"] for final in tries if not final.get("waived") and final not in completed]
+    if not completed and len(unfinished) > 1:
+        yield f"no try of a call completed, and these are billed: {unfinished}"
+    if not (has_earned_waivers or unfinished) and any(each["usage"]["completion_tokens"] for each in tries):
+        yield "a try has tokens, and none of its call is billed"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
 

@@ -11,11 +11,13 @@ from lanternfall.cluster.store import disk
 from lanternfall.runtime.archive import BULK_BYTES, NO_LIMIT, Message
 
 
-def read_own_replica(node_disk: Path, stream: str, after: int, through: int = NO_LIMIT) -> list[Message]:
+def read_own_replica(
+    node_disk: Path, stream: str, after: int, through: int = NO_LIMIT, room_bytes: int = BULK_BYTES
+) -> list[Message]:
     """Returns the next messages, as far as the files have them intact. The server may be changing them."""
     folders = (each for each in disk.streams_in(node_disk) if each.name == stream)
     blocks = [path for folder in folders for path in disk.blocks_in(folder)]
-    messages, room_bytes = list[Message](), BULK_BYTES
+    messages = list[Message]()
     with suppress(OSError):
         for block in blocks[max(bisect_right(blocks, after + 1, key=disk.first_seq_in) - 1, 0) :]:
             key = disk.checksum_key(block)

@@ -136,12 +136,13 @@ class Library:
 
     def read_in_bulk(self, query: ArchiveQuery) -> ArchiveAnswer:
         """Gives only messages. Whether any are lost or dropped is for all archives to say."""
+        room_bytes = min(query.max_bytes, BULK_BYTES)
         if query.is_live:
             messages = read_own_replica(
-                self._archive.folder.parents[1], query.stream, query.after, query.through
+                self._archive.folder.parents[1], query.stream, query.after, query.through, room_bytes
             )
         else:
-            archived = self.read(query, BULK_BYTES).batch or Batch(0)
+            archived = self.read(query, room_bytes).batch or Batch(0)
             messages = consecutive(archived.messages, query.after)[: query.through - query.after]
         return ArchiveAnswer(Batch(messages[-1].seq, messages) if messages else None)
 
