@@ -5,7 +5,7 @@ import pytest
 from lanternfall_lab.fuzz.backlog import run_backlog_seed
 
 # Each of these once showed a fault: full disks, a rival that carries, and a restore with a backlog.
-SHOWN = [30, 32, 51, 78, 98]
+SHOWN = [30, 32, 51, 78, 80, 98]
 
 
 @pytest.mark.parametrize("seed", [*range(6), *SHOWN])

@@ -237,6 +237,8 @@ class World:
         store.partitions[0].append(Entry(store.lost[0][1], Kind.GAP, 0, b""))
         self._has_lost_records, self._started_ms = True, _ms(self._clock.now_s)
         self._note("restores", "the store is restored from a backup")
+        for node in list(self._settlers):  # The manual has every node stopped for it.
+            self._start(node)
 
     def _append(self, kind: Kind, page: int, body: bytes) -> None:
         _at_once(MemoryLog(self._store).append(kind, page, body))

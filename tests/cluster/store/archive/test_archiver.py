@@ -65,6 +65,13 @@ async def test_a_reader_in_bulk_asks_the_server_only_for_what_its_archiver_lacks
     assert [each.seq for each in (await reader.read_all()).messages] == sorted(rig.written)
 
 
+async def test_a_read_in_bulk_is_no_larger_than_its_reader_allows(rig):
+    await rig.append(30)
+    for rank in range(3):
+        (rig.disk_of(rank) / "jetstream").symlink_to(rig.disk / "jetstream")
+    assert len((await LogReader(rig.connection, "log", 1, in_bulk=True).read(1004)).messages) == 1
+
+
 @pytest.mark.parametrize(("confirms_end", "commits"), [(True, 1), (False, 0)])
 async def test_a_reader_that_only_polls_costs_the_store_no_write(rig, monkeypatch, confirms_end, commits):
     await rig.overflow()
