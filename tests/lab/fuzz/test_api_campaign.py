@@ -11,7 +11,7 @@ from lanternfall.cli.main import app
 from lanternfall.engine.remote import shelf_files
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.protocol.reply import Usage
-from lanternfall.records import lookups, settler, settling
+from lanternfall.records import lookups, saving, settler
 from lanternfall.records.answers import answer_of
 from lanternfall.records.courier import Courier
 from lanternfall.records.service import Records
@@ -158,8 +158,8 @@ def forget_hang_ups(self, fact, record=Writer.record):
         record(self, fact)
 
 
-def count_twice(self, page, body, file=Settler._file_verdicts):
-    return 2 * file(self, page, body)
+def count_twice(self, page, body, file=Settler._file_verdicts, **options):
+    return 2 * file(self, page, body, **options)
 
 
 def call_all_final(request, verdict, is_final):
@@ -227,7 +227,7 @@ PLANTED = {
     "nothing is withdrawn after a crash": ("billed", AT_ENDINGS, Withdrawals, "take_over", lambda _: None),
     "an ending is written with no note": ("untrue", AT_ENDINGS, Withdrawals, "strike_out", lambda *_: None),
     "a file of the backlog is dropped": ("billed", SEEDS_OF_BACKLOGS[4:60:4], Courier, "_read", read_nothing),
-    "usage lists no hole": ("usage", SEEDS_OF_BACKLOGS[58:80], settling, "holes_in", lambda _: []),
+    "usage lists no hole": ("usage", SEEDS_OF_BACKLOGS[58:80], saving, "holes_in", lambda _: []),
     "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
 
