@@ -50,6 +50,7 @@ class View(NamedTuple):
     stored_ms: int = 0
     starts_ms: dict | None = None
     retirements: tuple = ()
+    has_silent_trio: bool = False
 
 
 class Rig:

@@ -28,7 +28,7 @@ _STORE_S = 6.0
 _RECONNECTS_S = 5.0
 _MAX_TRIES = 3  # While the store answers some reads, and others time out.
 _RUNNING = {"status": "running", "error": None}
-# A request that is older, and of which nothing is found, is taken to be from before the log began.
+# A request that is older, and of which nothing is found, is from before the log began, unless a trio still has it.
 _UNRECORDED_FOR_MS = 47 * 3600 * 1000
 
 
@@ -115,7 +115,7 @@ class Lookups:
             if answer := self._before_verdict(request, found, view, is_running=bool(running)):
                 return answer
             return _unknown(request, found) | {"unaccounted_for": _missing(view, found, running)}
-        if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
+        if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS and not view.has_silent_trio:
             raise Expired
         return blank_answer(request) | {"last_known": None, "unaccounted_for": sorted(view.lagging)}
 

@@ -48,6 +48,7 @@ class View(NamedTuple):
     stored_ms: int = FOREVER_MS
     starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
     retirements: Sequence[Retirement] = ()  # It counts as complete without the word of those trios.
+    has_silent_trio: bool = False  # One that has yet to vouch for the request's life, and still may.
 
 
 @dataclass(eq=False)
@@ -57,6 +58,7 @@ class _Asker:
     view: asyncio.Future[View]
     life_ms: tuple[int, int] = (0, 0)  # The stamps that its facts may have so far.
     lagging: tuple[str, ...] = ()
+    has_silent_trio: bool = False
 
 
 @dataclass(eq=False)
@@ -202,6 +204,7 @@ class Views:
                         FOREVER_MS if silent else question.stored_ms,
                         question.starts_ms,
                         question.retirements,
+                        asker.has_silent_trio,
                     )
                     asker.view.set_result(view)
 
@@ -233,6 +236,7 @@ class Views:
         for asker, coverage in own.items():
             trios = coverage.lagging(*asker.life_ms)
             asker.lagging = tuple(name for trio in trios for name in recorders_of(trio))
+            asker.has_silent_trio = any(coverage.reached_ms(trio) < asker.life_ms[1] for trio in trios)
         return [asker for asker, coverage in own.items() if coverage.covers(*asker.life_ms)]
 
     async def _await_answer(self, question: _Question, until_s: float) -> bool:
