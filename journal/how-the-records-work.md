@@ -13,7 +13,7 @@ be stored twice, late or out of order.
 | The first leg's open | When pods have granted the request | A stream's `200`. After 5 s it gets `503` |
 | A resume's open | When it arrives | Its tokens, until the fact is saved. Its `200` and keep-alives do not wait |
 | A move | When a resumable reply on real engines goes to another attempt | The new attempt's tokens |
-| A position | After a stream's first tokens, and then every 10 s | Nothing |
+| A position | After a stream's first tokens, and then every 10 s. A recorder holds a note of it every 1.5 s, in case the scheduler dies | Nothing |
 | An end | When the leg completes, fails or is hung up on | The ending of a completion, but not its last tokens. A resumable reply's error waits for up to 1 s |
 | A receipt or a withdrawal | When a completion's ending has been written, or never will be | Nothing |
 
@@ -114,7 +114,7 @@ by that try's deadline. There are three limits:
     lanternfall recorders --retire NODE         # stop waiting for the trio of that node
 
 New trios list themselves, and when a changed fleet file regroups nodes, each closes its old trio as it restarts. A pod
-closes its recorder when it stops in order, unless another of its trio has. After a restart, it saves no resume until it has reached the store.
+closes its recorder when it stops in order, and so does the second node of a trio to stop, unless another has. After a restart, it saves no resume until it has reached the store.
 
 Before you stop a region for good, give each of its trios notice with `--remove`. For a day, each node then closes as it stops in
 order, and the trio leaves the list with no request in doubt.

@@ -148,9 +148,11 @@ async def crash(rig, site, running):
 
 
 async def answers_after_a_restart(rig, requests):
-    rig.cut_off = set()
+    rig.cut_off, restarted_ms = set(), rig.clock.now_ms()
     site = await rig.start("a")
     await eventually(lambda: not (rig.slots["a"].left_over or site.records.writer.unsaved_facts))
+    while (await site.records.marks.coverage(0)).starts_ms.get("a", 0) < restarted_ms:
+        await asyncio.sleep(0.1)
     await rig.pass_time(700)
     assert not rig.slots["a"].full
     return {brief(await rig.final(site, request.id)) for request in requests}

@@ -62,7 +62,7 @@ async def test_schedulers_that_stop_for_however_long_lose_no_outcome(rig, hung_u
     assert await final(rig, await rig.start("c"), hung_up[2]) == ("cancelled", 5)
 
 
-async def billed_after_a_kill(rig, *, is_long):
+async def billed_after_a_kill(rig, *, is_long, after_s=0.0):
     """A stream is sent 5 tokens and then 7 more, and its scheduler is killed."""
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first, 5)
@@ -71,7 +71,9 @@ async def billed_after_a_kill(rig, *, is_long):
     if is_long:
         await eventually(lambda: first.core.last.client.outcome.last_fact.position == 12)
     await saved(first)
+    await asyncio.sleep(after_s)
     rig.kill(first)
+    await asyncio.sleep(after_s)
     for leap_s in (
         7 * 3600,
         1000,
@@ -90,6 +92,11 @@ async def test_a_stream_whose_scheduler_is_killed_is_billed_up_to_its_last_recor
 ):
     monkeypatch.setattr("lanternfall.api.reply.outcome.PROGRESS_EVERY_MS", every_ms)
     assert await billed_after_a_kill(rig, is_long=every_ms == 1) == billed
+
+
+@pytest.mark.parametrize("after_s", [2.0, 7.0])
+async def test_it_is_billed_for_all_that_it_had_sent_two_seconds_before(rig, after_s):
+    assert await billed_after_a_kill(rig, is_long=False, after_s=after_s) == 12
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scheduler knew how much it had sent")

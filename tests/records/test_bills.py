@@ -46,6 +46,11 @@ async def billed(rig, through_ms=DEADLINE_MS):
     return [(row.requests, row.prompt_tokens, row.completion_tokens, row.waived_requests) for row in rows]
 
 
+async def restart(rig, at_ms=NOON_MS + 2000):
+    """No receipt and no withdrawal can then come."""
+    await rig.start("scheduler-0", at_ms)
+
+
 PROMPT, WAIVED = [(1, 100, 0, 0)], [(0, 0, 0, 1)]
 BILLS = {
     "a hang-up before any token": (unfinished("cancelled", "client_disconnected"), PROMPT),
@@ -89,9 +94,22 @@ LAST_WORDS = {
 @pytest.mark.parametrize(("facts", "status", "is_in_doubt", "totals"), LAST_WORDS.values(), ids=LAST_WORDS)
 async def test_a_saved_completion_waits_to_hear_of_its_ending(rig, facts, status, is_in_doubt, totals):
     await rig.ship(UNSENT)
+    await restart(rig)
     assert await billed(rig, UNSENT.at_ms + AWAIT_RECEIPT_MS - 1) == []
     await rig.ship(*facts)
     assert await billed(rig, UNSENT.at_ms + AWAIT_RECEIPT_MS) == totals
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.is_in_doubt) == (status, is_in_doubt)
+
+
+@pytest.mark.parametrize(("facts", "status", "is_in_doubt", "totals"), LAST_WORDS.values(), ids=LAST_WORDS)
+async def test_it_waits_for_a_scheduler_that_is_cut_off_or_down(rig, facts, status, is_in_doubt, totals):
+    await rig.ship(UNSENT)
+    for minutes in 1, 30, 60:
+        assert await billed(rig, NOON_MS + minutes * 60_000) == []
+    await rig.ship(*facts)
+    await restart(rig, NOON_MS + 61 * 60_000)
+    assert await billed(rig, NOON_MS + 62 * 60_000) == totals
     verdict = rig.verdicts()[REF.id]
     assert (verdict.status, verdict.is_in_doubt) == (status, is_in_doubt)
 
@@ -100,6 +118,7 @@ async def test_a_saved_completion_waits_to_hear_of_its_ending(rig, facts, status
 @pytest.mark.parametrize("is_settled_between", [False, True])
 async def test_a_call_with_a_doubtful_completion_has_one_bill(rig, is_settled_between, is_next_unsent):
     await rig.ship(replace(UNSENT, call=CALL))
+    await restart(rig)
     if is_settled_between:
         await billed(rig, DEADLINE_MS - 1)
     await rig.ship(ended(NEXT, call=CALL, is_unsent=is_next_unsent))
@@ -254,6 +273,7 @@ async def test_hang_ups_repeats_and_mismatches_gain_no_more_than_the_credit(rig,
         await rig.ship(end)
         if rng.random() < 0.05:
             await rig.settle(runner := rng.choice((runner, rig.runner())))
+    await restart(rig)
     [(requests, prompt_tokens, reply_tokens, waived)] = await billed(rig)
     paid_tokens = prompt_tokens + reply_tokens
     assert requests + waived == 400
@@ -389,6 +409,7 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
     runner, later = None if restarts else rig.runner(), request(1, page=4, allowed_ms=10**7)
     unsent = ended(later, call=CALL, at_ms=DEADLINE_MS - 1000, is_unsent=True)
     await rig.ship(ended(REF, Resumes.NEVER, "cancelled", call=CALL), unsent)
+    await restart(rig, DEADLINE_MS)
     await rig.settle(runner)
     await rig.mark(DEADLINE_MS - 500)
     await rig.settle(runner)
@@ -406,6 +427,7 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first may yet be withdrawn.")
 async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
     await rig.ship(replace(UNSENT, call=CALL), ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
+    await restart(rig)
     for at_ms in NOON_MS + 6000, DEADLINE_MS:
         await rig.mark(at_ms)
         await rig.settle()
@@ -416,6 +438,7 @@ async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
 async def test_a_completion_that_an_error_disputes_is_unknown_and_carries_its_calls_bill(rig, is_unsent):
     error = ended(REF, Resumes.ANY_REPLY, "failed", reason="resume_mismatch", leg=7, rank=1, position=3)
     await rig.ship(ended(REF, Resumes.ANY_REPLY, call=CALL, is_unsent=is_unsent), error)
+    await restart(rig)
     assert await billed(rig) == [(1, 100, 10, 0)]
     assert rig.verdicts()[REF.id].status == "unknown"
     await rig.ship(ended(NEXT, call=CALL))

@@ -3,15 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.records.holes import holes_in
 from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
-from tests.records.recorders import FIRST, LAPTOP, OLD_TWIN, STORE, Fleet, one_region, running
+from tests.records.recorders import FIRST, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
 
 SMALL = replace(
     LAPTOP,
     regions=(LAPTOP.regions[0], *(replace(each, schedulers=1, gates=1) for each in LAPTOP.regions[1:])),
     controllers=1,
 )
+LAPTOPS_GATE = planned_trios(LAPTOP)[0].recorders[-1]
 SCHEDULER, GATE, POD = planned_trios(SMALL)[-1].recorders
 
 
@@ -19,6 +21,15 @@ def stop(rig, *names):
     for name in names:
         rig.finish(name, rig.records[name].drain(2.0))
         rig.kill(name)
+
+
+def stop_together(rig, *names):
+    stopping = {name: rig.spawn(name, rig.records[name].drain(2.0)) for name in names}
+    while stopping:
+        rig.wait(0.001)
+        for name in [name for name, task in stopping.items() if task.done()]:
+            rig.kill(name)
+            del stopping[name]
 
 
 def is_covered_since(rig, since_ms):
@@ -74,12 +85,47 @@ def test_pods_that_restart_without_the_store_save_resumes(how):
         assert rig.records[pods[0]].recorder.is_caught_up == (how != "stopped with the store")
 
 
-@pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE)], ids="+".join)
-def test_marks_go_on_while_a_pod_and_another_node_of_its_trio_are_stopped(gone):
+@pytest.mark.parametrize("gone", [(SCHEDULER, POD), (POD, GATE), (SCHEDULER, GATE)], ids="+".join)
+@pytest.mark.parametrize("apart_s", [None, 0.0, 10.0], ids=["together", "in turn", "far apart"])
+def test_marks_go_on_while_two_nodes_of_a_trio_are_stopped(gone, apart_s):
     with running(SMALL) as rig:
         since_ms = rig.now_ms()
-        stop(rig, *gone)
+        if apart_s is None:
+            stop_together(rig, *gone)
+        else:
+            stop(rig, gone[0])
+            rig.wait(apart_s)
+            stop(rig, gone[1])
         assert is_covered_since(rig, since_ms)
+
+
+@pytest.mark.parametrize("stopping", [stop, stop_together])
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_trio_that_was_stopped_saves_resumes_after_a_start_without_the_store(stopping, count):
+    with running() as rig:
+        stopping(rig, *(names := (FIRST, SECOND, LAPTOPS_GATE))[:count])
+        rig.wait(10.0)
+        rig.cut_off = set(names)
+        for name in names[:count]:
+            rig.start(name)
+        rig.wait(5.0)
+        assert rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+@pytest.mark.parametrize("stopping", [stop, stop_together])
+def test_gates_that_were_stopped_are_waited_for_only_while_the_fleet_file_has_them(stopping):
+    with running(replace(LAPTOP, regions=(replace(LAPTOP.regions[0], gates=5), *LAPTOP.regions[1:]))) as rig:
+        since_ms = rig.now_ms()
+        stopping(rig, *planned_trios(rig.fleet)[0].recorders)
+        assert not is_covered_since(rig, since_ms)
+        rig.fleet = LAPTOP
+        for name in rig.nodes:
+            stop(rig, *[name] * (name in rig.hosts))
+            rig.start(name)
+            rig.wait(3.0)
+        assert is_covered_since(rig, since_ms)
+        rig.wait(70.0)
+        assert holes_in(rig.coverage()) == []
 
 
 def test_so_they_do_if_one_of_the_two_never_started():
@@ -89,7 +135,7 @@ def test_so_they_do_if_one_of_the_two_never_started():
             rig.start(name)
         rig.wait(5.0)
         since_ms = rig.now_ms()
-        stop(rig, SCHEDULER)
+        rig.kill(SCHEDULER)
         assert is_covered_since(rig, since_ms)
         rig.start(POD)
         assert is_covered_since(rig, since_ms)

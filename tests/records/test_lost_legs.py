@@ -218,7 +218,6 @@ async def test_a_lost_leg_settles_at_its_deadline_though_the_clock_went_back_at_
     assert REF.id in rig.verdicts()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The marks pass its wait in one step.")
 async def test_a_receipt_that_nothing_could_save_counts_if_it_comes_just_after_the_outage():
     rig = Rig()
     await rig.mark(NOON_MS)

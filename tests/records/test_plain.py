@@ -87,7 +87,14 @@ async def settled_history(seed):
         await rig.mark(now_ms := now_ms + rng.randrange(6000))
         await rig.settle(runner := rig.runner() if rng.random() < 0.1 else runner)
         settled.append(sorted(rig.verdicts()))
-    for later_ms in 100_000, 200_000, MAX_DOUBT_MS, 2 * MAX_DOUBT_MS, 3 * MAX_DOUBT_MS:
+    for later_ms in (
+        100_000,
+        200_000,
+        MAX_DOUBT_MS,
+        2 * MAX_DOUBT_MS,
+        3 * MAX_DOUBT_MS,
+        3 * MAX_DOUBT_MS + 900_000,
+    ):
         await rig.mark(now_ms + later_ms)
         await rig.settle(runner)
         settled.append(sorted(rig.verdicts()))

@@ -24,6 +24,13 @@ class SaveFacts(Message, tag="SaveFacts"):
     facts: list[PackedFact]
 
 
+class NoteFacts(Message, tag="NoteFacts"):
+    """Streams' positions, for a recorder to take only if this run of their scheduler falls silent."""
+
+    incarnation: Id
+    facts: list[PackedFact]
+
+
 class FactsSaved(Message, tag="FactsSaved"):
     trio: str
     batches: list[Id]
@@ -40,9 +47,7 @@ class FactsShipped(Message, tag="FactsShipped"):
 
     batches: list[Id]
     is_behind: bool = False  # The sender has more that it is about to ship, so nobody need stand in for it.
-    behind_s: float | None = (
-        None  # The age of the oldest of those. It lacks any older batch, or has shipped it.
-    )
+    behind_s: float | None = None  # The age of the oldest of those. It will ship no older batch.
 
 
 class FactsStranded(Message, tag="FactsStranded"):
@@ -71,6 +76,7 @@ class RecorderBeat(Message, tag="RecorderBeat"):
     closed: tuple[str, ...] = ()  # The recorders that it knows to have closed, whatever their disks say.
     shipped_ms: Amount | None = None  # The log has all that it had taken by then.
     asks_to_close: bool = False
+    has_stopped: bool = False
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -1,8 +1,9 @@
 """Which recorders of a trio have closed, as one of them knows it, and its vote on whether another may.
 
-A pod that stops in order may never come back, so it closes, and verdicts no longer wait for it. Only the log
-can then open it again. If two had closed, their trio could save no resume after a restart without the store. So a
-recorder needs a peer's vote, and a peer gives none while it knows of a closed one.
+A pod that stops in order may never come back, and a second recorder that stops leaves no quorum. So each closes,
+and verdicts no longer wait for it. Only the log can then open it again. If two had closed, their trio could save no
+resume after a restart without the store. So a recorder needs a peer's vote, and a peer gives none while it knows of
+a closed one.
 
 A vote is on the voter's disk before it is given, since the closed recorder may come back on an old disk.
 """

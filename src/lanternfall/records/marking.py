@@ -10,8 +10,9 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 A run that stops in order ships all that it has, and says so on its disk. The next then speaks for the pause too,
 if a peer confirms that no run came between them. One that the log lacks needed both peers, so either would know.
 
-A pod may never come back, so it also closes as it stops (see `closures`). So does any node of a trio that a peer
-has left, or that the operator is removing.
+A pod may never come back, so it also closes as it stops (see `closures`). So does the second of a trio to stop, and
+any node of a trio that a peer has left, or that the operator is removing. The others only tell the log that they
+have stopped, by which a trio that leaves the fleet file is retired (see `roster`).
 """
 
 import asyncio
@@ -188,6 +189,7 @@ class Marker:
             tuple(sorted(self._closures.names)),
             min(self._clock.now_ms(), self._shipped_through_ms()),
             self._asks_to_close,
+            self._has_stopped,
         )
         self._io.broadcast(self._peers, beat)
 
@@ -259,21 +261,29 @@ class Marker:
 
     def stop_taking(self) -> None:
         self._has_stopped = True
+        self.beat()
 
     async def end_run(self) -> None:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            if self._run.from_ms < FOREVER_MS and await self._may_close():
-                await self._write(kept := replace(self._kept, mark=replace(self._run, is_closing=True)))
-                await self._shipper.mark(kept.mark)
+            if self._run.from_ms < FOREVER_MS:
+                is_closing = await self._may_close()
+                last = replace(self._run, is_closing=is_closing, has_stopped=True)
+                await self._write(replace(self._kept, mark=last))
+                await self._shipper.mark(last)
 
     async def _may_close(self) -> bool:
         coverage = await self._source.coverage(0)
         self._compare_with_log(coverage.marks_of(self._trio))
         if self._is_dissolving or coverage.is_being_removed(self._trio):
             return True
-        if self._io.me.role not in POD_ROLES or self._closures.names or not self._peer_times_ms():
+        since_s = self._io.now_s() - _FRESH_BEAT_S
+        running = [
+            beat for beat, heard_s in self._beats.values() if heard_s > since_s and not beat.has_stopped
+        ]
+        is_needed = self._io.me.role in POD_ROLES or len(running) == 1
+        if not (is_needed and self._peer_times_ms()) or self._closures.names:
             return False
         self._asks_to_close, asked_s = True, self._io.now_s()
         self.beat()

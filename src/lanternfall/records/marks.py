@@ -55,6 +55,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
     incarnation: int = 0  # Only in a scheduler's start mark.
+    # Its run has stopped in order, and shipped all. In a retirement: the trio's nodes are known to have stopped.
+    has_stopped: bool = False
 
     @property
     def key(self) -> tuple[str, str, int]:
@@ -191,7 +193,7 @@ class Coverage:
             self.starts_ms[name] = max(self.starts_ms.get(name, 0), mark.started_ms)
         runs = self._runs.setdefault(mark.trio, {})
         known = runs.get(mark.key)
-        if not known or (mark.is_closing, mark.through_ms) > (known.is_closing, known.through_ms):
+        if not known or _order(mark) > _order(known):
             runs[mark.key] = mark
             self._gaps.pop(mark.trio, None)
 
@@ -211,6 +213,14 @@ class Coverage:
     def lagging(self, from_ms: int, through_ms: int) -> list[str]:
         """Returns the trios that have not covered that stretch."""
         return [trio for trio in self._runs if self._covered_through_ms(trio, from_ms) < through_ms]
+
+    def vouches_for(self, trio: str, from_ms: int, through_ms: int) -> bool:
+        """Whether the log has all that the trio saved in that stretch."""
+        is_retired = any(
+            trio == name and at < through_ms and from_ms <= end for name, at, end in self.retirements()
+        )
+        is_covered = self._covered_through_ms(trio, from_ms) >= through_ms
+        return is_covered and not is_retired and not self.has_void(from_ms, through_ms)
 
     def has_lasting_gap(self, from_ms: int, through_ms: int) -> bool:
         """Whether that stretch has a gap that waiting will not fill, since no recorder has more of it to ship.
@@ -259,6 +269,10 @@ class Coverage:
         if (gaps := self._gaps.get(trio)) is None:
             gaps = self._gaps[trio] = _find_gaps(trio, self.marks_of(trio))
         return gaps
+
+
+def _order(mark: Mark) -> tuple[bool, int, bool]:
+    return mark.is_closing, mark.through_ms, mark.has_stopped
 
 
 def _before_next(gaps: list[Gap], from_ms: int) -> int:

@@ -124,11 +124,14 @@ def outcome(
     lowest_that_matters = max(latest_rank(legs), 1 if winner else 0)
     unended = [leg for leg in legs if not leg.ending and leg.rank >= lowest_that_matters]
     lost_by_ms = [_lost_by_ms(leg, starts_ms or {}) for leg in unended]
-    ends_sent_by_ms = max(lost_by_ms, default=0) if all(lost_by_ms) else None
     status: Status
     if winner:
         status, deciding, tokens = "completed", winner, winner.position
         lacks_receipt = not any(is_receipt(leg) and leg.position == tokens for leg in legs)
+        if (
+            lacks_receipt
+        ):  # Its scheduler may only be cut off, or may have left a withdrawal for its next run.
+            lost_by_ms.append(_lost_by_ms(winner, starts_ms or {}))
         may_differ = not has_every_leg or bool(unended) or _has_rival(winner, legs)
         may_have_rival = winner.resumes is Resumes.ANY_REPLY and may_differ
         may_have_failed = may_have_rival and any(_may_overrule(leg, winner) for leg in legs)
@@ -154,7 +157,7 @@ def outcome(
         call=next((leg.call for leg in recorded if leg.call), b""),
         deciding=deciding,
         legs=recorded,
-        ends_sent_by_ms=ends_sent_by_ms,
+        ends_sent_by_ms=max(lost_by_ms, default=0) if all(lost_by_ms) else None,
         lacks_receipt=lacks_receipt,
         may_have_rival=may_have_rival,
         may_have_failed=may_have_failed,

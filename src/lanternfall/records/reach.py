@@ -32,6 +32,8 @@ class Reach:
             for region in dict.fromkeys(trio.region for trio in far_trios)
             for name in self._in_turn([trio for trio in far_trios if trio.region == region])
         }
+        self._neighbours = {name for trio in trios if trio.region == me.region for name in trio.recorders}
+        self._neighbours.discard(me.name)
         self.far_recorders = tuple(self._far_rtt_s)
         self.far_schedulers = {name for trio in far_trios for name in trio.schedulers}
         self.has_lone_recorder = not far_trios and any(trio.quorum == 1 for trio in trios)
@@ -158,6 +160,8 @@ class Reach:
         self._trio = next(filter(self._answers, self._trios), None)
         self._far = next((name for name in self._far_rtt_s if name not in self._silent), "")
         self._holders = self._holders_for(self._trio, self._silent)
+        able = (name for name in self._holders if name in self._neighbours and name not in self._silent)
+        self.note_holder = next(able, "")  # For `positions`, if there is one.
         self._with_far_copy = tuple(dict.fromkeys(filter(None, [*self._holders, self._far])))
         for_stamps = next(filter(self._takes_stamps, self._trios), None)
         self._for_stamps = self._holders_for(for_stamps, self._silent | self._refusing)

@@ -21,6 +21,8 @@ from lanternfall.protocol.records import (
     FactsShipped,
     FactsStranded,
     KeepRecording,
+    NoteFacts,
+    PackedFact,
     RecorderBeat,
     SaveFacts,
     TellFacts,
@@ -29,6 +31,7 @@ from lanternfall.records.courier import RETRY_S, Courier
 from lanternfall.records.interfaces import Clock, Disk, MarkSource
 from lanternfall.records.marking import BEAT_EVERY_S, Marker
 from lanternfall.records.marks import FOREVER_MS, encode_mark
+from lanternfall.records.positions import NoteHolder
 from lanternfall.records.relay import FarCopies
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import Batch, Spool, SpoolLimits
@@ -77,6 +80,7 @@ class Recorder:
     def handlers(self) -> dict[type, Callable[[str, Any], None]]:
         return {
             SaveFacts: self._on_save,
+            NoteFacts: NoteHolder(self._io, self._take_notes).on_notes,
             FactsShipped: self._on_receipt,
             FactsStranded: self._on_stranded,
             AskFacts: self._on_ask,
@@ -188,6 +192,9 @@ class Recorder:
         is_timely = self._marker.takes(save.stamp_ms) if save.stamp_ms else not self._marker.has_stopped
         if not (spool and is_timely and spool.add(batch, is_urgent=bool(save.stamp_ms))):
             self._io.send(sender, FactsRefused(save.batch))
+
+    def _take_notes(self, scheduler: str, facts: list[PackedFact]) -> None:
+        self._on_save(scheduler, SaveFacts(self._io.rng.getrandbits(63), 0, (self._io.me.name,), facts))
 
     def _acknowledge(self, batches: list[Batch]) -> None:
         by_writer: defaultdict[str, list[int]] = defaultdict(list)

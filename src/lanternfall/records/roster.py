@@ -4,6 +4,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, removal_mark, trio_name
 from lanternfall.records.shipping import Shipper
 
@@ -33,9 +35,27 @@ def listed_trios(*coverages: Coverage) -> list[ListedTrio]:
     return [by_name[name] for name in sorted(by_name)]
 
 
-def retirement(trio: str, at_ms: int) -> Mark:
+def retirement(trio: str, at_ms: int, *, has_stopped: bool = False) -> Mark:
     """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
-    return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True)
+    return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, has_stopped=has_stopped)
+
+
+def retirements_of_stopped(coverage: Coverage, fleet: Fleet) -> list[Mark]:
+    """Returns those of the trios whose recorders have all left, or have stopped in order and are no longer planned.
+
+    They have shipped all, so no gap is left. They could start again on an old fleet file, and so are not closed.
+    """
+    marks = []
+    for trio in coverage.open_trios():
+        by_name = {each.recorder: each for each in sorted(coverage.marks_of(trio), key=lambda each: each.key)}
+        last = [by_name.get(name) for name in recorders_of(trio)]
+        if all(each and (each.has_stopped or each.has_left) for each in last):
+            awaited = {each.recorder for each in last if each and not each.has_left}
+            if awaited and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
+                started_ms = max(each.started_ms for each in by_name.values())
+                at_ms = max(coverage.whole_through_ms(trio), started_ms + 1)
+                marks.append(retirement(trio, at_ms, has_stopped=True))
+    return marks
 
 
 async def give_notice(shipper: Shipper, coverages: list[Coverage], recorder: str) -> None:

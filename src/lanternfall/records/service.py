@@ -18,7 +18,7 @@ from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
 from lanternfall.records.retirements import retired_tags
-from lanternfall.records.roster import retirement
+from lanternfall.records.roster import retirement, retirements_of_stopped
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits, leave_for_next_run
 from lanternfall.records.trios import may_have_hosted, nearest_first, planned_trios
@@ -109,7 +109,7 @@ class Records:
         if self.has_recorder:
             jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._mark_start(me.name, me.incarnation)
+            jobs += self._watch_marks(), self._ship_lost(), self._mark_start(me.name, me.incarnation)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -205,8 +205,15 @@ class Records:
             if self.is_store_writable and self.clock.is_settled:
                 age_ms = round(1000 * (self._node.io.now_s() - started_s))
                 with suppress(StoreAway):
+                    await self.withdrawals.ship_inherited(self._shipper)
                     await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation))
                     return
+
+    async def _ship_lost(self) -> None:
+        while True:
+            await asyncio.sleep(MARK_EVERY_S)
+            with suppress(StoreAway):
+                await self.writer.unshipped.ship_lost(self._shipper)
 
     async def _watch_marks(self) -> None:
         # A store that is only slow must not get more calls for it, so a large fleet's schedulers retry seldom.
@@ -232,6 +239,9 @@ class Records:
         """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
         coverage = await self.marks.coverage(0)
         newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage)
+        self.writer.unshipped.compare_with(coverage)
+        for mark in retirements_of_stopped(coverage, self._node.config.fleet):
+            await self._shipper.mark(mark)
         self.clock.keep_after((newest_ms + TRAIL_MS) / 1000)
         now_s, through_ms = self._node.io.now_s(), self.clock.now_ms() - TRAIL_MS
         if newest_ms != self._newest_mark[0]:
@@ -254,6 +264,6 @@ class Records:
                 coverages = await self.marks.coverages()
                 now_ms = max(self.clock.now_ms(), *(each.newest_ms for each in coverages))
                 for trio in sorted({trio for each in coverages for trio in each.open_trios()} - planned):
-                    await self._shipper.mark(retirement(trio, now_ms))
+                    await self._shipper.mark(retirement(trio, now_ms, has_stopped=True))
                 return
             await asyncio.sleep(_RETRY_S)

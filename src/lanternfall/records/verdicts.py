@@ -19,7 +19,7 @@ from lanternfall.records.tasks import in_batches
 MAX_DOUBT_MS = 6 * 3600 * 1000
 # A leg renews its event ids while it runs. One that has been open for this long has surely lost its scheduler.
 _LONGEST_LEG_MS = 7 * 24 * 3600 * 1000
-# A completion is billed with or without its receipt, so it waits only this long for a silent scheduler.
+# A completion with no receipt waits as a leg with no end does, and this long even if its scheduler has restarted.
 AWAIT_RECEIPT_MS = 30_000
 _MAX_LEGS = 256
 _ENTRY_BYTES = 2**20
@@ -62,7 +62,9 @@ class Due(NamedTuple):
 def due_of(found: Outcome) -> Due:
     leg = found.deciding
     is_complete = found.status == "completed"
-    receipt_by_ms = leg.at_ms + AWAIT_RECEIPT_MS if found.lacks_receipt else 0
+    receipt_by_ms = (
+        max(leg.at_ms + AWAIT_RECEIPT_MS, found.ends_sent_by_ms or 0) if found.lacks_receipt else 0
+    )
     if is_complete and leg.resumes is not Resumes.ANY_REPLY:
         # Only the first leg is sure to have the call key and the cache hit. Its open was saved before any resume.
         first_leg_by_ms = leg.opened_ms if found.legs[0].leg else 0

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.protocol.records import PackedFact
 from lanternfall.records.facts import SCHEDULER_LOST, Fact
 from lanternfall.records.interfaces import Slots
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import frame, unframe
 from lanternfall.records.writer import Writer, packed_fact
 
@@ -23,6 +24,7 @@ class Withdrawals:
     def __init__(self, slots: Slots, writer: Writer) -> None:
         self._slots = slots
         self._writer = writer
+        self._inherited: dict[PackedFact, None] = {}
 
     def stand_by(self, completion: Fact, position: int, digest: int) -> int | None:
         """Takes how far the reply has got without its ending. Returns a slot, for `strike_out` or `record`."""
@@ -50,7 +52,14 @@ class Withdrawals:
         """Records what the runs that have died left standing."""
         for content in self._slots.inherit():
             for withdrawal in unframe(content)[0]:
+                self._inherited[withdrawal] = None
                 self._save(withdrawal)
+
+    async def ship_inherited(self, shipper: Shipper) -> None:
+        """Settlers wait for a dead run's withdrawals until its successor's start mark, so they must go first."""
+        self.take_over()
+        await shipper.ship(shipped := self._inherited.copy())
+        self._inherited = {each: None for each in self._inherited if each not in shipped}
 
     def close(self) -> None:
         self._slots.close()

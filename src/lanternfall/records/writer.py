@@ -6,7 +6,7 @@ scheduler that reaches no trio.
 Facts that tokens wait for carry a stamp, which recorders refuse once their marks have passed it. The others, ends
 above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region,
 or to the store if the fleet has a lone recorder. None is ever dropped: a scheduler takes no new work while too
-many are unsaved.
+many are unsaved. Even once they are saved, it keeps them until the log has them (see `unshipped`).
 
 No timer stands in for a save. One decides only that the region is cut off, after every other region and the store
 have missed that batch, or those just before it. Endings then stop waiting for the far copy. Those copies are made
@@ -36,11 +36,13 @@ from lanternfall.records.facts import Fact, pack
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import partition_of
 from lanternfall.records.marks import quorum_of, recorders_of
+from lanternfall.records.positions import NoteSender
 from lanternfall.records.reach import Reach
 from lanternfall.records.relay import FarCopies
 from lanternfall.records.retirements import tag_of
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.tasks import in_batches
+from lanternfall.records.unshipped import Unshipped
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
@@ -151,6 +153,9 @@ class Writer:
         self._sent: dict[int, _Sent] = {}
         self._overdue: deque[_Sent] = deque()
         self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
+        self._withdrawals: dict[str, PackedFact] = {}  # The unsaved ones, by request.
+        self.unshipped = Unshipped()
+        self.notes = NoteSender(node.io, reach)
         self._all_far_copies: list[FarCopies] = []
         self.far_copies = self.new_far_copies(_MAX_OWED_COPIES)
         self._appends: set[asyncio.Task[None]] = set()
@@ -191,7 +196,14 @@ class Writer:
 
     def withdraw(self, withdrawal: PackedFact, then: Callable[[], None]) -> None:
         """Calls `then` once the withdrawal of a completion is saved."""
-        self._waits.append(Wait(then))
+
+        def on_saved() -> None:
+            if self._withdrawals.get(withdrawal.request_id) is withdrawal:
+                del self._withdrawals[withdrawal.request_id]
+            then()
+
+        self._withdrawals[withdrawal.request_id] = withdrawal
+        self._waits.append(Wait(on_saved))
         self._add(withdrawal, self._io.now_s())
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
@@ -228,7 +240,7 @@ class Writer:
 
     def unsaved(self) -> list[PackedFact]:
         batches = (sent.message.facts for sent in (*self._sent.values(), *self._overdue) if not sent.is_saved)
-        return [fact for group in (self._facts, *batches) for fact in group]
+        return [fact for group in (self._facts, *batches, *self.unshipped.lost) for fact in group]
 
     def _add(self, packed: PackedFact, send_by_s: float) -> None:
         self.unsaved_facts += 1
@@ -374,6 +386,12 @@ class Writer:
             sent = self._overdue.popleft()
             facts += sent.message.facts
             waits += [wait for wait in sent.waits if wait.then]
+        if (
+            self._withdrawals
+        ):  # A completion that is sent again must not get to the log before its withdrawal.
+            ahead = {self._withdrawals.get(fact.request_id): None for fact in facts}.keys() - facts
+            facts[:0] = added = sorted(filter(None, ahead), key=attrgetter("request_id"))
+            self.unsaved_facts += len(added)
         self._retry = self._send_unstamped(facts, waits) if facts else None
 
     def _queue(self, saves: list[_Save]) -> None:
@@ -449,7 +467,11 @@ class Writer:
                 sent.has_left_region |= is_far
                 if sent.message.stamp_ms:
                     self._reach.note_stamp(sender, is_taken=True)
-                if sent.is_saved or sent.has_quorum(saved.trio):
+                if sent.is_saved:
+                    self._note_saved(sent)
+                elif sent.has_quorum(saved.trio):
+                    now_ms, age_ms = self._clock.now_ms(), int(1000 * (self._io.now_s() - sent.sent_s))
+                    self.unshipped.add(saved.trio, now_ms - age_ms, now_ms, sent.message.facts)
                     self._note_saved(sent)
         for copies in self._all_far_copies:
             copies.note_saved(saved)

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from lanternfall_lab.fuzz.api.pipes import Exchange
 
 Answer = dict[str, Any]
+Totals = Counter[tuple[float, str, str, str]]  # By hour of arrival, tenant, model and column.
 
 _TOTALS = (
     "requests",
@@ -82,8 +83,14 @@ def is_billed_as_completed(final: Answer) -> bool:
 
 
 def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
-    """The exported totals are the sums of the final answers, by hour of arrival, tenant and model."""
-    expected: Counter[tuple[float, str, str, str]] = Counter()
+    """The exported totals are the sums of the final answers."""
+    expected, exported = totals_of(finals), totals_in(rows)
+    for key in sorted((exported - expected) + (expected - exported)):
+        yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
+
+
+def totals_of(finals: list[Answer]) -> Totals:
+    expected = Totals()
     for final in finals:
         counts = {"waived_requests": 1}
         if not final.get("waived"):
@@ -94,12 +101,15 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
             counts |= {"requests": 1, "requests_in_doubt": bool(final.get("usage_in_doubt"))}
         hour_s = final["created"] // 3600 * 3600
         expected.update({(hour_s, final["tenant"], final["model"], name): counts[name] for name in counts})
-    exported: Counter[tuple[float, str, str, str]] = Counter()
+    return expected
+
+
+def totals_in(rows: list[Answer]) -> Totals:
+    exported = Totals()
     for row in rows:
         hour_s = datetime.fromisoformat(row["hour"]).timestamp()
         exported.update({(hour_s, row["tenant"], row["model"], name): row[name] for name in _TOTALS})
-    for key in sorted((exported - expected) + (expected - exported)):
-        yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
+    return exported
 
 
 def is_in(holes: list[Answer], final: Answer) -> bool:

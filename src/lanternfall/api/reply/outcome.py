@@ -20,11 +20,12 @@ from lanternfall.protocol.placement import Placement, ReportedTransport
 from lanternfall.protocol.reply import Usage
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import Ending, Fact, Plan, Resumes
+from lanternfall.records.positions import NOTE_EVERY_S
 from lanternfall.records.service import Records
-from lanternfall.records.writer import Wait
+from lanternfall.records.writer import Wait, packed_fact
 
 _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
-PROGRESS_EVERY_MS = 10_000  # A stream that dies with its scheduler goes unbilled for about this long at most.
+PROGRESS_EVERY_MS = 10_000  # Between those, a stream's positions are only noted (see `records.positions`).
 _STUCK_S = 0.5  # While facts cannot be saved, progress is tried again this often.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
@@ -194,11 +195,18 @@ class Outcome:
 
     def record_progress(self) -> None:
         """Called after the leg's first tokens, and then whenever its SSE encoder's `check_s` has come."""
-        if self._sent.position > self.last_fact.position:
-            if self._records.writer.is_stuck:
-                self._sent.check_s = min(self._sent.check_s, time.monotonic() + _STUCK_S)
-            else:
-                self.record()
+        if self._sent.position <= self.last_fact.position:
+            return
+        writer, now_s = self._records.writer, time.monotonic()
+        is_recent = self.has_recorded_tokens and self._ms(now_s) < self.last_fact.at_ms + PROGRESS_EVERY_MS
+        if writer.is_stuck:
+            self._sent.check_s = min(self._sent.check_s, now_s + _STUCK_S)
+        elif is_recent and writer.notes.has_holder:
+            self.leg = replace(self.leg, step=self.leg.step + 1)
+            writer.notes.note(packed_fact(self.so_far()))
+            self._sent.check_s = now_s + NOTE_EVERY_S
+        else:
+            self.record()
 
     def save_open(self, then: Callable[[], None]) -> Wait:
         return self._records.writer.open(self._next_fact(), then)
@@ -267,7 +275,7 @@ class Outcome:
             )
         elif (fact := self.so_far()).position > fact.start_position:
             self.has_recorded_tokens = True
-            self._sent.check_s = time.monotonic() + PROGRESS_EVERY_MS / 1000
+            self._sent.check_s = time.monotonic() + min(NOTE_EVERY_S, PROGRESS_EVERY_MS / 1000)
         self.last_fact = fact
         return fact
 
