@@ -109,6 +109,30 @@ async def test_a_pod_that_is_overdue_asks_for_a_stand_in_and_is_still_taken_if_i
     assert sorted(world.ran()) == ["start 0", "start 1"]
 
 
+async def test_a_second_lost_boot_gets_a_stand_in_once_a_later_pod_has_joined(world):
+    leader = world.controller()
+    leader._node.config.fleet = replace(FLEET, regions=tuple(replace(r, max_pods=9) for r in FLEET.regions))
+    await world.rounds(leader, launch=[POD])
+    await world.rounds(leader, launch=[OTHER], after_s=2 * FLEET.boot_s + 1)
+    world.boot(OTHER)
+    await world.rounds(leader, launch=[THIRD])
+    assert states(await world.rounds(leader, after_s=2 * FLEET.boot_s + 1)) == [
+        "noticed",
+        "running",
+        "noticed",
+    ]
+
+
+def test_thousands_of_orders_are_started_a_few_at_a_time():
+    fleet = replace(FLEET, regions=tuple(replace(region, max_pods=9000) for region in FLEET.regions))
+    desired = commands.DesiredEngines()
+    for number in range(8640):
+        desired.launch(replace(POD, name=f"us-east-pod-{number}"), 0.0)
+    for rounds in (1, 2):
+        desired.begin_starts(fleet, 1, commands.Timeouts(300, 900), 0.0)
+        assert len(desired.due_to_start(1)) == 100 * rounds
+
+
 async def test_a_repeated_order_starts_one_engine_which_runs_only_once_its_pod_is_healthy(world):
     leader = world.controller()
     await world.rounds(leader, launch=[POD])
@@ -214,7 +238,13 @@ async def test_a_pod_that_may_be_serving_is_not_stopped_for_being_out_of_the_mem
     del world.members[POD.name]
     world.silence = silence
     await world.rounds(leader)
-    assert states(await world.rounds(leader, after_s=600)) == ["running"]
+    state = (
+        "running" if silence is Silence.MAY_SERVE else "noticed"
+    )  # One that is probably gone gets a stand-in.
+    for after_s in (11, 589):
+        assert (states(await world.rounds(leader, after_s=after_s)), world.ran()) == ([state], ["start 0"])
+    world.boot(POD)
+    assert states(await world.rounds(leader)) == ["running"]
 
 
 async def test_a_boot_has_not_failed_just_because_its_region_cannot_be_heard(world):

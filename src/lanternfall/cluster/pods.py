@@ -51,7 +51,7 @@ class VllmPod(Pod):
         self, io: NodeIO, config: ClusterConfig, url: str, disk: Path | None = None, launched_ms: int = 0
     ) -> None:
         """`launched_ms` is as in `IdentityRecords`."""
-        spec = config.fleet.model_named.get(config.pod_model) or config.fleet.default_model
+        spec = config.fleet.spec_of(config.pod_model) or config.fleet.default_model
         self.engines_model = spec.name  # The fleet's name for what the engine last said that it serves.
         copy = _DiskCopy(disk / "identities.json") if disk else None
         records = IdentityRecords(spec, io.store, copy, launched_ms)

@@ -450,9 +450,12 @@ async def _run_behind_admin_server(
         jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
         if setup.notices:
             exit_s = _RECORDER_EXIT_S if records.has_recorder else _EXIT_S
-            jobs.append(
-                follow_notices(setup.notices, lambda s: stopping.order(max(s - exit_s, _MIN_HAND_OVER_S)))
-            )
+
+            def on_notice(left_s: float, pod: Pod = node) -> None:
+                pod.has_notice = True
+                stopping.order(max(left_s - exit_s, _MIN_HAND_OVER_S))
+
+            jobs.append(follow_notices(setup.notices, on_notice))
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (

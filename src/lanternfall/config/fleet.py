@@ -275,6 +275,10 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     def removed_specs(self) -> list[ModelSpec]:
         return [self._spec_of(each.model, each.profile) for each in self.removed_models]
 
+    def spec_of(self, name: str) -> ModelSpec | None:
+        """A model that is listed, or that was removed and may still have streams."""
+        return self.model_named.get(name) or next((s for s in self.removed_specs if s.name == name), None)
+
     def _spec_of(self, model: Model, profile: Profile) -> ModelSpec:
         return ModelSpec(
             **asdict(model),

@@ -1,4 +1,4 @@
-"""Estimates the work that may run only in some regions, so that pods are kept for it there."""
+"""Remembers what requests have needed, and estimates the work that may run only in some regions."""
 
 import math
 from collections.abc import Iterable
@@ -8,10 +8,10 @@ from typing import NamedTuple
 import numpy as np
 
 from lanternfall.controller.forecast import Vector
-from lanternfall.protocol.sizing import BoundDemand
+from lanternfall.protocol.needs import WANTED_S, Need
+from lanternfall.protocol.sizing import FRESH_S, BoundDemand
 
 _MEMORY_S = 15.0
-_WANTED_S = 300.0  # A model keeps a pod in those regions for this long after it was last asked for there.
 
 
 class Bound(NamedTuple):
@@ -40,21 +40,35 @@ class BoundRates:
     def __init__(self) -> None:
         self._rates: dict[tuple[str, frozenset[str]], _Rate] = {}  # By model and regions.
         self._since_s = math.inf
+        self._needed_s: dict[Need, float] = {}
+        self._stalled: dict[str, tuple[float, dict[Need, float]]] = {}  # By scheduler: its last report.
 
-    def note(self, now_s: float, demands: Iterable[BoundDemand]) -> None:
+    def note(self, now_s: float, scheduler: str, demands: Iterable[BoundDemand]) -> None:
         self._since_s = min(self._since_s, now_s - 1.0)
-        for each in demands:
+        rows = {Need(each.model, each.regions, each.memory_blocks): each for each in demands}
+        self._needed_s |= dict.fromkeys(rows, now_s)
+        self._stalled[scheduler] = now_s, {need: each.stalled_pods for need, each in rows.items()}
+        for each in [each for each in rows.values() if each.regions]:
             rate = self._rates.setdefault((each.model, frozenset(each.regions)), _Rate(now_s))
             rate.count = rate.per_s(now_s) * _MEMORY_S + each.offered
             rate.waited_s += rate.waiting * (now_s - rate.asked_s)
             rate.waiting += each.offered
             rate.asked_s = now_s
 
+    def needs(self, now_s: float) -> dict[Need, tuple[float, float]]:
+        """Returns how long ago each was last reported, and the pods that its stalled streams would fill."""
+        self._needed_s = {need: at_s for need, at_s in self._needed_s.items() if now_s - at_s < WANTED_S}
+        self._stalled = {name: last for name, last in self._stalled.items() if now_s - last[0] < FRESH_S}
+        return {
+            need: (now_s - at_s, sum([pods.get(need, 0.0) for _, pods in self._stalled.values()]))
+            for need, at_s in self._needed_s.items()
+        }
+
     def bounds(
         self, now_s: float, offered_per_s: dict[str, float], regions: list[str], serving: Vector
     ) -> list[Bound]:
         """`offered_per_s` has all of each model's requests, in the order of the rows of its `serving` pods."""
-        self._rates = {key: rate for key, rate in self._rates.items() if now_s - rate.asked_s < _WANTED_S}
+        self._rates = {key: rate for key, rate in self._rates.items() if now_s - rate.asked_s < WANTED_S}
         rows, bounds = list(offered_per_s), []
         for (model, names), whole in self._rates.items():
             if model in offered_per_s and not names.isdisjoint(regions):

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.dealer import Dealer
 from lanternfall.controller.inventory import Inventory, Rented
+from lanternfall.controller.needs import Cover
 from lanternfall.controller.observation import Observer
 from lanternfall.controller.policy import (
     KEPT_DECISIONS,
@@ -27,12 +28,23 @@ from lanternfall.controller.policy import (
     State,
 )
 from lanternfall.controller.provider import EmulatedProvider, Provider, owned_pods
+from lanternfall.controller.provision import Provisioner
 from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
+from lanternfall.protocol.needs import Need, may_run
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
-from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
+from lanternfall.protocol.sizing import (
+    Demand,
+    Drain,
+    DrainPods,
+    FlexLoad,
+    LaunchOrder,
+    Listing,
+    ListingPage,
+    Roster,
+)
 
 _log = logging.getLogger(__name__)
 
@@ -80,8 +92,11 @@ class Leader:
         self._draining_since_s: dict[str, float] = {}
         self._doubts: list[str] = []
         self._lost_pods = 0  # Since the last decision.
+        self._stopping: set[LaunchOrder] = set()
         self._dealt_s = -math.inf
         self._may_deal = False  # Until the sizer has shown that it leaves models to the dealer.
+        self._may_rent = False  # Likewise, that pods may be rented beyond its plan.
+        self._lacking: set[Need] = set()  # At the last decision.
 
     @property
     def _fleet(self) -> Fleet:
@@ -125,9 +140,10 @@ class Leader:
             state = State(state.term, account=listing.account)
             self._observer = Observer(self._fleet, self._telemetry, self._inventory, {})
         self._observer.note_refusals(now_s, listing)
-        intents, lost_pods = self._inventory.update(now_s, listing, self._for_listed_models(state.intents))
+        intents, lost_pods = self._inventory.update(now_s, listing, self._allowed(state.intents))
         state = replace(state, intents=intents)
-        self._lost_pods += lost_pods
+        self._lost_pods += lost_pods + len(self._stopping.difference(listing.stopping))  # Those leave room.
+        self._stopping = set(listing.stopping)
         slot_s = self._fleet.sizing.slot_s
         is_urgent = self._lost_pods > _URGENT_LOSS * len(self._inventory.pods)
         if self._telemetry.ready and (is_urgent or now_s - self._decided_s >= slot_s - 0.25):
@@ -142,12 +158,22 @@ class Leader:
             self._write(state, listing)
         self.listed_s = now_s
 
-    def _for_listed_models(self, intents: Intents) -> Intents:
-        """A pod that was changing to a model that has since been removed goes to the default one."""
-        listed, default = self._fleet.model_named, self._fleet.default_model.name
-        return replace(
-            intents, change={pod: to if to in listed else default for pod, to in intents.change.items()}
-        )
+    def _allowed(self, intents: Intents) -> Intents:
+        """Intents outlive the settings that they were made under, and may be another release's.
+
+        A pod that is draining for a model that it may no longer have goes to the first that it may.
+        """
+        fleet, change = self._fleet, {}
+        is_open = self._telemetry.running_requests(self._io.now_s()) if intents.change else {}
+        for name, to in intents.change.items():
+            region = next((each.name for each in fleet.regions if each.is_rented_name(name)), "")
+            choices = [
+                *[to] * (to in fleet.model_named or bool(is_open[to] and fleet.spec_of(to))),
+                *fleet.model_named,
+            ]
+            change[name] = next((each for each in choices if may_run(fleet, each, region)), choices[0])
+        launch = tuple([each for each in intents.launch if may_run(fleet, each.model, each.region)])
+        return replace(intents, launch=launch, change=change)
 
     def _decide(self, now_s: float, listing: Listing, state: State) -> State:
         fleet = self._fleet
@@ -156,14 +182,26 @@ class Leader:
         self._decided_s = now_s
         self._lost_pods = 0
         dealer = self._dealer(now_s)
-        observation = replace(observation, fewest_decode_pods=dealer.fewest_pods(), bound=dealer.bound_work())
+        cover = self._cover(now_s, listing, dealer)
+        observation = replace(
+            observation,
+            fewest_decode_pods=dealer.fewest_pods(),
+            bound=dealer.bound_work(),
+            needed=cover.pools_needed(),
+        )
         plan, memory = self._sizer.decide(observation, state.sizer_memory)
         self._may_deal = plan.pools is None and _chooses_models(fleet)
+        self._may_rent = self._may_deal and not plan.is_fixed
         regions = [region for region in fleet.regions if region.name not in listing.unseen]
         sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
         growth = {n: sum(size.values()) - observation.regions[n].rented.pods for n, size in sizes.items()}
         pools = plan.pools or dealer.shares(growth)
-        reconciler = self._reconciler(state, dealer)
+        reconciler = self._reconciler(state, cover)
+        if self._may_deal:
+            parts = cover, reconciler, self._inventory, observation.regions, sizes
+            in_place = isinstance(self._provider, EmulatedProvider)
+            provisioner = Provisioner(*parts, may_rent=self._may_rent, changes_in_place=in_place)
+            self._lacking = provisioner.provide(self._lacking)
         for region in regions:
             name = region.name
             shares = {model: pods[name] for model, pods in pools.items()}
@@ -182,13 +220,14 @@ class Leader:
         if len({*self._fleet.model_named, *[group.model for group in self._inventory.settled]}) == 1:
             return state
         dealer = self._dealer(now_s)
-        reconciler = self._reconciler(state, dealer)
+        cover = self._cover(now_s, listing, dealer)
+        reconciler = self._reconciler(state, cover)
         if isinstance(self._provider, EmulatedProvider):
-            for pod, model in dealer.changes():
+            for pod, model in dealer.changes(cover.relying_on):
                 reconciler.change_model(pod, model)
         else:
             listed = {region: [*pods.values()] for region, pods in self._inventory.by_region.items()}
-            for pod, model in dealer.replacements():
+            for pod, model in dealer.replacements(cover.relying_on):
                 region = self._fleet.region_named[pod.order.region]
                 if region.name not in listing.unseen:
                     reconciler.replace(region, pod, model, listed[region.name])
@@ -198,13 +237,17 @@ class Leader:
         sizes = self._observer.pod_sizes
         return Dealer(self._fleet, self._telemetry, self._inventory, now_s, Weights(), sizes)
 
-    def _reconciler(self, state: State, dealer: Dealer) -> Reconciler:
+    def _cover(self, now_s: float, listing: Listing, dealer: Dealer) -> Cover:
+        sources = self._observer.sources(listing)
+        return Cover(self._fleet, self._inventory, dealer.table_of_needs(), sources, self._may_rent, now_s)
+
+    def _reconciler(self, state: State, cover: Cover) -> Reconciler:
         # Even with the store wiped, no name that the provider lists is used again.
         intents = replace(
             state.intents, next_serial=max(state.intents.next_serial, self._inventory.next_serial)
         )
         return Reconciler(
-            intents, self._change_roles, self._telemetry.ranks_by_emptiness(), dealer.spare_pods()
+            self._fleet, intents, self._change_roles, self._telemetry.ranks_by_emptiness(), cover
         )
 
     def _record(self, state: State, reconciler: Reconciler, doubts: list[str]) -> State:

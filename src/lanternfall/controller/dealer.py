@@ -7,7 +7,7 @@ quick changes allowed: that decides how many pods it has there.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -17,21 +17,21 @@ from lanternfall.controller.bounds import Bound
 from lanternfall.controller.forecast import Vector
 from lanternfall.controller.inventory import Group, Inventory, Rented
 from lanternfall.controller.moves import share_out
+from lanternfall.controller.needs import BRIEF_S, Owed
 from lanternfall.controller.policy import BoundWork
 from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.controller.turns import Candidates, Claims, left_out, pooled, unpooled, with_room_inside
+from lanternfall.protocol.needs import WANTED_S, Need, may_run
 from lanternfall.protocol.sizing import PodRole
 
 # How far a rise is projected, for the present and for later. The first covers seeing it and making a quick change.
 # Pods that are moved sooner often have to move again, since most rises are short.
 _SOON_S, _LATER_S = 20.0, 90.0
 _OPENING_S = 220.0  # The same for choosing a model's regions, since a new pool serves only after 130 s.
-_WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, unless it must take turns.
 _TURN_S = 40.0  # After its pod has loaded, so that the requests which waited for it can start.
 _RESUMED_S = 60.0  # A removed one keeps a pod open for this long, which is how long clients try to resume.
 _PERHAPS_WANTED = 0.5  # In pods. A model that must have this many yields its last only to one that has none.
-_BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
 _CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
 _FOLLOWING_SLACK = 1.2  # In pods. A prefill pod changes model only to mend a larger imbalance than this.
 _PODS_IN_A_CELL = 24  # Fewer of one model could not divide prefill from decode finely.
@@ -58,10 +58,12 @@ class Dealer:
         self._telemetry = telemetry
         self._inventory = inventory
         self._weights = weights
+        self._now_s = now_s
         self._regions = list(fleet.region_named)
-        running = {group.model for group in inventory.settled} | {
-            p.model for p in inventory.unsettled.values()
-        }
+        running = {group.model for group in inventory.settled}
+        running |= {pod.model for pod in inventory.unsettled.values()}
+        self._open_requests = telemetry.running_requests(now_s)
+        running |= {spec.name for spec in fleet.removed_specs if self._open_requests[spec.name]}
         self._models = [*fleet.model_named, *sorted(running - fleet.model_named.keys())]
         self._ranks = telemetry.ranks_by_emptiness()
         self._listed = len(fleet.model_named)
@@ -77,20 +79,16 @@ class Dealer:
         since_s = inventory.unsettled_since_s
         coming = self._count([pod for pod in others if _is_coming(pod, now_s - since_s[pod.order.name])])
         forecasts = [telemetry.popularity.of(model) for model in self._models]
-        self._may_be_resumed = np.array([now_s - each.asked_s < _RESUMED_S for each in forecasts], float)
         fewest = np.full(len(self._models), -1.0)
         # A controller that has just started cannot know which models were asked for before that.
-        is_unsure = (now_s - telemetry.listening_from_s < _WANTED_S) & ((movable + coming).sum(axis=1) > 0)
+        is_unsure = (now_s - telemetry.listening_from_s < WANTED_S) & ((movable + coming).sum(axis=1) > 0)
         for row, spec in enumerate(fleet.model_named.values()):
-            is_wanted = now_s - forecasts[row].asked_s < _WANTED_S
+            is_wanted = now_s - forecasts[row].asked_s < WANTED_S
             fewest[row] = max(spec.min_pods, is_wanted, _PERHAPS_WANTED * is_unsure[row])
         followers = self._settled("prefill").sum(axis=0) / movable.sum(axis=0).clip(min=1)
         demand = self._demand(0.0)
         offered_per_s = {name: telemetry.popularity.of(name).rates_per_s[1] for name in fleet.model_named}
-        barred = np.zeros_like(movable)
-        barred[: self._listed] = [
-            [not spec.may_run_in(r) for r in self._regions] for spec in fleet.model_named.values()
-        ]
+        allowed = np.array([[may_run(fleet, m, r) for r in self._regions] for m in self._models], float)
         self._later = Table(
             demand_pods=demand,
             rise_pods=(self._demand(_LATER_S) - demand).sum(axis=1),
@@ -98,25 +96,24 @@ class Dealer:
             fewest=fewest,
             movable=movable,
             fixed=coming,
-            may_grow=np.ones_like(movable),
+            may_grow=allowed,
             kept=self._count([pod for pod in owned if pod.takes_work and pod.role == "decode"]),
             pod_capacity=(1 + followers) * self._pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
             lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
             bounds=telemetry.bound_rates.bounds(now_s, offered_per_s, self._regions, movable),
-            barred=barred if barred.any() else None,
+            barred=None if allowed.all() else 1 - allowed,
         )
         self._wanted = self._later  # Before any model is left out.
         self._rows = np.flatnonzero(fewest > 0)  # Of the candidates.
         self._candidates = self._candidates_for_turns(fleet, now_s)
         self._later, self._left_out = self._without_those_that_wait(0)
-        self._may_be_resumed[self._later.fewest < self._wanted.fewest] = 0
 
     def _candidates_for_turns(self, fleet: Fleet, now_s: float) -> Candidates:
         table, rows = self._wanted, self._rows
         names = [self._models[row] for row in rows]
         forecasts = [self._telemetry.popularity.of(name) for name in names]
-        running = self._telemetry.running_requests(now_s)
+        running = self._open_requests
         has_pod, is_loading = table.movable[rows].sum(axis=1) > 0, table.fixed[rows].sum(axis=1) > 0
         draining = {pod.standing.model for pod in self._inventory.unsettled.values() if pod.standing}
         # A stream that has been accepted cannot wait for a turn.
@@ -175,7 +172,7 @@ class Dealer:
         )
         return without, rows
 
-    def changes(self) -> list[Change]:
+    def changes(self, is_needed: Callable[[Rented], object]) -> list[Change]:
         """Returns the pods that should change model now."""
         later = replace(self._later, movable=pooled(self._later.movable, self._left_out))
         weights = replace(self._weights, sure_rise=1.0)  # Each search looks only as far as its changes take.
@@ -193,7 +190,7 @@ class Dealer:
             may_grow=later.may_grow * (movable > 0),
             kept=np.minimum(planned, movable).clip(max=1),
         )
-        return self._name(share_out(Objective(now, weights), self._budget(movable)) + first)
+        return self._name(share_out(Objective(now, weights), self._budget(movable)) + first, is_needed)
 
     def _budget(self, movable: Vector) -> float:
         """Returns how many more pods may go out of service. Those of models that are left out are not missed."""
@@ -202,7 +199,7 @@ class Dealer:
         away = (self._count(missed) * self._is_warm).sum()
         return float(max(_CHANGING_SHARE * movable.sum(), _MIN_CHANGING) - away)
 
-    def replacements(self) -> list[Change]:
+    def replacements(self, is_needed: Callable[[Rented], object]) -> list[Change]:
         """Returns the same for a provider that can only end a pod and start another, which is never quick."""
         weights = replace(self._weights, change=self._weights.first_change / 2, first_change=0.0)
         # A provider that starts the wrong model would otherwise have pods replaced for ever.
@@ -210,7 +207,7 @@ class Dealer:
             self._later.may_grow * ~np.isin(self._models, [*self._inventory.mistaken.values()])[:, None]
         )
         table = replace(self._later, may_grow=may_grow, movable=pooled(self._later.movable, self._left_out))
-        return self._name(share_out(Objective(table, weights)))
+        return self._name(share_out(Objective(table, weights)), is_needed)
 
     def fewest_pods(self) -> int:
         """Returns the decode pods that several models need between them, since each must have whole ones."""
@@ -229,15 +226,31 @@ class Dealer:
             )
             shares = {each.row: each.share for each in within}  # A model's largest.
             pods = sum([demand[row] * share for row, share in shares.items()])
-            works.append(BoundWork(list(inside), float(pods / max(demand.sum(), 1e-9)), len(shares)))
+            works.append(BoundWork(list(inside), float(pods / max(demand.sum(), 1e-9))))
         return tuple(works)
 
-    def spare_pods(self) -> dict[str, int]:
-        """Returns how many of each model's serving decode pods may go. One that has yet to serve replaces none."""
-        spare = self._later.movable.sum(axis=1) - np.maximum(
-            np.floor(self._later.fewest), self._may_be_resumed
-        )
-        return dict(zip(self._models, spare.astype(int).tolist(), strict=True))
+    def table_of_needs(self) -> list[Owed]:
+        """Returns each model's floor, and a pod for each narrower need that has lately been reported."""
+        telemetry, table = self._telemetry, []
+        needs = dict.fromkeys(map(Need, self._models), (0.0, 0.0)) | telemetry.bound_rates.needs(self._now_s)
+        rows = {model: row for row, model in enumerate(self._models)}
+        in_turn = {(each.row, *each.inside.tolist()) for each in self._later.bounds}
+        for need, (age_s, stalled_pods) in needs.items():
+            if (row := rows.get(need.model)) is None:
+                continue
+            forecast, is_whole = telemetry.popularity.of(need.model), need == Need(need.model)
+            inside = np.array([name in (need.regions or self._regions) for name in self._regions], float)
+            pods = kept = int(self._wanted.fewest[row]) if is_whole else 1
+            if (
+                row >= self._listed
+            ):  # It was removed, so only its open streams and their resumes are owed a pod.
+                kept = int((self._now_s - forecast.asked_s if is_whole else age_s) < _RESUMED_S)
+                pods = kept * (self._open_requests[need.model] > 0)
+            has_turn = self._later.fewest[row] == self._wanted.fewest[row]
+            has_turn &= not need.regions or row >= self._listed or (row, *inside.tolist()) in in_turn
+            load_pods = float(forecast.recent_demand_pods @ inside)
+            table += [Owed(need, pods, kept, bool(has_turn), stalled_pods, load_pods)] * (kept > 0)
+        return table
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
@@ -255,7 +268,9 @@ class Dealer:
             while left:
                 size = max(left // len(self._models), 1)
                 move = np.outer([0, size * np.sign(steps[column])], np.arange(len(steps)) == column)
-                row = np.argmin([np.diff(objective(row, each + move)) for row, each in enumerate(pods)])
+                costs = np.ravel([np.diff(objective(row, each + move)) for row, each in enumerate(pods)])
+                is_barred = (self._wanted.may_grow[:, column] == 0) & (steps[column] > 0)
+                row = np.where(is_barred, np.inf, costs).argmin()
                 pods[row] = (pods[row] + move[1]).clip(min=0)
                 left -= size
         rows = zip(self._models[: self._listed], pods.astype(int).tolist(), strict=False)
@@ -278,11 +293,11 @@ class Dealer:
             [[counts[model, region] for region in self._regions] for model in self._models], float
         )
 
-    def _name(self, dealt: Vector) -> list[Change]:
+    def _name(self, dealt: Vector, is_needed: Callable[[Rented], object]) -> list[Change]:
         decode_pods = unpooled(dealt, self._later.movable, self._left_out)
         gains = decode_pods - self._later.movable
         prefill_gains = self._following(decode_pods + self._later.fixed)
-        return [*self._pair("decode", gains), *self._pair("prefill", prefill_gains)]
+        return [*self._pair("decode", gains, is_needed), *self._pair("prefill", prefill_gains, is_needed)]
 
     def _following(self, decode_pods: Vector) -> Vector:
         """Returns the prefill pods that each model should gain, which is at most one in each region."""
@@ -300,11 +315,13 @@ class Dealer:
                 gains[[giver, taker], column] = -1, 1
         return gains
 
-    def _pair(self, role: PodRole, gains: Vector) -> Iterator[Change]:
+    def _pair(self, role: PodRole, gains: Vector, is_needed: Callable[[Rented], object]) -> Iterator[Change]:
         for region, column in zip(self._regions, gains.astype(int).T.tolist(), strict=True):
             gained = Counter(dict(zip(self._models, column, strict=True)))
             cells = {
-                model: self._by_cell(Group(region, model, role)) for model, gain in gained.items() if gain
+                model: self._by_cell(Group(region, model, role), is_needed)
+                for model, gain in gained.items()
+                if gain
             }
             numbers = sorted(
                 {number for place, number in self._telemetry.cells if place == region}.union(*cells.values())
@@ -320,17 +337,18 @@ class Dealer:
                 counts[taker][cell] += 1
                 yield cells[giver][cell].pop(), taker
 
-    def _by_cell(self, group: Group) -> dict[int, list[Rented]]:
+    def _by_cell(self, group: Group, is_needed: Callable[[Rented], object]) -> dict[int, list[Rented]]:
         """Returns each cell's pods, ending with the one that would be missed least."""
         cells = defaultdict(list)
         pods = self._inventory.settled.get(group, {})
-        for name in sorted(pods, key=lambda n: (not pods[n].is_owned, -self._ranks.get(n, np.inf))):
+        may_go = {name: not (pod.is_owned or is_needed(pod)) for name, pod in pods.items()}
+        for name in sorted(pods, key=lambda name: (may_go[name], -self._ranks.get(name, np.inf))):
             cells[self._inventory.cell_of[name][1]].append(pods[name])
         return cells
 
 
 def _is_coming(pod: Rented, away_s: float) -> bool:
-    return pod.is_changing_model or pod.phase == "booting" or (pod.phase == "serving" and away_s < _BRIEF_S)
+    return pod.is_changing_model or pod.phase == "booting" or (pod.phase == "serving" and away_s < BRIEF_S)
 
 
 def _ideal_layout(pods: Mapping[int, list[Rented]], gain: int, cells: list[int]) -> dict[int, float]:

@@ -56,6 +56,17 @@ class PoolTable:
         markets = np.array([f"{region} {regions[region].supplies[n].market}" for region, n in self.keys])
         prices = self.of(lambda each: each.usd_for_work)
         self.is_cheaper = (markets[:, None] == markets) & (prices < prices[:, None])
+        # A row for each set of pools that some needs are confined to, and the pods that it must have.
+        needed = observation.needed
+        self.needed_in = np.reshape(
+            [[key in n.pools for key in self.keys] for n in needed], (-1, len(entries))
+        )
+        self.needed = [each.pods for each in needed] + self.needed_in @ self.of(lambda each: each.unhealthy)
+
+    def spare(self, fleets: Vector) -> Vector:
+        """The pods that each of those sets has beyond its needs."""
+        spare: Vector = fleets @ self.needed_in.T - self.needed
+        return spare
 
     def of(self, figure: Callable[[Supply], float]) -> Vector:
         return np.array([figure(each) for each in self._supplies], float)
@@ -110,6 +121,7 @@ class Objective:
     surge_pods: float  # Any capacity short of this counts as missed.
     shortfall: Shortfall
     debt_weight: float  # What a pod's worth of missed requests costs.
+    owed_weight: float = 0.0  # More than any pod's work costs, so that no price outweighs a floor.
     # For each set of regions that work is bound to: 1 for each of them, and the capacity that they must have.
     bound_pods: tuple[tuple[Vector, float], ...] = ()
 
@@ -126,10 +138,11 @@ class Objective:
         )
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
-        missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
+        owed = (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
         for inside, pods in self.bound_pods:
-            missed += (pods - capacity @ inside).clip(min=0)
+            owed += (pods - capacity @ inside).clip(min=0)
         value: Vector = penalty + forwarded**2 @ self.forwarding_weight / 2 + self.debt_weight * missed
+        value += max(self.debt_weight, self.owed_weight) * owed
         return value
 
 
@@ -144,7 +157,8 @@ def minimise(objective: Objective, limits: Limits) -> Vector:
         pods, lacking = fleets @ table.members, (floor - fleets @ table.sizes) / table.sizes.max(axis=0)
         pools = (low - fleets).clip(min=0) + (fleets - high).clip(min=0)
         regions = np.maximum(fewest - pods, lacking).clip(min=0) + (pods - most).clip(min=0)
-        total: Vector = (pools.sum(axis=1) + regions.sum(axis=1)).round(6)
+        unmet = -table.spare(fleets).clip(max=0).sum(axis=1)  # No other limit gives way to a need.
+        total: Vector = (pools.sum(axis=1) + regions.sum(axis=1)).round(6) + unmet / (1 + unmet.max()) * 1e-6
         return total
 
     fleet, moves = objective.start.clip(low, high), cache(table.moves)
@@ -299,8 +313,11 @@ class DriftPlusPenalty:
         # The cheapest work is bought first and given up last. Demand moves by less than a pod in most slots, so
         # otherwise the smallest pod would win every order, and the largest every retirement.
         is_outbid = (pools.is_cheaper @ (own_room > 0)) & (pools.is_reserved == 0)
+        spare = pools.spare(rented)
+        is_outbid &= ~((spare < 0) @ (pools.needed_in > 0))
+        may_go = (rented > 0) & ~((spare <= 0) @ (pools.needed_in > 0))
         high = np.where(is_outbid, high.clip(max=rented), high)
-        low = np.maximum(low, rented * ((rented > 0) @ pools.is_cheaper))
+        low = np.maximum(low, rented * (may_go @ pools.is_cheaper))
         low = np.where(pools.is_reserved, high, low.clip(max=high))
         wanted = minimise(later, Limits(low, high, fewest, most, floor))
         if (wanted < serving).any():
@@ -446,7 +463,7 @@ class DriftPlusPenalty:
         usable_pods = kept.capacity.usable * speeds
         spot_pods = (start * pools.is_spot) @ pools.sizes * usable_pods
         cache_worth = kept.capacity.cache_worth(observation.decode_share)
-        one_pod = self._work_of_a_decode_pod(observation, kept)
+        rise = 1 + kept.risks.surge_share(fleet.sizing, kept.watched_s)
         return Objective(
             pools=pools,
             cost=cost,
@@ -466,9 +483,10 @@ class DriftPlusPenalty:
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
             ),
             debt_weight=tuning.miss_weight * math.exp(kept.queues.debt),
+            owed_weight=2 * (cost / pools.speeds).max() / kept.capacity.usable,
             # Bound work gets its share of the fleet's room for a surge, since it can use none elsewhere.
             bound_pods=tuple(
-                (np.array(each.inside), max(each.share * max(demand_pods, surge_pods), each.models * one_pod))
+                (np.array(each.inside), each.share * max(demand_pods, min(surge_pods, rise * demand_pods)))
                 for each in observation.bound
             ),
         )

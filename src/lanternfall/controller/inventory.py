@@ -24,7 +24,7 @@ _START_S = 30.0  # From the cloud's "running" to the pod's first report.
 _DEAD_S = 180.0  # A pod that is ejected for this long, or silent in a region that we can hear, is replaced.
 # A pod that is only likely to be gone stops counting towards its region's minimum after the first of these. If
 # that brings it no neighbours, which could take its streams, it is ended after the second.
-_DOUBTED_S, _GIVEN_UP_S = 30.0, 900.0
+_DOUBTED_S, GIVEN_UP_S = 30.0, 900.0
 _MAX_UNHEARD = 500  # Schedulers are asked about this many of a region's pods at once.
 
 Phase = Literal["booting", "serving", "leaving"]
@@ -89,6 +89,7 @@ class Inventory:
         self._running_s: dict[str, float] = {}
         self._last_standing: dict[str, Standing] = {}  # Of every pod that has reported since it last booted.
         self._silences: dict[str, Silence] = {}
+        self._noticed: set[str] = set()  # By their own word, which holds for as long as they are then silent.
         self._well_heard: set[str] = set()  # The regions in which at least half of the running pods report.
 
     def unheard(self, region: str) -> tuple[str, ...]:
@@ -117,12 +118,14 @@ class Inventory:
             and now_s - self._ordered_s[order.name] < _ORDER_TIMEOUT_S
         )
         self._note_health(now_s, listed, intents)
+        noticed = [*self._telemetry.noticed, *self._noticed.intersection(self._silences)]
+        self._noticed = (listed.keys() & noticed).difference(self._owned)
         doubted = {
             name
             for name, since_s in self._unwell_s.items()
             if self._silences.get(name) is Silence.LIKELY_GONE
             and listed[name].order.region not in self._well_heard
-            and _DOUBTED_S < now_s - since_s < _GIVEN_UP_S
+            and _DOUBTED_S < now_s - since_s < GIVEN_UP_S
         }
         dead = [n for n, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S and n not in doubted]
         retire = dict.fromkeys(n for n in [*intents.retire, *dead] if n in listed and n not in self._owned)
@@ -195,7 +198,7 @@ class Inventory:
 
     def _phase(self, now_s: float, instance: Instance) -> Phase:
         name = instance.order.name
-        if instance.state == "noticed":
+        if instance.state == "noticed" or name in self._noticed:
             return "leaving"
         if instance.state == "booting":
             return "booting"
@@ -280,7 +283,9 @@ class Inventory:
                 now_s, listed[name].order.region, name
             )
 
-        self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running if unwell(name)}
+        # A provider may list a pod as under notice just because it is silent. It is given up as any other is.
+        lost = [n for n in self._silences if listed[n].state == "noticed" and n in self._last_standing]
+        self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running + lost if unwell(name)}
 
 
 def _differing(old: Mapping[str, _Value], new: Mapping[str, _Value]) -> list[str]:

@@ -4,6 +4,7 @@ These inputs can be late, missing or absurd, and an autoscaler that believed the
 run away. So each is checked here, and the sizer's answer is bounded here, in the same way for every sizer.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from operator import attrgetter
@@ -19,6 +20,7 @@ from lanternfall.controller.policy import (
     PoolObservation,
     RegionObservation,
     Size,
+    Source,
     Supply,
     Traffic,
 )
@@ -51,6 +53,8 @@ class Observer:
         self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
         self._last = last
         self._sold_out_until_s: dict[tuple[str, str], float] = {}  # By region and pool.
+        self._failed_s: dict[tuple[str, str], float] = {}  # Likewise, until one of its pods has booted.
+        self._booting: list[str] = []
         self.pod_sizes = [1.0] * len(fleet.regions)  # As last observed.
         self.doubts: list[str] = []
         self.blind = False  # Some region's telemetry is rejected.
@@ -58,16 +62,38 @@ class Observer:
     def note_refusals(self, now_s: float, listing: Listing) -> None:
         """Call before the inventory drops the orders that this listing refuses.
 
-        A listed pool that cannot start even one pod is as good as sold out, or no other would be tried.
+        A pool is as good as sold out if it has no working pod, or fails again before any of its pods has booted.
         """
-        for name, pod in self._inventory.unsettled.items():
-            ending, region = listing.endings.get(name), self._fleet.region_named[pod.order.region]
-            has_failed = ending in ("boot-failure", "quota") and region.pools
-            others = self._inventory.staying(region.name) if has_failed else []
-            is_working = any(each.pool == pod.pool and each.takes_work for each in others)
-            if ending == "stock-out" or (has_failed and not is_working):
-                until_s = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
-                self._sold_out_until_s[region.name, pod.pool.name] = until_s
+        inventory, failed = self._inventory, {}
+        for name in self._booting:
+            if (pod := inventory.pods.get(name)) and pod.phase == "serving":
+                self._failed_s.pop((pod.order.region, pod.pool.name), None)
+        unsettled = inventory.unsettled.items()
+        self._booting = [n for n, pod in unsettled if pod.phase == "booting" and not pod.is_changing_model]
+        for name, pod in unsettled:
+            if (ending := listing.endings.get(name)) in ("stock-out", "boot-failure", "quota"):
+                failed[pod.order.region, pod.pool.name] = ending
+        for (region, pool), ending in failed.items():
+            is_working = any(each.pool.name == pool and each.takes_work for each in inventory.staying(region))
+            if ending == "stock-out" or not is_working or (region, pool) in self._failed_s:
+                self._sold_out_until_s[region, pool] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+            self._failed_s[region, pool] = now_s
+
+    def sources(self, listing: Listing) -> list[Source]:
+        """Every pool that may have pods, as last observed."""
+        sources = []
+        for region in self._fleet.regions:
+            seen = self._last.get(region.name)
+            stopping = _stopping(region, listing)
+            for name, supply in seen.supplies.items() if seen else ():
+                if not (seen and (pool := region.pool_named.get(name)) and region.quota_of(pool)):
+                    continue
+                room = max(supply.room if pool.is_reserved else min(supply.room, seen.room_pods), 0)
+                waits = name in stopping or bool(stopping and supply.billed < region.quota_of(pool))
+                failed_s = self._failed_s.get((region.name, name), -math.inf)
+                usd = supply.usd_for_work / seen.pod_size
+                sources.append(Source(region, pool, usd, room, supply.in_stock, failed_s, waits))
+        return sources
 
     def observation(
         self, now_s: float, elapsed_s: float, listing: Listing, models: Iterable[str]
@@ -80,6 +106,7 @@ class Observer:
             pods = self._inventory.staying(region.name)
             sizes = {n: size_of(region.name, pool, decode_share) for n, pool in region.pool_named.items()}
             census = Counter(map(_pool_and_phase, self._inventory.by_region[region.name].values()))
+            census.update([(name, "leaving") for name in _stopping(region, listing)])
             working = [census[name, "serving"] for name in sizes]
             pod_size = self.pod_sizes[index] = fmean(sizes.values(), working if any(working) else None)
             counts = Counter([pod.model for pod in pods])
@@ -192,6 +219,11 @@ class Observer:
             self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
         last = self._last[region.name].supplies if region.name in self._last else {}
         return Quote.of(region, usual | {n: last[n].usd_per_hour for n in rented if n in last} | believed)
+
+
+def _stopping(region: Region, listing: Listing) -> list[str]:
+    """The pool of each machine that is being stopped."""
+    return [region.pool_of(o.name, spot=o.spot).name for o in listing.stopping if o.region == region.name]
 
 
 def _by_market(supplies: dict[str, Supply], count: Callable[[Supply], int]) -> Size:

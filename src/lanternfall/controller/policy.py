@@ -8,14 +8,14 @@ its mean pod.
 """
 
 import math
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.pools import Market
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.pools import Market, Pool
 from lanternfall.protocol.sizing import LaunchOrder, PodRole, Prices
 
 Memory = TypeVar("Memory", bound=Struct)
@@ -131,7 +131,33 @@ class BoundWork(Struct, frozen=True):
 
     inside: list[float]  # 1 for each of those regions, and else 0.
     share: float  # Of all work.
-    models: int  # Each needs a decode pod there.
+
+
+class PoolsNeeded(NamedTuple):
+    """A constraint on every plan: between them, those pools must have that many sound pods."""
+
+    pools: frozenset[tuple[str, str]]  # By region and name.
+    pods: int
+
+
+class Source(NamedTuple):
+    """A pool, as a place to rent one more pod."""
+
+    region: Region
+    pool: Pool
+    usd_for_work: float
+    room: int
+    in_stock: bool
+    failed_s: float  # When an order last failed, unless a pod has booted since. Otherwise minus infinity.
+    awaits_stop: bool  # It will have room once a machine has been stopped.
+
+    @property
+    def key(self) -> tuple[str, str]:
+        return self.region.name, self.pool.name
+
+    @property
+    def is_sound(self) -> bool:
+        return self.failed_s == -math.inf
 
 
 class Observation(Struct, frozen=True):
@@ -141,6 +167,7 @@ class Observation(Struct, frozen=True):
     pools: dict[str, dict[str, PoolObservation]] = field(default_factory=dict)
     fewest_decode_pods: int = 0  # For every model that is wanted to have enough of its own.
     bound: tuple[BoundWork, ...] = ()
+    needed: tuple[PoolsNeeded, ...] = ()
 
     @property
     def offered_per_s(self) -> float:
@@ -172,6 +199,7 @@ class SizingPlan(Struct, frozen=True):
     gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
     # By model and region, from a sizer that rents for each model by itself. No pod then changes model.
     pools: dict[str, dict[str, int]] | None = None
+    is_fixed: bool = False  # No pod is rented beyond `sizes`, even for a need that lacks one.
 
 
 class Sizer(Protocol):
@@ -199,7 +227,7 @@ class Fixed:
     def __init__(self, fleet: Fleet) -> None:
         # Pods that are paid for anyway are equally cheap everywhere, so the plan steers no traffic.
         sizes = {each.name: {n: pool.pods for n, pool in each.pool_named.items()} for each in fleet.regions}
-        self._plan = SizingPlan(sizes)
+        self._plan = SizingPlan(sizes, is_fixed=True)
 
     def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         return self._plan, b""

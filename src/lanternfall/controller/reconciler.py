@@ -7,12 +7,15 @@ role or model. Every step is harmless to repeat, so a lost order or a change of 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
-from lanternfall.config.fleet import Region
+from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.pools import Pool
 from lanternfall.controller.inventory import Rented
+from lanternfall.controller.needs import Cover
 from lanternfall.controller.policy import Intents, RegionObservation, Traffic
+from lanternfall.protocol.needs import may_run
 from lanternfall.protocol.sizing import LaunchOrder, PodRole
 
 # The least and the usual number of decode pods, as multiples of those that decode would fill.
@@ -83,13 +86,15 @@ class Reconciler:
     """
 
     def __init__(
-        self, intents: Intents, change_roles: bool, ranks: Mapping[str, int], spare_pods: Mapping[str, int]
+        self, fleet: Fleet, intents: Intents, change_roles: bool, ranks: Mapping[str, int], cover: Cover
     ) -> None:
         """`ranks` names the pods that would be missed least, which have the lowest.
 
-        No step takes more serving decode pods from a model than its `spare_pods`, unless a quota requires it.
+        No step puts a model outside its regions. Only a quota takes a pod that a need relies on.
         """
-        self._spare_pods = Counter(spare_pods)
+        self._fleet, self._cover = fleet, cover
+        self._launched: list[Rented] = []
+        self._taken: set[str] = set()  # The pods that these steps retire, or give another model.
         self.actions: list[str] = []
         self._launches = {order.name: order for order in intents.launch}
         self._retirements = list(intents.retire)
@@ -97,7 +102,7 @@ class Reconciler:
         self._changes = dict(intents.change)
         self._serial = intents.next_serial
         self._change_roles = change_roles
-        self._ranks = ranks
+        self.ranks = ranks
 
     @property
     def intents(self) -> Intents:
@@ -105,11 +110,29 @@ class Reconciler:
         return Intents(launch, tuple(self._retirements), self._turns, self._serial, self._changes)
 
     def change_model(self, pod: Rented, model: str) -> None:
-        if self._is_needed(pod):
+        if self._cover.relying_on(pod) or not may_run(self._fleet, model, pod.order.region):
             return
-        self._spare_pods[pod.model] -= _decodes_now(pod)
+        self._cover.remove(pod)
+        self._cover.add(replace(pod, model=model, is_changing_model=True))
+        self._taken.add(pod.order.name)
         self._changes[pod.order.name] = model
         self.actions.append(f"change {pod.order.name} from {pod.model} to {model}")
+
+    def launch(self, region: Region, pool: Pool, role: PodRole, model: str) -> Rented:
+        assert may_run(self._fleet, model, region.name)
+        name = region.pod_name(pool.name, self._serial)
+        order = self._launches[name] = LaunchOrder(name, region.name, role, pool.market == "spot", model)
+        self._serial += 1
+        self.actions.append(f"launch {name} ({role}, {pool.market.replace('-', ' ')}) for {model}")
+        self._launched.append(pod := Rented(order, pool, "booting", role, model))
+        self._cover.add(pod)
+        return pod
+
+    def retire(self, pod: Rented) -> None:
+        self._cover.remove(pod)
+        self._taken.add(pod.order.name)
+        self._retirements.append(pod.order.name)
+        self.actions.append(f"retire {pod.order.name}")
 
     def replace(self, region: Region, pod: Rented, model: str, listed: list[Rented]) -> None:
         """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it.
@@ -117,12 +140,12 @@ class Reconciler:
         `listed` has all of the region's pods, and gains the new one.
         """
         listed.append(pod)
-        if self._is_needed(pod) or pod.is_owned:
+        if self._cover.relying_on(pod) or pod.is_owned or not may_run(self._fleet, model, region.name):
             return
-        self._order_retirement(pod)
+        self.retire(pod)
         in_pool = sum([each.pool.name == pod.pool.name for each in listed])
         if len(listed) <= region.quota_pods and in_pool <= region.quota_of(pod.pool):
-            self._order_launch(region, pod.pool, pod.role, model)
+            self.launch(region, pod.pool, pod.role, model)
 
     def resize(
         self,
@@ -138,10 +161,21 @@ class Reconciler:
         `shares` are the decode pods that each model should have, which decides the models of those that come and
         go. If they are binding, further pods are replaced to reach them.
         """
-        pods, traffic = _Stock(staying, self._launches, self._ranks), seen.traffic
-        rooms = {name: supply.room for name, supply in seen.supplies.items()}
+        shares = {model: n for model, n in shares.items() if may_run(self._fleet, model, region.name)}
+        # What was done for needs earlier in this decision counts towards the sizer's plan.
+        early = [pod for pod in self._launched if pod.order.region == region.name]
+        ordered = Counter([pod.pool for pod in early])
+        gone = Counter([pod.pool for pod in staying if pod.order.name in self._taken - self._changes.keys()])
+        staying = [
+            replace(pod, model=self._changes[name], is_changing_model=True) if name in self._taken else pod
+            for pod in staying
+            if (name := pod.order.name) not in self._taken or name in self._changes
+        ]
+        pods, traffic = _Stock(staying + early, self._launches, self.ranks), seen.traffic
+        rooms = {name: seen.supplies[name].room - ordered[pool] for name, pool in region.pool_named.items()}
+        room = seen.room_pods - sum([not pod.pool.is_reserved for pod in early])
         usual = self._decode_pods(region, sum(wanted.values()), traffic, _USUAL_DECODE)
-        minimums, last_serial = _minimums(region), self._serial + seen.room_pods
+        minimums = _minimums(region)
         filled = math.ceil(traffic.decode_load_pods / _MAX_DECODE_FILL)
 
         def retire(pool: Pool | None, decode_pods: int, *, must: bool = False) -> None:
@@ -151,26 +185,27 @@ class Reconciler:
             self._retire(pods, pool, role, floors, shares, must=must)
 
         def launch(pool: Pool | None, role: PodRole) -> None:
+            nonlocal room
             choices = (region.pool_named[name] for name in seen.choices if rooms[name] > 0)
-            if pool := pool or next(choices, None):
+            if shares and (pool := pool or next(choices, None)) and (room > 0 or pool.is_reserved):
                 excess = pods.excess(role, shares)
-                order = self._order_launch(region, pool, role, min(excess, key=excess.__getitem__))
-                pods.add(Rented(order, pool, "booting", role, order.model))
+                pods.add(self.launch(region, pool, role, min(excess, key=excess.__getitem__)))
                 rooms[pool.name] -= 1
+                room -= not pool.is_reserved
 
         changes = {pool: wanted[n] - seen.supplies[n].rented for n, pool in region.pool_named.items()}
         for pool, change in changes.items():
-            for _ in range(-change):
+            for _ in range(-change - gone[pool]):
                 retire(pool, filled)
         # The region's quota may have been lowered, or be filled by pods that are to be replaced.
         for _ in range(len(pods) + _making_way(region, seen) - region.quota_pods):
             retire(None, 0, must=True)
         for pool, change in changes.items():
-            for _ in range(change):
+            for _ in range(change - ordered[pool]):
                 # Pods that are kept only until these can take their place do not count.
                 kept = [min(pods.count("decode", pool=each), wanted[each.name]) for each in changes]
                 launch(pool, "decode" if sum(kept) < usual else "prefill")
-        for _ in range(last_serial - self._serial if are_shares_binding else 0):
+        for _ in range(room if are_shares_binding else 0):
             if _is_uneven(pods.excess("decode", shares)):
                 retire(None, 0)
                 launch(None, "decode")
@@ -181,33 +216,18 @@ class Reconciler:
         roles = Counter([self._turns.get(pod.order.name, pod.role) for pod in pods if not pod.is_doubted])
         for role, minimum in minimums.items():
             short = minimum - roles[role]
-            for _ in range(min(short, last_serial - self._serial)):
+            for _ in range(min(short, room)):
                 launch(None, role)
             if minimum > pods.count(role) and short > 0 and len(pods) >= region.quota_pods:
                 self._retire(pods, None, role, minimums, shares)  # Only the other role has one to spare.
 
     def _decode_pods(self, region: Region, pods: int, traffic: Traffic, margin: float) -> int:
-        decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
+        decode_pods = math.ceil(pods * (region.decode_pods / region.pods if region.pods else 1) - 1e-9)
         if self._change_roles and traffic.load_pods > _TELLING * pods:
             share = traffic.decode_load_pods / traffic.load_pods
             decode_pods = math.ceil(margin * share * _FULL * pods)
         least = _minimums(region)["decode"]
         return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
-
-    def _order_launch(self, region: Region, pool: Pool, role: PodRole, model: str) -> LaunchOrder:
-        name = region.pod_name(pool.name, self._serial)
-        order = self._launches[name] = LaunchOrder(name, region.name, role, pool.market == "spot", model)
-        self._serial += 1
-        self.actions.append(f"launch {name} ({role}, {pool.market.replace('-', ' ')}) for {model}")
-        return order
-
-    def _is_needed(self, pod: Rented) -> bool:
-        return _decodes_now(pod) and self._spare_pods[pod.model] < 1
-
-    def _order_retirement(self, pod: Rented) -> None:
-        self._spare_pods[pod.model] -= _decodes_now(pod)
-        self._retirements.append(pod.order.name)
-        self.actions.append(f"retire {pod.order.name}")
 
     def _retire(
         self,
@@ -228,7 +248,7 @@ class Reconciler:
         excess = {each: pods.excess(each, shares) for each in floors}
 
         def reluctance(kind: _Kind) -> tuple[float, ...]:
-            rank = self._ranks.get(pods.kinds[kind][-1].order.name, math.inf)
+            rank = self.ranks.get(pods.kinds[kind][-1].order.name, math.inf)
             richness = excess[kind.role].get(kind.model, math.inf)
             in_pool = sum(pods.count(each, pool=kind.pool) for each in floors) if must else 0
             fits = in_pool <= kind.pool.quota_pods(len(pods))
@@ -237,8 +257,11 @@ class Reconciler:
         kinds = [kind for kind, each in pods.kinds.items() if each and kind.may_end]
         kinds = [kind for kind in kinds if (kind.pool == pool if pool else not kind.pool.is_reserved)]
         kinds = [kind for kind in kinds if (kind.role, kind.sureness) in spare]
-        if kinds := [kind for kind in kinds if not self._is_needed(pods.kinds[kind][-1])] or kinds * must:
-            self._order_retirement(pods.kinds[min(kinds, key=reluctance)].pop())
+        if (
+            kinds := [kind for kind in kinds if not self._cover.relying_on(pods.kinds[kind][-1])]
+            or kinds * must
+        ):
+            self.retire(pods.kinds[min(kinds, key=reluctance)].pop())
 
     def _turn(self, region: Region, pods: list[Rented], traffic: Traffic) -> None:
         serving = [pod for pod in pods if pod.phase == "serving"]
@@ -273,10 +296,6 @@ def _making_way(region: Region, seen: RegionObservation) -> int:
     missing = sum(pool.pods - each.rented for pool, each in pools if pool.is_reserved and each.in_stock)
     owed = max(missing, -sum(min(each.room, 0) for _, each in pools))
     return 0 if seen.booting.pods else min(owed, math.ceil(_MAKING_WAY_FRACTION * seen.rented.pods))
-
-
-def _decodes_now(pod: Rented) -> bool:
-    return pod.role == "decode" and pod.takes_work and not pod.is_changing_model
 
 
 def _sureness(pod: Rented) -> int:

@@ -90,6 +90,7 @@ class Telemetry:
         self.bound_rates = BoundRates()
         self.popularity = Popularity([each / min(lanes) for each in lanes])
         self.cells: dict[CellKey, Cell] = {}
+        self.noticed: dict[str, float] = {}  # By pod: when it last said that it is under notice.
         self._fleet = fleet
         self._demand: dict[str, tuple[float, Demand]] = {}
         self._flex: dict[tuple[str, str], tuple[float, FlexLoad]] = {}  # By scheduler and model.
@@ -118,6 +119,7 @@ class Telemetry:
         for usage in demand.cells:
             if usage.region not in self._open:
                 continue
+            self.noticed |= dict.fromkeys(usage.noticed, now_s)
             key = usage.region, usage.cell
             cell = self.cells.setdefault(key, Cell(scheduler.name, usage, now_s))
             is_reporter, unheard_s = cell.reporter == scheduler.name, now_s - cell.heard_s
@@ -154,7 +156,9 @@ class Telemetry:
                 self.popularity.note_waiting(
                     model, now_s, counts.unserved * (demand.uptime_s - last.uptime_s)
                 )
-        self.bound_rates.note(now_s, demand.bound)
+        self.bound_rates.note(now_s, scheduler.name, demand.bound)
+        for row in demand.bound:
+            self.popularity.note_asked(row.model, now_s)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:
             self._ejections.setdefault(name, {})[scheduler.name] = now_s
@@ -211,6 +215,7 @@ class Telemetry:
             del self._demand[name]
             for heard_s in self._schedulers_heard_s.values():
                 heard_s.pop(name, None)
+        self.noticed = {name: at_s for name, at_s in self.noticed.items() if now_s - at_s < 2 * FRESH_S}
         self._ejections = {
             name: times for name, times in self._ejections.items() if now_s - max(times.values()) < _EJECTED_S
         }
@@ -250,8 +255,8 @@ class Telemetry:
 
     @property
     def suspects(self) -> Iterable[str]:
-        """The pods that any scheduler has lately ejected."""
-        return self._ejections
+        """The pods that any scheduler has lately ejected, or that are under notice."""
+        return [*self._ejections, *self.noticed]
 
     def hears_schedulers(self, now_s: float, region: str) -> bool:
         return any(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())

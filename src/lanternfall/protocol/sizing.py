@@ -40,6 +40,7 @@ class Usage(Message, tag="Usage"):
     term: Id = 0  # It ignores a leader with a lower one.
     model: str = ""
     cell: Amount = 0  # Within its region.
+    has_notice: bool = False  # Its cloud is taking it back, which the provider may not know.
 
 
 class ModelUsage(Struct, frozen=True, array_like=True, gc=False):
@@ -60,6 +61,7 @@ class CellUsage(Struct, frozen=True, array_like=True, gc=False):
     pods: Amount
     roster: Id  # The checksum of its `Roster`.
     models: dict[str, ModelUsage]
+    noticed: tuple[str, ...] = ()  # The pods that say they are under notice.
 
 
 class Standing(Struct, frozen=True, array_like=True, gc=False, order=True):
@@ -88,11 +90,13 @@ class Roster(Message, tag="Roster"):
 
 
 class BoundDemand(Struct, frozen=True, array_like=True, gc=False):
-    """A model's requests that may run only in some regions. With none that is new, some are still open."""
+    """A model's requests that only some pods can serve, or that find none. With none that is new, some are open."""
 
     model: str
-    regions: tuple[str, ...]
-    offered: Amount  # Since the last report.
+    regions: tuple[str, ...]  # With `model` and `memory_blocks`, this is a `Need`.
+    offered: Amount  # Since the last report. Only those that are bound to regions are counted.
+    memory_blocks: Amount = 0
+    stalled_pods: Quantity = 0.0  # The pods that its accepted streams would fill, of those that find no room.
 
 
 class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
@@ -257,6 +261,7 @@ class Listing(Struct, frozen=True):
     troubles: tuple[str, ...] = ()  # Problems to show to an operator.
     unseen: tuple[str, ...] = ()  # Regions for which `instances` may be missing or out of date.
     notices: dict[str, float] = {}  # By pod: the seconds that it has left, if the cloud has not told it so.
+    stopping: tuple[LaunchOrder, ...] = ()  # Machines that are no longer listed, but still hold their quota.
 
 
 class ListingPage(Message, tag="ListingPage"):

@@ -9,6 +9,7 @@ import logging
 import math
 import os
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -24,8 +25,10 @@ from lanternfall.config.cost_model import Positive
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
+from lanternfall.controller.inventory import GIVEN_UP_S
 from lanternfall.controller.provider import list_prices
 from lanternfall.controller.telemetry import Silence
+from lanternfall.protocol.needs import may_run
 from lanternfall.protocol.node import POD_ROLES, Member, Store, StoreEntry
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing, PodRole
 from lanternfall.providers.prices import PriceFeed
@@ -47,6 +50,7 @@ _MEMBERSHIP_LAPSES_S = 60.0  # A pod that was killed is listed for less than thi
 _ASK_REGIONS_S = 10.0
 _JOIN_BOOTS, _MIN_JOIN_S = 2, 60.0  # A machine whose pod has not joined by then has probably been taken back.
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 5.0, 300.0
+_STARTS_IN_A_ROUND = 100  # Spawning each holds up the controller's loop for a few milliseconds.
 
 
 class RentalStage(Enum):
@@ -66,6 +70,8 @@ class EngineRental(Struct):
     start_ends_by: float = 0.0
     starter: int = 0  # The incarnation of the controller that is to run `start`.
     absent_since: float | None = None
+    doubted_since: float | None = None  # The same, but some scheduler that may be using it has not answered.
+    is_overtaken: bool = False  # A later pod of its region has joined, so not every boot there is that slow.
 
 
 @dataclass(frozen=True)
@@ -115,7 +121,9 @@ class DesiredEngines(Struct):
     failures: dict[str, tuple[int, float]] = struct_field(default_factory=dict)
 
     def latest_time(self) -> float | None:
-        times = [max(rental.staged_at, rental.absent_since or 0.0) for rental in self.rentals.values()]
+        times = [
+            max(r.staged_at, r.absent_since or 0.0, r.doubted_since or 0.0) for r in self.rentals.values()
+        ]
         times += [*self.stopped_at.values(), *(at for _, at in self.failures.values())]
         return max(filter(None, times), default=None)
 
@@ -145,16 +153,22 @@ class DesiredEngines(Struct):
         for name in found.stopped:
             if self.rentals.pop(name, None):
                 self.stopped_at = dict([*self.stopped_at.items(), (name, now)][-_KEPT_ENDINGS:])
+        joined: dict[str, float] = {}  # By region: the latest start among the pods that have just joined.
         for name, rental in list(self.rentals.items()):
             if rental.order.region in found.removed_regions:
                 self.end(name, "ended", now)
             elif rental.stage is RentalStage.RUNNING:
-                is_absent = name not in found.members and found.silence_of(name) is Silence.GONE
-                rental.absent_since = (rental.absent_since or now) if is_absent else None
-                if rental.absent_since and now - rental.absent_since > _ABSENT_S:
+                silence = None if name in found.members else found.silence_of(name)
+                rental.absent_since = (rental.absent_since or now) if silence is Silence.GONE else None
+                is_doubted = silence in (Silence.GONE, Silence.LIKELY_GONE)
+                rental.doubted_since = (rental.doubted_since or now) if is_doubted else None
+                is_given_up = now - (rental.doubted_since or now) > GIVEN_UP_S
+                if is_given_up or now - (rental.absent_since or now) > _ABSENT_S:
                     self.end(name, "preempted", now)
             elif rental.stage in (RentalStage.STARTING, RentalStage.BOOTING):
                 if name in found.healthy:
+                    region = rental.order.region
+                    joined[region] = max(joined.get(region, -math.inf), rental.staged_at)
                     rental.stage, rental.staged_at = RentalStage.RUNNING, now
                     self.failures.pop(_source(rental.order), None)
                 elif (
@@ -162,6 +176,8 @@ class DesiredEngines(Struct):
                     and found.silence_of(name) is not Silence.MAY_SERVE
                 ):
                     self.end(name, "boot-failure", now)
+        for rental in map(self.rentals.__getitem__, self.booting()):
+            rental.is_overtaken |= rental.staged_at < joined.get(rental.order.region, -math.inf)
 
     def adopt(self, fleet: Fleet, members: Mapping[str, Member], now: float, unix_time: float) -> None:
         """Adopts running pods that the store has lost, and stops again those that should have gone."""
@@ -189,18 +205,32 @@ class DesiredEngines(Struct):
         self.endings, self.stopped_at = other.endings | self.endings, other.stopped_at | self.stopped_at
 
     def begin_starts(self, fleet: Fleet, starter: int, timeouts: Timeouts, now: float) -> None:
-        """An engine that is still being stopped has its machine, and so its part of the quota."""
-        for rental in self.rentals.values():
-            region = fleet.region_named.get(rental.order.region)
-            if rental.stage is not RentalStage.ORDERED or region is None:
+        """An engine that is still being stopped has its machine, and so its part of each quota.
+
+        An order that would wait out a long backoff is refused, so that the controller rents elsewhere.
+        """
+        begun = [r.order for r in self.rentals.values() if r.stage is not RentalStage.ORDERED]
+        in_region, in_pool = Counter([order.region for order in begun]), Counter(map(_source, begun))
+        allowance = _STARTS_IN_A_ROUND
+        for rental in [r for r in self.rentals.values() if r.stage is RentalStage.ORDERED]:
+            order, source = rental.order, _source(rental.order)
+            if (region := fleet.region_named.get(order.region)) is None:
                 continue
-            begun = [r for r in self.rentals.values() if r.stage is not RentalStage.ORDERED]
-            has_room = sum(r.order.region == region.name for r in begun) < region.quota_pods
-            failures, failed_at = self.failures.get(_source(rental.order), (0, now))
+            pool = region.pool_named_in(order.name)
+            has_room = in_region[region.name] < region.quota_pods
+            has_room &= not pool or in_pool[source] < region.quota_of(pool)
+            failures, failed_at = self.failures.get(source, (0, now))
             backoff_s = min(_MIN_BACKOFF_S * 2 ** min(failures - 1, 10), _MAX_BACKOFF_S) if failures else 0.0
-            if has_room and now >= failed_at + backoff_s:
+            if not may_run(fleet, order.model, region.name):
+                self.end(order.name, "ended", now)
+            elif failed_at + backoff_s > now + max(fleet.sizing.slot_s, _MIN_BACKOFF_S):
+                self.end(order.name, "stock-out", now)
+            elif has_room and now >= failed_at + backoff_s and allowance:
                 rental.stage, rental.staged_at, rental.starter = RentalStage.STARTING, now, starter
                 rental.start_ends_by = now + timeouts.command_s
+                in_region[region.name] += 1
+                in_pool[source] += 1
+                allowance -= 1
 
     def due_to_start(self, starter: int) -> list[LaunchOrder]:
         return [
@@ -211,18 +241,26 @@ class DesiredEngines(Struct):
         stopping = [r for r in self.rentals.values() if r.stage is RentalStage.STOPPING]
         return [r.order for r in stopping if now > r.start_ends_by]
 
+    def stopping(self) -> tuple[LaunchOrder, ...]:
+        return tuple([r.order for r in self.rentals.values() if r.stage is RentalStage.STOPPING])
+
     def booting(self) -> list[str]:
         return [
             name for name, r in self.rentals.items() if r.stage in (RentalStage.STARTING, RentalStage.BOOTING)
         ]
 
     def instances(self, is_absent: Callable[[str], bool], boot_s: float, now: float) -> list[Instance]:
-        """An overdue pod is listed as under notice, to get a stand-in. It may yet come, so it is not ended."""
-        wait_s, due_by, overdue = max(_JOIN_BOOTS * boot_s, _MIN_JOIN_S), dict[str, float](), set()
+        """A pod that is overdue, or probably gone, is not ended. It is listed as under notice, for a stand-in."""
+        wait_s, due_by = max(_JOIN_BOOTS * boot_s, _MIN_JOIN_S), dict[str, float]()
+        overdue = {
+            n for n, r in self.rentals.items() if r.doubted_since and now - r.doubted_since > _ABSENT_S
+        }
         absent = [self.rentals[name] for name in self.booting() if is_absent(name)]
         for at, name in sorted((max(r.staged_at, r.start_ends_by), r.order.name) for r in absent):
-            # The stand-ins of a region's first such pod get none, since all of its boots may be that slow.
-            if at < min(now - wait_s, due_by.setdefault(self.rentals[name].order.region, at + wait_s)):
+            rental = self.rentals[name]
+            # The stand-ins of a region's first such pod get none, while all of its boots may be that slow.
+            limit = math.inf if rental.is_overtaken else due_by.setdefault(rental.order.region, at + wait_s)
+            if at < min(now - wait_s, limit):
                 overdue.add(name)
         return [
             Instance(r.order, "noticed")
@@ -353,7 +391,8 @@ class CommandProvider:
         self._number += 1
         instances = desired.instances(self._is_absent, node.config.fleet.boot_s, now)
         quotes, troubles = list_prices(node.config.fleet), tuple(self._troubles.values())
-        then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
+        listing = Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles)
+        then(msgspec.structs.replace(listing, stopping=desired.stopping()))
 
     def _is_absent(self, pod: str) -> bool:
         return pod not in self._node.members and self._node.silence_of(pod) not in (None, Silence.MAY_SERVE)

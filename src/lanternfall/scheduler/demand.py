@@ -3,8 +3,10 @@
 The controller has no connection to any pod, so pods' usage and its orders to drain pass through here too.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
+from math import inf
 
+from lanternfall.protocol.needs import WANTED_S, Need
 from lanternfall.protocol.sizing import (
     FRESH_S,
     AskRoster,
@@ -15,7 +17,10 @@ from lanternfall.protocol.sizing import (
     Prices,
     Usage,
 )
+from lanternfall.protocol.tokens import TOKEN_BYTES, blocks_for, memory_blocks
+from lanternfall.scheduler.admission.waiting import MAX_OFFERS
 from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.streams.stream import Stream
 from lanternfall.scheduler.usage_digest import UsageDigest
 
 _PROMISE_S = 18.0  # Long enough for another controller to take over, which leaves 13 s between two `Prices`.
@@ -30,6 +35,7 @@ class DemandReporter:
         self._fleet_state = shared.fleet_state
         self._pools = shared.pools
         self._digest = UsageDigest(shared.node.config.fleet)
+        self.needed_s: dict[Need, float] = {}  # When each was last reported. `drain` and `roll` ask for them.
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
 
@@ -91,20 +97,51 @@ class DemandReporter:
         self._io.broadcast(self._node.names_of("controller"), demand)
 
     def _bound_demand(self) -> tuple[BoundDemand, ...]:
-        offered = {
-            (stream.pool.model.name, request.residency.regions): 0
-            for request, stream in self._sequencer.by_request.items()
-            if request.residency
-        }
+        """The table of needs, from new requests, open ones, and those that have no pod to render their prompts."""
+        offered, stalled = Counter[Need](), defaultdict[Need, float](float)
         for model, pool in self._pools.items():
-            for residency, count in pool.bound_offers.items():
-                offered[model, residency.regions] = offered.get((model, residency.regions), 0) + count
+            offered.update(pool.bound_offers)
             pool.bound_offers.clear()
-        return tuple([BoundDemand(model, regions, count) for (model, regions), count in offered.items()])
+            for residency in pool.unserved.take_unserved():
+                need = Need(model, residency.regions if residency else ())
+                offered[need] = offered[need] or 1
+                stalled[need] += 0.0
+        for request, stream in self._sequencer.by_request.items():
+            is_stalled = not stream.live and _is_stalled(stream)
+            if is_stalled or request.residency or stream.pool.has_sizes:
+                made_tokens = self._sequencer.position(stream) if stream.accepted else 0
+                offered[need := stream.pool.need_of(stream, made_tokens)] += 0
+                if is_stalled:
+                    stalled[need] += _share_of_a_pod(stream, need, made_tokens)
+        now_s = self._io.now_s()
+        needed_s = self.needed_s | {need: now_s for need in offered if need.regions or need.memory_blocks}
+        self.needed_s = {need: at_s for need, at_s in needed_s.items() if now_s - at_s < WANTED_S}
+        return tuple(
+            BoundDemand(
+                need.model, need.regions, count * bool(need.regions), need.memory_blocks, stalled[need]
+            )
+            for need, count in offered.items()
+            if need.regions or need.memory_blocks or need in stalled
+        )
 
     def _sees_serving(self, name: str) -> bool:
         pod = self._fleet_state.pods.get(name)
         return bool(pod and self._io.now_s() - pod.heard_s < FRESH_S and (pod.load.open or pod.load.streams))
+
+
+def _is_stalled(stream: Stream) -> bool:
+    """Whether it has asked for room again and again. One that gives way to other tenants is not short of pods."""
+    is_waiting = stream.accepted and not stream.hedge and stream.waits >= MAX_OFFERS
+    return is_waiting and stream.running.gave_way_s == inf
+
+
+def _share_of_a_pod(stream: Stream, need: Need, made_tokens: int) -> float:
+    """Of its memory or of its time, whichever is more."""
+    profile, request = stream.pool.profile, stream.request
+    tokens = len(request.tokens) // TOKEN_BYTES + max(request.known_tokens, made_tokens)
+    room_s = stream.pool.cluster_state.fleet.objectives.decode_room_s(profile) * profile.lanes
+    blocks = need.memory_blocks or stream.pool.least_memory_blocks or memory_blocks(profile)
+    return min(max(blocks_for(tokens) / max(blocks, 1), profile.decode_load_s(1, tokens) / room_s), 1.0)
 
 
 def _demand_for(pool: Pool, open_requests: int) -> ModelDemand:

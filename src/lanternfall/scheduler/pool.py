@@ -11,10 +11,12 @@ from operator import attrgetter
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
+from lanternfall.protocol.needs import Need
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.residency import Residency
-from lanternfall.protocol.serving import DrainStreams
+from lanternfall.protocol.serving import DrainStreams, Urgency, room_tokens_in
 from lanternfall.protocol.tokens import (
+    TOKEN_BYTES,
     memory_blocks,
 )
 from lanternfall.scheduler.admission.fair_share import FairShareLimiter
@@ -83,7 +85,8 @@ class Pool:
         self.reported_demand = (
             0  # The count of requests that the controller was last given, which must not fall.
         )
-        self.bound_offers = Counter[Residency]()  # New requests, since the controller was last told.
+        # New requests that only some pods can serve, since the controller was last told.
+        self.bound_offers = Counter[Need]()
         self.late = 0
         self.waiting_recoveries = 0  # Accepted streams that have found no room, and will ask again.
         self.planner = planner
@@ -113,17 +116,46 @@ class Pool:
         smaller = [min(each) for each in blocks.values() if min(each) < max(each)]
         self.least_memory_blocks = min(smaller, default=0)
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
+        self._sizes = sorted({size for each in blocks.values() for size in each})
+        self.has_sizes = len(self._sizes) > 1  # Whether its pods differ in memory.
+        self._read_profiles()
         self._fleet_state = shared.fleet_state
         self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.
         self._started_s = node.io.now_s()
 
-    def own_memory_blocks(self) -> int:
-        """The largest pod of those regions that may run this model, or may lately have done so."""
-        since_s = self._io.now_s() - _REPLACED_WITHIN_S
+    def _read_profiles(self) -> None:
+        fleet = self.cluster_state.fleet
+        names = {pool.profile for region in fleet.regions for pool in region.pool_named.values()}
+        self.profiles = list(
+            dict.fromkeys([fleet.profiles[name] for name in sorted(names)])
+        )  # Of decode pods.
+        self.has_kinds = len(self.profiles) > 1
+
+    def need_of(self, stream: Stream, made_tokens: int = 0) -> Need:
+        """Its memory is that of the smallest kind of pod that could hold it, or 0 if any could."""
+        request, blocks = stream.request, 0
+        if self.has_sizes:
+            tokens = len(request.tokens) // TOKEN_BYTES + max(request.known_tokens, made_tokens + 1)
+            urgency = Urgency.RECOVERY if stream.accepted else Urgency.NEW
+            fitting = [size for size in self._sizes if room_tokens_in(size, urgency) >= tokens]
+            blocks = fitting[0] if 0 < len(fitting) < len(self._sizes) else 0
+        return Need(self.model.name, request.residency.regions if request.residency else (), blocks)
+
+    def note_offer(self, stream: Stream) -> None:
+        """A flood's request is not counted, but it too needs a pod."""
+        if stream.request.residency or self.has_sizes:
+            self.bound_offers[self.need_of(stream)] += stream.request.tenant not in self.fair_share.flooders
+
+    def own_memory_blocks(self, residency: Residency | None) -> int:
+        """The largest pod of those regions that may run this model, may lately have done so, or may be dealt it."""
+        now_s = self._io.now_s()
+        since_s, is_dealt = now_s - _REPLACED_WITHIN_S, now_s < self.unserved.promised_until_s
         sizes = [
             blocks
             for name, blocks in self.memory_blocks.items()
-            if self._had_pods_s.get(name, self._started_s) > since_s
+            if not residency or residency.allows(name)
+            if is_dealt
+            or self._had_pods_s.get(name, self._started_s) > since_s
             or not self._fleet_state.regions[name].pods
         ]
         return max(sizes, default=0)
@@ -141,6 +173,7 @@ class Pool:
         self.cluster_state.reconfigure(fleet.for_model(self.model))
         self.replica_holders.min_tokens = fleet.objectives.replicate_from_tokens
         self.fair_share.read_cost_model()
+        self._read_profiles()
 
     def review(self) -> None:
         """Called each second."""

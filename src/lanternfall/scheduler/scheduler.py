@@ -264,8 +264,7 @@ class Scheduler(Node):
         self.resumes.on_new_request(stream)
         if request.flex and pool.availability.has_pods(request.residency) and pool.flex.defers(stream):
             return
-        if request.residency and request.tenant not in pool.fair_share.flooders:
-            pool.bound_offers[request.residency] += 1
+        pool.note_offer(stream)
         pool.offered_floods += request.tenant in pool.fair_share.flooders
         self.partitions.watch_admission(stream)
         pool.waiting_room.admit(stream)

@@ -77,6 +77,7 @@ class UsageDigest:
                 pods=sum(map(len, models.values())),
                 roster=self.rosters[cell].checksum,
                 models={model: _sum(self._work[*cell, model], pods) for model, pods in models.items()},
+                noticed=tuple([n for pods in models.values() for n, r in pods.items() if r.usage.has_notice]),
             )
             for cell, models in cells.items()
         )

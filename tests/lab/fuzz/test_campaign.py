@@ -6,6 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.cli.main import app
 from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
 from lanternfall_lab.fuzz.models import (
@@ -21,6 +22,7 @@ from lanternfall_lab.fuzz.run import (
     SEEDS_OF_WATCHERS,
     run_seed,
 )
+from tests.scheduler.rig import Rig, memory_of
 
 RARE_PATHS = (
     "resumes",
@@ -94,7 +96,8 @@ _STARVED = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "seed", [*SEEDS_OF_BOUND_MODELS[1:4:2], pytest.param(SEEDS_OF_BOUND_MODELS[4], marks=_STARVED)]
+    "seed",
+    [SEEDS_OF_BOUND_MODELS[n] for n in (1, 3, 4)] + [pytest.param(SEEDS_OF_BOUND_MODELS[6], marks=_STARVED)],
 )
 def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
     report = run_seed(seed)
@@ -205,9 +208,23 @@ def test_a_resume_that_goes_back_to_the_first_attempt_is_not_told_the_hit_of_an_
     assert not run_seed(15_011_394).breaches
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its own hedge holds the memory.")
-def test_a_stalled_recovery_is_made_again_on_the_only_decode_pod():
+def test_a_region_that_starts_empty_is_rented_decode_pods_on_which_a_stalled_recovery_goes_on():
     assert run_seed(715_303_614).breaches == []
+
+
+_HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its own hedge holds the memory.")
+
+
+@pytest.mark.parametrize("blocks", [200, pytest.param(100, marks=_HELD)])
+def test_a_stalled_recovery_is_made_again_on_the_only_decode_pod(blocks):
+    rig = Rig(decode=1, prefill=2, memory_bytes=memory_of(blocks))
+    client = rig.ask(72 * BLOCK_TOKENS, deadline_s=60)
+    while not client.accepted:
+        rig.run_for(0.001)
+    stalled = client.placements[0].prefill_pod
+    rig.tamper = lambda sender, to, message: None if sender == stalled and "-pod-" in to else message
+    rig.run_for(61)
+    assert client.outcome == "length"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The idle pod is never drawn to prefill.")

@@ -30,6 +30,7 @@ class UnservedQueue:
     def __init__(self, io: NodeIO, availability: Availability, regions: Mapping[str, RegionOverview]) -> None:
         self._regions = regions
         self.promised_until_s = -inf
+        self._asked: set[Residency | None] = set()  # By requests that found no server, since the last report.
         self._io = io
         self._availability = availability
         self._waiters: deque[_Waiter] = deque()
@@ -45,6 +46,9 @@ class UnservedQueue:
         residency: Residency | None = None,
     ) -> bool:
         """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
+        if self._availability.has_pods(residency):
+            return False
+        self._asked.add(residency)
         if not (
             self._is_server_coming(residency)
             and (len(self._waiters) < MAX_WAITING or self._makes_room(tenant))
@@ -54,6 +58,11 @@ class UnservedQueue:
             self._io.call_at(self._io.now_s() + _POLL_S, self._poll)
         self._waiters.append(_Waiter(tenant, release, is_wanted, residency))
         return True
+
+    def take_unserved(self) -> set[Residency | None]:
+        """Where a server is wanted, by those that wait and by those that were refused since the last call."""
+        asked, self._asked = self._asked, set()
+        return asked | {each.residency for each in self._waiters}
 
     def _makes_room(self, tenant: str) -> bool:
         """Releases the newest request of the tenant with the most, which will find no place when it asks again."""

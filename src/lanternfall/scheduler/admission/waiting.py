@@ -270,7 +270,7 @@ class WaitingRoom:
 
     def _refuse_for_want_of_room(self, stream: Stream) -> None:
         request = stream.request
-        failure = size_failure(stream, 0, self._pool.own_memory_blocks())
+        failure = size_failure(stream, 0, self._pool.own_memory_blocks(request.residency))
         if failure and self._pool.availability.has_pods():
             self._lifecycle.fail(stream, failure)
             return

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.reply import (
     EngineFailure,
 )
@@ -38,15 +39,18 @@ def routing_for(
     request = stream.request
     reusable = context.hashes[: reusable_blocks(context.tokens) * HASH_BYTES]
     avoid = _pods_to_avoid(stream, context)
-    if blocks := stream.pool.least_memory_blocks:
-        tokens = max(context.tokens + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
-        pods = stream.pool.cluster_state.pods.values() if room_tokens_in(blocks, urgency) < tokens else ()
-        avoid = avoid | {
-            pod.name for pod in pods if room_tokens_in(memory_blocks(pod.profile), urgency) < tokens
-        }
+    if unfit := stream.pool.has_kinds and _unfit_pods(stream, context, urgency, now_s):
+        avoid = avoid | unfit
     routing = RoutingRequest(
         request, context.tokens, reusable, due_s - now_s, urgency, avoid, output_tokens, now_s
     )
+    if unfit and not (urgency is Urgency.MIGRATE and _could_stay(stream)):
+        routing.unfit_pools = [
+            region
+            for region in stream.pool.cluster_state.regions.values()
+            if region.decode_pool
+            and all(pod.name in unfit for pod in region.decode_pool + region.next_decoders)
+        ]
     routing.room_tokens = _room_tokens(stream, context, urgency, now_s)
     routing.can_wait = stream.pool.waiting_room.is_patient(stream)
     if (
@@ -71,6 +75,33 @@ def routing_for(
         if (rival := stream.running.rival) and now_s < rival.until_s:
             routing.busy_pod = rival.pod
     return routing
+
+
+def _unfit_pods(stream: Stream, context: Context, urgency: Urgency, now_s: float) -> set[str]:
+    """The pods that could not hold it even if they were empty, or finish it in time where another could."""
+    pool, request, made_tokens = stream.pool, stream.request, len(context.so_far) // TOKEN_BYTES
+    pods, unfit = pool.cluster_state.pods.values(), set()
+    tokens = max(context.tokens + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
+    if pool.least_memory_blocks and room_tokens_in(pool.least_memory_blocks, urgency) < tokens:
+        unfit = {pod.name for pod in pods if room_tokens_in(memory_blocks(pod.profile), urgency) < tokens}
+
+    def is_late(profile: Profile) -> bool:
+        steps = request.known_tokens // (request.sampling.choices if request.sampling else 1) - made_tokens
+        return now_s + steps * profile.step_s(1, context.tokens) > request.deadline_s
+
+    if request.known_tokens and any(map(is_late, pool.profiles)):
+        slow = unfit | {pod.name for pod in pods if pod.load.decodes and is_late(pod.profile)}
+        residency = request.residency
+        others = [pod for pod in pods if pod.load.decodes and pod.usable and pod.name not in slow]
+        if any(not residency or residency.allows(pod.region.spec.name) for pod in others):
+            return slow
+    return unfit
+
+
+def _could_stay(stream: Stream) -> bool:
+    """If so, it is only being asked to move into the decode pool, and another server outside is no better."""
+    pod = stream.pool.cluster_state.pods.get(stream.pods[0]) if stream.pods else None
+    return pod is not None and pod.usable
 
 
 def _pods_to_avoid(stream: Stream, context: Context) -> set[str]:

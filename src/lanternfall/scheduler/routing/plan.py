@@ -37,6 +37,8 @@ class RoutingRequest:
     is_hopeful: bool = False
     waiting_recoveries: int = 0  # For a recovery: how many others have found no room.
     evacuated: Sequence[RegionState] = ()  # For a migration: the regions all of whose pods will soon be gone.
+    # The regions whose decode pools have no server that could ever finish it. Any other there may take it.
+    unfit_pools: Sequence[RegionState] = ()
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""

@@ -95,6 +95,8 @@ class JointPlanner(PlanSearch):
     def _decodes(self, routing: RoutingRequest, pod: PodState) -> bool:
         if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
             return False
+        if routing.unfit_pools and pod.region in routing.unfit_pools:
+            return pod.has_room(routing.context_tokens) or not pod.load.streams
         if routing.urgency is Urgency.BEST_EFFORT:  # It is left to the pod's own, lower limits.
             can_grow = pod.is_server and pod.region.next_decoders and pod.region.prefill_idle > BUSY_IDLE
             if routing.request.flex or not (routing.avoid and can_grow):
@@ -111,7 +113,7 @@ class JointPlanner(PlanSearch):
     ) -> list[PodState | None]:
         pod = prefill.pod
         decoders = [pod if pod.load.decodes else pod.partner, *others]
-        if not pod.is_server:
+        if not pod.is_server or (routing.unfit_pools and pod.region in routing.unfit_pools):
             return decoders
         if prefills_in_place(routing, pod, prefill.own_blocks):
             return [pod]
@@ -120,6 +122,11 @@ class JointPlanner(PlanSearch):
             return [decode for decode in decoders if decode is not pod]
         # A far server would send this scheduler frames for the one stream.
         return others if pod.load.decodes and (pod.is_far or not pod.current_role.decodes) else decoders
+
+    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        if routing.unfit_pools and region in routing.unfit_pools:
+            return next((pod for pod in region.decoders if self._decodes(routing, pod)), None)
+        return super()._decoder(routing, region)
 
     def _next_decoders(self, region: RegionState) -> list[PodState]:
         return region.next_decoders

@@ -1,9 +1,11 @@
 """Sets the terms of an offer: how urgent it is, and when its next token is due at this scheduler."""
 
 from lanternfall.config.objectives import Objectives
+from lanternfall.protocol.needs import can_serve
 from lanternfall.protocol.serving import (
     Urgency,
 )
+from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S
@@ -59,7 +61,7 @@ class Terms:
         left_s = request.deadline_s - now_s
         if request.flex or stream.missed_slo:
             reply_s = self._counters.expected_output_tokens(request) * objectives.tpot_s
-            longest_s = _MAX_QUEUED_S + stream.limit_s - request.arrived_s
+            longest_s = _MAX_QUEUED_S + _first_token_s(stream)
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
             if request.flex:  # It may be too long for its deadline, and still have time for a first token.
                 due_s = max(due_s, stream.limit_s)
@@ -92,6 +94,18 @@ class Terms:
         if quota_status is QuotaStatus.WITHIN_SHARE and now_s < stream.running.yields_until_s:
             return Urgency.NEW, due_s
         return Urgency.RECOVERY, request.deadline_s
+
+
+def _first_token_s(stream: Stream) -> float:
+    """Its TTFT SLO, unless that is stated in a quicker profile than any pod that could take it has."""
+    pool, request = stream.pool, stream.request
+    slo_s, tokens = stream.limit_s - request.arrived_s, len(request.tokens) // TOKEN_BYTES
+    if all(profile.prefill_s(tokens) <= slo_s for profile in pool.profiles):
+        return slo_s
+    fleet, need = pool.cluster_state.fleet, pool.need_of(stream)
+    pods = [pod for pod in pool.cluster_state.pods.values() if pod.usable]
+    able = [pod for pod in pods if can_serve(fleet, need, need.model, pod.region.spec.name, pod.name)]
+    return max(slo_s, min([pod.profile.prefill_s(tokens) for pod in able], default=0.0))
 
 
 def _prefill_allowance_s(stream: Stream, objectives: Objectives) -> float:

@@ -1,0 +1,51 @@
+# Needs as constraints
+
+## The problem
+
+With pools, models and geographies, plain use left requests with no pod for good. Model testers of the core and of adoption wrote over twenty scripts. About half had one cause. The sizer saw one number for the whole fleet, and rules such as "not outside its regions" and "at least `min_pods`" were prices that another price could outbid.
+
+## The check
+
+`lanternfall campaign --needs` (`lab/lanternfall_lab/fuzz/needs/`) runs real schedulers, pods and a controller in virtual time. A seed draws one to three regions with up to three pools each, three sizes of memory, up to three models with floors and regions, bound tenants, `v` from 1.5 to 100, and a model that is added or removed. Its faults are notices, deaths, prices, pools whose starts fail for good, and stops that take 30 s. Three seeds in five rent through `DesiredEngines`, and the rest from the emulated cloud. `run.py` lists the checks.
+
+The oracle imports nothing from the product. It searches every fleet that can be reached by renting, replacing or changing one pod at a time, without taking a pod that some want relies on. If one of those serves everybody, the controller must get there.
+
+What it does not check:
+
+- Where no fleet serves everybody, it checks only bans, quotas and prompt orders, and not who waits.
+- A prompt that waits to be rendered is a stand-in, which joins the scheduler's real queue. No API server runs. A prompt's length is unknown until some pod has rendered it, so a need for memory may then cost a second boot.
+- A machine that dies before it joins counts as booting for 60 s, since nothing can tell it from a slow boot.
+- It has no partitions, no prefill pods and one controller. It does not judge cost.
+
+## The design
+
+1. `protocol/needs.py` has `Need` and `can_serve`. The dealer, the reconciler, the commands provider, `drain` and `roll` ask it.
+2. Schedulers report needs as rows of `Demand.bound`, which gained two last fields. A row with no regions has `offered = 0`, so a controller of 0.4.0 passes over it. A scheduler of 0.4.0 reports no memory and no stalled streams, and its other rows work as they are.
+3. `Dealer.table_of_needs` adds the floors, and says whose turn it is. `Cover` counts each need's pods.
+4. `dpp` gets one inequality for each set of pools that a need is confined to. Its search takes the fleets that break the fewest, and the objective chooses among those.
+5. `Provisioner` acts first in each decision, and prefers the pools that the sizer chose to grow. With no room it follows an augmenting path, one step at each decision.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Mend each script's cause | Not tried. Each fix would have been one more penalty to balance against the rest |
+| Pin each need's present pod, as a lower bound on its pool | Rejected on paper. A lone pod could then never move to a cheaper pool |
+| Inequalities in `dpp` alone | Rejected on paper. A pool can have enough pods of the wrong model, and other sizers would get nothing |
+| Provision after the sizer's steps | Rejected on paper. The sizer would refill a freed place with a small pod at each decision |
+| Provision first, inequalities in `dpp`, and a guard in the reconciler | Chosen |
+
+## Wrong guesses
+
+- **Keep every need's pod unless some need lacks one.** On a fixed fleet with 60 models, every rare model then kept a pod, and a busy one served 33% of its requests where it had served over 99%. Needs now also take turns whenever the fleet cannot grow.
+- **Take a pod for a floor at each decision.** Each such change was cold, so a new model with `min_pods = 5` had two pods after 160 s. One pod is now taken at a time, and the dealer copies the rest from it.
+- **An order may wait for a slow `stop`.** It counted as booting while another pool had room. Stopping machines are now listed, and use up room.
+- **A draining pod is leaving.** That would have ended each pod that `roll` restarts, so a pod now says when it has a notice.
+- The campaign's first version timed `stop` on the controller's clock and not the world's, so no stop ended. Its figures from before that was mended are not used here.
+
+## What is left
+
+- A need for large pods has no work of its own, beyond its first pod and its stalled streams. New long prompts that find every large pod full rent no more of them.
+- Two models that need the only large pod take no turns on it.
+- A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.
+- The planner compares memory in `routing/constraints.py`, by the same figures but not through `can_serve`, since it needs the limit of each urgency.

@@ -1,0 +1,36 @@
+"""Says which pods can serve a request. Whoever rents, keeps, deals or drains a pod asks `can_serve`."""
+
+from typing import NamedTuple
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.tokens import memory_blocks
+
+WANTED_S = 300.0  # A need keeps a pod for this long after its last request, unless it must take turns.
+
+
+class Need(NamedTuple):
+    """What some requests ask of a decode pod."""
+
+    model: str
+    regions: tuple[str, ...] = ()  # With none, any in which the model may run.
+    memory_blocks: int = 0  # The least. It is 0 for real engines, which report a window instead.
+
+
+def can_serve(fleet: Fleet, need: Need, model: str, region: str, pod: str = "") -> bool:
+    """For a decode pod of that model, which need not exist yet. Its name matters only for its pool."""
+    spec = fleet.spec_of(model)
+    if (
+        model != need.model
+        or region not in (need.regions or (region,))
+        or (spec and not spec.may_run_in(region))
+    ):
+        return False
+    return not need.memory_blocks or need.memory_blocks <= memory_blocks(
+        fleet.profile_of(region, "decode", spec, pod)
+    )
+
+
+def may_run(fleet: Fleet, model: str, region: str) -> bool:
+    """Whether a pod of any role may have that model there. An empty name is the default model's."""
+    name = model or fleet.default_model.name
+    return can_serve(fleet, Need(name), name, region)
