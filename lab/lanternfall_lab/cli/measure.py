@@ -171,6 +171,9 @@ def campaign(
     api: Annotated[
         bool, typer.Option(help="Go through the real API servers, and check the records.")
     ] = False,
+    # Gain: it checks that the controller gets each request a pod. Why off: its faults are only the cloud's. Turn
+    # on: as a second run, after changing the controller. See journal/needs-as-constraints.md.
+    needs: Annotated[bool, typer.Option(help="Check that each kind of request gets a pod.")] = False,
     processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
 ) -> None:
     """Run small simulated fleets through random faults, heal them, and check every promise."""
@@ -178,16 +181,26 @@ def campaign(
     from rich.progress import track
 
     from lanternfall_lab.fuzz.api.run import run_api_seed
+    from lanternfall_lab.fuzz.needs.run import run_needs_seed
     from lanternfall_lab.fuzz.run import run_seed
     from lanternfall_lab.policies import cores_for
 
     cores_for(policy)
     if api and (hostile or policy != "lanternfall"):
         raise typer.BadParameter("--api goes with neither --hostile nor --policy")
+    if needs and (api or hostile or policy != "lanternfall"):
+        raise typer.BadParameter("--needs goes with none of --api, --hostile and --policy")
     logging.disable(logging.WARNING)  # Nodes rightly complain while faults are injected.
     failures, seen = 0, Counter[str]()
     options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile + " --api" * api
-    run = run_api_seed if api else partial(run_seed, policy=policy, hostile=hostile)
+    options += " --needs" * needs
+    run = (
+        run_needs_seed
+        if needs
+        else run_api_seed
+        if api
+        else partial(run_seed, policy=policy, hostile=hostile)
+    )
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:
         reports = pool.map(run, range(seed, seed + seeds))
         console = Console(stderr=True)

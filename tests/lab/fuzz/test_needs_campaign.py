@@ -1,0 +1,42 @@
+"""The campaign of needs, its oracle, and faults that it must catch."""
+
+import pytest
+
+from lanternfall.controller import needs, provision
+from lanternfall.controller.observation import Observer
+from lanternfall.protocol import needs as rule
+from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
+from lanternfall_lab.fuzz.needs.run import run_needs_seed
+
+LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2)
+LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_every_kind_of_request_gets_a_pod(seed):
+    assert run_needs_seed(seed).breaches == []
+
+
+def test_the_oracle_frees_a_large_pod_only_if_its_model_has_somewhere_else_to_go():
+    assert can_all_be_met([LONG, OTHER], [Machine(LARGE, "coder")], [LARGE, SMALL])
+    assert not can_all_be_met([LONG, OTHER], [Machine(LARGE, "coder")], [LARGE])
+
+
+def is_caught(*checks):
+    return any(breach.startswith(checks) for seed in range(200) for breach in run_needs_seed(seed).breaches)
+
+
+def test_a_model_outside_its_regions_is_caught(monkeypatch):
+    monkeypatch.setattr(rule, "can_serve", lambda fleet, need, model, *_: model == need.model)
+    monkeypatch.setattr(needs, "can_serve", rule.can_serve)
+    assert is_caught("barred")
+
+
+def test_a_need_for_which_nothing_is_rented_is_caught(monkeypatch):
+    monkeypatch.setattr(provision.Provisioner, "provide", lambda *_: set())
+    assert is_caught("unordered", "unmet")
+
+
+def test_a_failing_pool_that_keeps_every_order_is_caught(monkeypatch):
+    monkeypatch.setattr(Observer, "note_refusals", lambda *_: None)
+    assert is_caught("unordered", "unmet")
