@@ -76,7 +76,15 @@ async def test_two_drains_at_once_do_not_take_the_last_two(pair):
         assert len(refused) == 1 or await check_drain(poller, pair[0], force=False)  # No claim is left.
 
 
-def poller_hearing(heard: dict[str, set[str]]) -> aclosing[Poller]:
+@pytest.mark.parametrize("node", ["us-east-pod-0", FIRST])
+@pytest.mark.parametrize("geos", [None, ("us-east",)])
+async def test_the_last_node_that_a_bound_tenant_can_use_is_not_drained(node, geos):
+    async with poller_hearing({}, geos) as poller:
+        with pytest.raises(InputError, match="last of its kind") if geos else nullcontext():
+            await check_drain(poller, node, force=False)
+
+
+def poller_hearing(heard: dict[str, set[str]], geos: tuple[str, ...] | None = None) -> aclosing[Poller]:
     """Two regions of one pod each. A scheduler in `heard` hears only the pods of those regions."""
 
     async def read_manifest():
@@ -95,7 +103,8 @@ def poller_hearing(heard: dict[str, set[str]]) -> aclosing[Poller]:
     fleet = small_fleet(regions=2)
     fleet = replace(
         fleet,
-        regions=tuple(replace(each, decode_pods=1, schedulers=1) for each in fleet.regions),
+        regions=tuple(replace(each, decode_pods=1, schedulers=1, geo=each.name) for each in fleet.regions),
+        tenants=(replace(fleet.tenants[0], geos=geos), *fleet.tenants[1:]),
         controllers=0,
     )
     snapshots = list(answers_of(fleet, 1).snapshots.values())

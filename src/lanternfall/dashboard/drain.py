@@ -17,6 +17,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.poller import Poller, tries
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol.cells import cell_of
+from lanternfall.protocol.needs import Need, can_serve
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
@@ -58,6 +59,11 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     others = [other for other in others if other != name and other in nodes]
     nearest = _nearest(poller.manifest.fleet, node, [nodes[each] for each in schedulers])
     groups = _heirs_needed(node, others, await _pods_reached(poller, nearest, name))
+    groups += [
+        [other for other in others if other in able][:_MAX_ASKED]
+        for able in (await narrow_needs(poller, snapshot, nearest)).values()
+        if name in able
+    ]
     asked = list({heir for group in groups for heir in group})
     answers = await asyncio.gather(*(_is_leaving(poller, nodes[heir]) for heir in asked))
     if any(set(group) <= set(compress(asked, answers)) for group in groups):
@@ -119,6 +125,43 @@ async def _pods_reached(
 
     await asyncio.gather(*map(ask, schedulers))
     return heard
+
+
+async def narrow_needs(
+    poller: Poller, snapshot: ClusterSnapshot, schedulers: list[NodeEntry]
+) -> dict[str, set[str]]:
+    """What bound tenants and recent requests need, in words, each with the only nodes that can meet it."""
+    fleet, needs = poller.manifest.fleet, set[Need]()
+    bindings = {tenant.geos for tenant in fleet.tenants if tenant.geos}
+
+    async def ask(node: NodeEntry) -> None:
+        with suppress(Unreachable, msgspec.DecodeError):
+            stats = await poller.admin.call(
+                node.url, "glance", StatsQuery([], with_needs=True), StatsSnapshot
+            )
+            needs.update(stats.needs)
+            bindings.update(stats.tenant_geos)
+
+    await asyncio.gather(*map(ask, schedulers[:_MAX_SCHEDULERS]))
+    pods = [
+        (r.name, pod)
+        for r in snapshot.regions
+        for pod in r.pods
+        if pod.role == "decode" and pod.model is not None
+    ]
+    able, default = {}, fleet.default_model.name
+    for geos in bindings:
+        if regions := tuple(sorted([each.name for each in fleet.regions if each.geo in geos])):
+            needs |= {Need(model, regions) for model in fleet.model_named}
+            inside = [n for n in poller.manifest.nodes if n.role == "scheduler" and n.region in regions]
+            able[f"a scheduler in {' or '.join(regions)}"] = {node.name for node in inside}
+    for need in sorted(needs):
+        words = f"a {'large ' * bool(need.memory_blocks)}decode pod of {need.model}"
+        words += f" in {' or '.join(need.regions)}" * bool(need.regions)
+        able[words] = {
+            pod.name for r, pod in pods if can_serve(fleet, need, pod.model or default, r, pod.name)
+        }
+    return able
 
 
 def _heirs_needed(node: NodeEntry, others: list[str], heard: dict[str, list[PodStats]]) -> list[list[str]]:

@@ -16,7 +16,7 @@ from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.config.errors import InputError, NotDone
-from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
+from lanternfall.dashboard.drain import check_drain, drain_node, narrow_needs, progress_of
 from lanternfall.dashboard.poller import Poller, tries
 from lanternfall.protocol.node import POD_ROLES
 
@@ -121,6 +121,10 @@ async def _check(poller: Poller) -> None:
         raise InputError(
             f"{alone[0]} has no decode pod to spare, so requests would fail; --force rolls anyway"
         )
+    needs = await narrow_needs(poller, snapshot, [node for node in nodes if node.role == "scheduler"])
+    for what, able in needs.items():
+        if len(able) == 1 and any(pod.name in able for pod in pods):  # A scheduler has an interim.
+            raise InputError(f"some requests need {what}, and there is only one; --force rolls anyway")
 
 
 async def _reload(poller: Poller, url: str) -> str:

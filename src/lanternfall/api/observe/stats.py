@@ -13,6 +13,7 @@ from lanternfall.api.observe.metrics import Metrics, ModelMetrics
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.tenants.accounts import Account, Keyring, TenantTotals
 from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.needs import Need
 from lanternfall.protocol.placement import ReportedTransport
 from lanternfall.records.facts import Ending
 from lanternfall.scheduler.pool import Pool
@@ -28,6 +29,7 @@ _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether 
 class StatsQuery(Struct, frozen=True):
     regions: list[str]  # The regions whose pods and links are wanted.
     probed: list[str] = []  # Pods that the scheduler is to try to reach.
+    with_needs: bool = False
 
 
 class PodStats(Struct, frozen=True, array_like=True, gc=False):
@@ -97,6 +99,8 @@ class StatsSnapshot(Struct, frozen=True):
     tpot_objective_ms: float | None = None
     unreached: list[str] = []  # The probed pods that have yet to answer.
     models: dict[str, dict[str, float]] = {}  # Each one's part of some of `counts`.
+    needs: list[Need] = []  # Those of recent requests that not every pod of their model could serve.
+    tenant_geos: set[tuple[str, ...]] = set()  # Each set of geographies to which some tenant is bound.
 
 
 def stats(
@@ -147,6 +151,8 @@ def stats(
             for name, pool in scheduler.pools.items()
             if name in metrics.of_model
         },
+        list(scheduler.demand.needed_s) if ask.with_needs else [],
+        {each.geos for each in scheduler.tenants.in_force.values() if each.geos} if ask.with_needs else set(),
     )
 
 
