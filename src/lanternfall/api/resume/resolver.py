@@ -144,6 +144,9 @@ class Resolver:
     def on_placed(self) -> None:
         if self._stream.outcome.leg.resumes is Resumes.ANY_REPLY:
             self._stream.vet_with(self._give_way_to_later_resumes)
+        if (resume := self._attached) and not (resume.sent or resume.has_ended):
+            # Another resume may claim this attempt, and nothing would hold the next one to its tokens.
+            self._stream.outcome.keeps_branch = False
 
     def on_first_token(self) -> None:
         if self._stream.outcome.cached_tokens is None and not self._token.position:
