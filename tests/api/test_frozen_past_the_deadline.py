@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from lanternfall.api.reply.stream import ResponseStream
 from lanternfall_lab.fuzz.api.clients import look_up
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 
@@ -48,7 +49,9 @@ def test_a_hang_up_during_a_freeze_is_free_long_before_the_deadline(is_streamed,
     assert (row["waived_requests"], row["prompt_tokens"]) == ((1, 0) if is_waived else (0, 8))
 
 
-def test_a_resume_from_the_last_event_gets_no_ending_once_its_request_is_final():
+def test_a_resume_from_the_last_event_gets_no_ending_once_its_request_is_final(monkeypatch):
+    monkeypatch.setattr(ResponseStream, "time_wait", lambda *_: None)  # The recorders outrun its timer.
+
     async def story(world):
         one, headers = world.schedulers[0], {"X-Resumable": 1, "X-Deadline-Ms": 4000}
         body = {"prompt": [1000] * 8, "max_tokens": 3, "stream": True}
