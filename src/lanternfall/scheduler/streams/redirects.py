@@ -391,7 +391,9 @@ def _step_s(pod: PodState) -> float:
 
 _PARTITION_TICK_S = 0.05
 _PING_AFTER_S = 0.22  # Of silence, and between pings. A pod's frames come every 0.2 s.
-_KEEP_OPEN_S = 30.0  # Between pings otherwise, since one that had to wait for two dials would look like a cut.
+_KEEP_OPEN_S = (
+    30.0  # Between pings otherwise, since one that had to wait for two dials would look like a cut.
+)
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
 # A cut that heals at once was a stall, and moved streams for nothing. That link then gets a longer timeout, for a
 # while.
