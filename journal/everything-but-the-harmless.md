@@ -6,7 +6,7 @@
 a flag or a variable that is on neither list. The lists are model-labelled, from each setting's name and default.
 
 Parallelism and kernels count as harmless, since they change only rounding, and a model's pools of different GPUs need them to differ. `--watermark` had been listed as deciding,
-but it is a share of KV memory.
+but it is a share of KV memory. I first counted `--lora-dtype` against the base model, which would have refused a sound engine that has no adapters. Such flags are now a trait of each adapter.
 
 ## How it is stored
 

@@ -145,3 +145,13 @@ async def test_a_stock_engine_is_not_taken_to_repeat_itself_if_its_flags_make_it
     rig.url_query = f"?flag={flags}"
     await rig.start()
     assert [pod.engine.model().repeats_itself for pod in rig.pods] == [repeats] * 2
+
+
+async def test_a_flag_for_adapters_counts_only_against_adapters(rig, later, monkeypatch):
+    rig.url_query = "?flag="
+    await rig.start(adapters=("adapter",))
+    await eventually(lambda: all(pod.engine.model().adapters for pod in rig.pods))
+    flags = launch.flags_among(["--lora-dtype=bfloat16"])
+    monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch(flags=flags))
+    other = await later({}, adapters=("adapter",))
+    assert await refusals_in(other) == [] and not other.pods[0].engine.model().adapters

@@ -27,6 +27,11 @@ class Start(NamedTuple):
     process: str = ""  # The name that came with those, if the engine has the door.
 
 
+OF_ADAPTERS = (
+    "set of flags for adapters"  # The one setting that is a trait of adapters, and not of their base.
+)
+
+
 class Launch(NamedTuple):
     """How an engine was started, as far as its pod can see that without asking it."""
 

@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.config.engines import is_trusted, weights_are_fixed
-from lanternfall.engine.remote.backend import Backend, Launch, Start
+from lanternfall.engine.remote.backend import OF_ADAPTERS, Backend, Launch, Start
 from lanternfall.engine.remote.client import Trial
 from lanternfall.engine.remote.errors import OTHER_ADAPTER, EngineAway, EngineError, Refused
 from lanternfall.engine.remote.evidence import NONE, OTHER_BITS, Evidence
@@ -329,5 +329,8 @@ class IdentityCheck:
         config, weights, _, others = self._files.digests(name) or Digests()
         # A `kv_group` may have its own precision of KV cache. Its `proofs` still differ by that.
         flags = {n: each for n, each in self._flags.items() if not (self._kv_group and "kv-cache-dtype" in n)}
+        of_adapters = {OF_ADAPTERS: flags.pop(OF_ADAPTERS)} if OF_ADAPTERS in flags else {}
         traits = {f"digest of {pattern}": digest or NONE for pattern, digest in others} | flags
-        return replace(shown, config_sha256=config, weights_sha256=weights, traits={} if name else traits)
+        return replace(
+            shown, config_sha256=config, weights_sha256=weights, traits=of_adapters if name else traits
+        )

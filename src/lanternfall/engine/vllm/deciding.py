@@ -104,6 +104,13 @@ OTHER_FLAGS: dict[str, tuple[str, ...]] = {
     "--worker-cls": (),
     "--worker-extension-cls": (),
 }
+# These of them change only adapters' replies, so an engine with no adapters need not have them.
+ADAPTER_FLAGS = (
+    "--enable-mixed-moe-lora-format",
+    "--enable-moe-shared-loras",
+    "--enable-tower-connector-lora",
+    "--lora-dtype",
+)
 VARIABLES: dict[str, tuple[str, ...]] = {
     "VLLM_B12X_MOE_FP4_FORCE_A16": ("0",),
     "VLLM_BATCH_INVARIANT": ("0",),

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import msgspec
 import psutil
 
-from lanternfall.engine.remote.backend import Launch
+from lanternfall.engine.remote.backend import OF_ADAPTERS, Launch
 from lanternfall.engine.remote.evidence import NONE, listing
 from lanternfall.engine.remote.loaded_files import START_MARGIN_S
 from lanternfall.engine.vllm import deciding, harmless
@@ -136,10 +136,14 @@ def flags_among(
         if flags[name] == "given":
             flags[f"{name}'s digest"] = digest_of(value)
     assigned = dict([word.split("=", 1) for word in first_words if "=" in word])
-    return flags | {OTHER_FLAGS: _other_flags(given), VARIABLES: _variables({**environment, **assigned})}
+    others = _other_flags(given)
+    flags[OF_ADAPTERS] = listing(
+        {name: others.pop(name) for name in deciding.ADAPTER_FLAGS if name in others}
+    )
+    return flags | {OTHER_FLAGS: listing(others), VARIABLES: _variables({**environment, **assigned})}
 
 
-def _other_flags(given: dict[tuple[str, str], list[str]]) -> str:
+def _other_flags(given: dict[tuple[str, str], list[str]]) -> dict[str, str]:
     settings: dict[str, list[str]] = {}
     for (name, key), values in given.items():
         if name in _RECORDED_APART or name.lstrip("-") in harmless.FLAGS:
@@ -152,7 +156,7 @@ def _other_flags(given: dict[tuple[str, str], list[str]]) -> str:
             defaults = (*_UNSET, *deciding.OTHER_FLAGS[name]) if name in deciding.OTHER_FLAGS else ()
             leaves = [] if value in defaults else _leaves(key, _parsed(value))
         settings.setdefault(name, []).extend(leaves)
-    return listing({name: _digest(" ".join(sorted(leaves))) for name, leaves in settings.items() if leaves})
+    return {name: _digest(" ".join(sorted(leaves))) for name, leaves in settings.items() if leaves}
 
 
 def _variables(environment: Mapping[str, str]) -> str:
