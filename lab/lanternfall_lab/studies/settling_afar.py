@@ -22,6 +22,7 @@ import gc
 import logging
 import math
 import multiprocessing
+import os
 import signal
 import socket
 import tempfile
@@ -51,6 +52,7 @@ from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.process import allow_many_files, tune_garbage_collector
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import RelayedConnection, StoreAway, StoreConnection
+from lanternfall_lab import emulation
 from lanternfall_lab.emulation.events import SetLink
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.captured import (
@@ -334,6 +336,7 @@ def main() -> None:
         "--outage", type=float, default=0, help="Freezes every store node for so many seconds."
     )
     parser.add_argument("--kill", action="store_true", help="Kills every settler, with its node.")
+    parser.add_argument("--settler-delay", type=float, default=0, help="Seconds added to their round trips.")
     parser.add_argument("--patience", type=float, default=300, help="Seconds to wait after the load.")
     parser.add_argument("--state", type=Path, help="Keeps the cluster's disks and logs there.")
     parser.add_argument(
@@ -343,6 +346,10 @@ def main() -> None:
     logging.disable(logging.WARNING)  # Each of some hundred players would report an outage.
     allow_many_files()
     keep_capture()
+    if options.settler_delay:
+        folders = [str(Path(emulation.__file__).with_name("far_settlers")), os.environ.get("PYTHONPATH", "")]
+        os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, folders))
+        os.environ["SETTLER_DELAY_S"] = str(options.settler_delay)
 
     async def run(cluster: Cluster, players: Players) -> bool:
         access = StoreAccess(read_manifest(cluster.path).stores, read_secret(cluster.state / "secret"), None)
