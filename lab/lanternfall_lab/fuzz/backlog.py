@@ -24,6 +24,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Fact, RequestRef, Resumes, body_of, pack
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, Stretch
 from lanternfall.records.marks import Mark, encode_mark
+from lanternfall.records.retirements import tag_of
 from lanternfall.records.settling import Pace, PartitionRunner, Progress
 from lanternfall.records.usage import Export, Query, export_usage
 from lanternfall.runtime.archive import LEAP
@@ -153,6 +154,7 @@ class World:
                     at_ms=_ms(at_s),
                     branch=0,
                     cached_tokens=0,
+                    retired=self._silent_tags(at_s),
                 )
                 ends_s.append(end_s := at_s + min(rng.expovariate(1 / 14), 90))
                 end = replace(first, step=1, at_ms=_ms(end_s), position=tokens, ending="completed")
@@ -167,6 +169,13 @@ class World:
                     trio.due[tick].append(fact)
             completed_s = inf if any(hang_ups) else max(ends_s)
             self.calls[tenant] = Call(at_s, completed_s, at_s + allowed_s, (1, tokens, tries - 1))
+
+    def _silent_tags(self, at_s: float) -> tuple[int, ...]:
+        return tuple(
+            tag_of(trio.name)
+            for trio in self._trios
+            if any(first_s + 20 < at_s < last_s for first_s, last_s in trio.silent + trio.starved)
+        )
 
     def _plan_faults(self) -> None:
         rng, call_at = self._rng, self._clock.call_at

@@ -35,6 +35,10 @@ class OpenPage(Struct, array_like=True, gc=False):
     # When the first of its pending requests arrived, and the first completed. Both are 0 until they are known.
     arrived_ms: int = 0
     ended_ms: int = 0
+    named: tuple[
+        int, ...
+    ] = ()  # As in `Page`. Look again, too, when all other trios' marks cover the next time.
+    without_named_ms: int = 0
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""

@@ -8,7 +8,7 @@ The marks are also the roster. A recorder takes nothing until the log has a mark
 its first mark until its closing ones.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import pairwise
 
 import msgspec
@@ -205,9 +205,9 @@ class Coverage:
         """Whether every trio has covered both of those moments, and all between them."""
         return self.covered_through_ms(from_ms) >= through_ms
 
-    def covered_through_ms(self, from_ms: int) -> int:
+    def covered_through_ms(self, from_ms: int, without: Collection[str] = ()) -> int:
         """Returns how far the coverage runs unbroken from that moment, or less than it if it is not covered."""
-        ends_ms = [self._covered_through_ms(trio, from_ms) for trio in self._runs]
+        ends_ms = [self._covered_through_ms(trio, from_ms) for trio in self._runs if trio not in without]
         return min(self._newest_ms, _before_next(self._voids, from_ms), *ends_ms)
 
     def lagging(self, from_ms: int, through_ms: int) -> list[str]:

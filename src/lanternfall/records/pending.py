@@ -91,6 +91,9 @@ class Page:
         0  # It may have been carried then, so an earlier lull may not outlast the next load.
     )
     is_kept_whole: bool = False  # It has been open since it was begun, so the log has dropped none of it.
+    named: tuple[
+        int, ...
+    ] = ()  # The trios that its last plain request that waits for marks need not wait for.
     is_loading: bool = False
     size: int = 0
     settled: set[str] = field(default_factory=set)

@@ -89,6 +89,10 @@ class Reach:
         """Returns how long to wait for a batch, which is longer only if the nearest region is very far."""
         return max(usual_s, self._far_rtt_s.get(self._far, 0.0) + _SLACK_S)
 
+    @property
+    def nearest_trio(self) -> str:
+        return self._trios[0].name if self._trios else ""
+
     def holders(self, *, is_stamped: bool = False) -> tuple[str, ...]:
         """Returns whom to send a batch to, its shipper first. Now and then that includes those that it avoids."""
         holders = self._for_stamps if is_stamped else self._with_far_copy

@@ -3,6 +3,9 @@
 Such a trio cannot hear that nobody waits for it, but a client can carry the news. A request's event ids name the
 trios that its first scheduler knew to be retired, and no scheduler lets those save a resume of it. A request whose
 ids lack such a name may have been resumed unseen, so it settles as it would in a gap of the marks.
+
+Event ids also name the trios that were silent. A completion then need not wait for their marks, so a region that is
+cut off delays the bills of its own requests, and of others only until their schedulers have noticed.
 """
 
 from collections.abc import Collection, Iterable
@@ -17,6 +20,7 @@ _DOUBTED_FOR_MS = (
 )  # A trio that is silent for so long after its retirement is taken to be gone.
 _NAMED_FOR_MS = _DOUBTED_FOR_MS + 3600_000
 _MAX_NAMED = 16
+_SILENT_AFTER_MS = 20_000
 
 
 class Retirement(NamedTuple):
@@ -30,14 +34,22 @@ def tag_of(trio: str) -> int:
     return crc32(trio.encode()) & 0xFFFF
 
 
-def retired_tags(coverage: Coverage) -> tuple[int, ...]:
-    """Returns the trios that may not save resumes of a request that arrives now."""
+def retired_tags(coverage: Coverage, own_trio: str = "") -> tuple[int, ...]:
+    """Returns the trios that may not save resumes of a request that arrives now, at a scheduler of that trio."""
     since_ms = coverage.newest_ms - _NAMED_FOR_MS
     spans = coverage.retirements()
-    named = sorted(
+    retired = sorted(
         (at_ms, trio) for trio, at_ms, end_ms in spans if end_ms == FOREVER_MS and at_ms > since_ms
     )
-    return tuple(tag_of(trio) for _, trio in named[-_MAX_NAMED:])
+    named = [*_silent_trios(coverage, own_trio), *(trio for _, trio in retired)]
+    return tuple(map(tag_of, named[-_MAX_NAMED:]))
+
+
+def _silent_trios(coverage: Coverage, own_trio: str) -> list[str]:
+    """If most are silent, it is the store that is slow, and resumes need them."""
+    trios, heard_ms = coverage.open_trios(), coverage.newest_ms - _SILENT_AFTER_MS
+    silent = sorted(trio for trio in trios if 0 < coverage.reached_ms(trio) < heard_ms)
+    return silent if 2 * len(silent) <= len(trios) and own_trio not in silent else []
 
 
 def retirements_in(coverage: Coverage) -> list[Retirement]:

@@ -238,7 +238,7 @@ class Records:
     async def _ensure_fresh_marks(self) -> bool:
         """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
         coverage = await self.marks.coverage(0)
-        newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage)
+        newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage, self._reach.nearest_trio)
         self.writer.unshipped.compare_with(coverage)
         for mark in retirements_of_stopped(coverage, self._node.config.fleet):
             await self._shipper.mark(mark)

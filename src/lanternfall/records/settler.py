@@ -30,7 +30,13 @@ from lanternfall.records.marks import FOREVER_MS, Coverage, Gap, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import ENDED, Page, Pending
 from lanternfall.records.plain import decode_outlines, is_plain, plain_covered_ms, plain_verdict
-from lanternfall.records.retirements import Retirement, is_open_to_any, may_be_resumed_unseen, retirements_in
+from lanternfall.records.retirements import (
+    Retirement,
+    is_open_to_any,
+    may_be_resumed_unseen,
+    retirements_in,
+    tag_of,
+)
 from lanternfall.records.traces import decode_traces, each_trace, trace_of
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts, due_of, verdict_of
 from lanternfall.records.waivers import Calls, Waivers
@@ -113,8 +119,9 @@ class Settler:
         self._facts_in: dict[int, list[Fact]] = {}
         self._verdicts_in: dict[int, list[Verdict]] = {}
         self._gap_ends_ms: dict[int, int] = {}
-        self._covered_from: dict[int, int] = {}  # It lasts until the next mark.
-        self._retirements: list[Retirement] = []  # It lasts for one round.
+        self._covered_from: dict[tuple[int, tuple[int, ...]], int] = {}  # It lasts until the next mark.
+        self._retirements: list[Retirement] = []  # It lasts for one round, as does the next.
+        self._reached_without: dict[tuple[int, ...], int] = {}
 
     @property
     def pending_requests(self) -> int:
@@ -378,6 +385,7 @@ class Settler:
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
         self.has_put_off = False
+        self._reached_without.clear()
         self._retirements = retirements_in(self.coverage)
         self._reached_ms = min(map(self.coverage.reached_ms, self.coverage.open_trios()), default=FOREVER_MS)
         for from_ms in (self.covered_ms, min(self._reached_ms, self.now_ms - _MARKS_LAG_MS)):
@@ -404,22 +412,36 @@ class Settler:
         # No request of a young page is overdue, so its agenda has all that can be due.
         young_until_ms = page.last_arrival_ms + _YOUNG_MS
         has_agenda = len(page.pending) > _FEW_REQUESTS and self.now_ms < young_until_ms
-        requests = page.take_from_agenda(covered_ms if has_agenda else None)
-        verdicts, contested_ms, next_ms, opened.ended_ms = {}, FOREVER_MS, FOREVER_MS, 0
+        early_ms = max(covered_ms, self._reached_without_ms(page.named)) if page.named else covered_ms
+        requests = page.take_from_agenda(early_ms if has_agenda else None)
+        verdicts, opened.ended_ms = {}, 0
+        contested_ms = next_ms = next_early_ms = FOREVER_MS
         for request_id, each in requests.items():
             if each.is_decided:
                 continue
             is_due = each.covered_ms <= covered_ms or each.latest_ms <= past_ms
+            verdict = None
             if each.completed_ms > shipped_ms and each.call:  # An earlier try may yet be shipped.
                 is_due, contested_ms = False, min(contested_ms, each.completed_ms)
-            if is_due and (verdict := self._judge_plain(request_id, each) or self._judge(page, each)):
+            elif is_due:
+                verdict = self._judge_plain(request_id, each) or self._judge(page, each)
+            elif each.covered_ms <= early_ms:
+                verdict = self._judge_plain(request_id, each)
+            if verdict:
                 verdicts[request_id] = verdict
-            else:
-                page.agenda[each.covered_ms // 1000][request_id] = each
-                if is_due or each.covered_ms > covered_ms:
-                    next_ms = min(next_ms, each.covered_ms)
+                continue
+            page.agenda[each.covered_ms // 1000][request_id] = each
+            if is_due or each.covered_ms > covered_ms:
+                next_ms = min(next_ms, each.covered_ms)
+            if each.covered_ms > early_ms:
+                next_early_ms = min(next_early_ms, each.covered_ms)
         self.note_decided(number, verdicts)
-        if contested_ms < FOREVER_MS:
+        if page.named:
+            later_ms = (1000 * second for second in page.agenda if second > early_ms // 1000)
+            opened.without_named_ms = (
+                early_ms if contested_ms < FOREVER_MS else min([next_early_ms, *later_ms])
+            )
+        elif contested_ms < FOREVER_MS:
             later_ms = (1000 * second for second in page.agenda if second > covered_ms // 1000)
             self._asleep[number] = contested_ms, min(next_ms, page.unlisted_ms, *later_ms)
         if page.decided:  # It stays due, since a successor may have to write those verdicts.
@@ -595,6 +617,7 @@ class Settler:
                 carried_ms=page.carried_ms,
                 reopened_ms=known.reopened_ms if known else FOREVER_MS,
                 lulls=page.lulls,
+                named=page.named,
                 oldest_ms=min(admitted_ms, known.oldest_ms) if known else admitted_ms,
             )
         else:
@@ -626,6 +649,8 @@ class Settler:
                 if pending.is_plain:
                     pending.facts, pending.covered_ms = plain_verdict(fact), plain_covered_ms(fact)
                     pending.latest_ms, pending.retired = pending.covered_ms + MAX_DOUBT_MS, fact.retired
+                    if fact.retired and pending.covered_ms:
+                        page.named = fact.retired
                 else:
                     pending.facts, pending.covered_ms = pack(fact), 0
             if fact.ending or fact.call != pending.call:
@@ -757,7 +782,16 @@ class Settler:
         self._held += change
 
     def _is_due(self, waiting: OpenPage) -> bool:
+        if waiting.named and waiting.without_named_ms <= self._reached_without_ms(waiting.named):
+            return True
         return waiting.covered_ms <= self.covered_ms or self._is_past(waiting.latest_ms)
+
+    def _reached_without_ms(self, named: tuple[int, ...]) -> int:
+        """Returns what `covered_ms` would be, if it did not wait for those trios."""
+        if named not in self._reached_without:
+            others = (trio for trio in self.coverage.open_trios() if tag_of(trio) not in named)
+            self._reached_without[named] = min([self.now_ms, *map(self.coverage.reached_ms, others)])
+        return self._reached_without[named]
 
     def _is_past(self, latest_ms: int) -> bool:
         return max(latest_ms, self._patient_until_ms) <= self.now_ms
@@ -770,7 +804,9 @@ class Settler:
             self._retirements, pending.arrived_ms, pending.covered_ms, pending.retired
         ):
             return None
-        if pending.covered_ms and not self._covers(pending.arrived_ms, pending.covered_ms):
+        if pending.covered_ms and not self._covers(
+            pending.arrived_ms, pending.covered_ms, pending.retired or ()
+        ):
             return None
         return None if self._waivers.is_granted(request_id, bool(pending.call)) else pending.facts
 
@@ -831,12 +867,16 @@ class Settler:
             return False
         return self.coverage.has_lasting_gap(found.deciding.request.arrived_ms, through_ms)
 
-    def _covers(self, arrived_ms: int, through_ms: int) -> bool:
+    def _covers(self, arrived_ms: int, through_ms: int, named: tuple[int, ...] = ()) -> bool:
         """Asks first from the start of the request's second, since one answer then serves thousands of requests."""
-        second_ms = arrived_ms - arrived_ms % 1000
-        if second_ms not in self._covered_from:
-            self._covered_from[second_ms] = self.coverage.covered_through_ms(second_ms)
-        reached_ms = self._covered_from[second_ms]
-        return (
-            reached_ms if reached_ms >= arrived_ms else self.coverage.covered_through_ms(arrived_ms)
-        ) >= through_ms
+
+        def reached_ms(from_ms: int) -> int:
+            without = (
+                {each.trio for each in self.coverage.marks if tag_of(each.trio) in named} if named else ()
+            )
+            return self.coverage.covered_through_ms(from_ms, without)
+
+        if (key := (arrived_ms // 1000, named)) not in self._covered_from:
+            self._covered_from[key] = reached_ms(1000 * key[0])
+        known_ms = self._covered_from[key]
+        return (known_ms if known_ms >= arrived_ms else reached_ms(arrived_ms)) >= through_ms
