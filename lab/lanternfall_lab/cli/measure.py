@@ -174,6 +174,9 @@ def campaign(
     # Gain: it checks that the controller gets each request a pod. Why off: its faults are only the cloud's. Turn
     # on: as a second run, after changing the controller. See journal/needs-as-constraints.md.
     needs: Annotated[bool, typer.Option(help="Check that each kind of request gets a pod.")] = False,
+    # Gain: it has backlogs of minutes, and an archive that drops records. Why off: only its settlers are real. Turn
+    # on: as a second run, after changing those. See journal/telling-a-late-fact-from-a-repeat.md.
+    backlog: Annotated[bool, typer.Option(help="Check that settlers with a backlog bill exactly.")] = False,
     processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
 ) -> None:
     """Run small simulated fleets through random faults, heal them, and check every promise."""
@@ -181,6 +184,7 @@ def campaign(
     from rich.progress import track
 
     from lanternfall_lab.fuzz.api.run import run_api_seed
+    from lanternfall_lab.fuzz.backlog import run_backlog_seed
     from lanternfall_lab.fuzz.needs.run import run_needs_seed
     from lanternfall_lab.fuzz.run import run_seed
     from lanternfall_lab.policies import cores_for
@@ -190,17 +194,15 @@ def campaign(
         raise typer.BadParameter("--api goes with neither --hostile nor --policy")
     if needs and (api or hostile or policy != "lanternfall"):
         raise typer.BadParameter("--needs goes with none of --api, --hostile and --policy")
+    if backlog and (needs or api or hostile or policy != "lanternfall"):
+        raise typer.BadParameter("--backlog goes with none of --needs, --api, --hostile and --policy")
     logging.disable(logging.WARNING)  # Nodes rightly complain while faults are injected.
     failures, seen = 0, Counter[str]()
     options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile + " --api" * api
-    options += " --needs" * needs
-    run = (
-        run_needs_seed
-        if needs
-        else run_api_seed
-        if api
-        else partial(run_seed, policy=policy, hostile=hostile)
-    )
+    options += " --needs" * needs + " --backlog" * backlog
+    others = {run_needs_seed: needs, run_api_seed: api, run_backlog_seed: backlog}
+    usual = partial(run_seed, policy=policy, hostile=hostile)
+    run = next((each for each, is_chosen in others.items() if is_chosen), usual)
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:
         reports = pool.map(run, range(seed, seed + seeds))
         console = Console(stderr=True)
