@@ -4,8 +4,8 @@ import pytest
 
 from lanternfall_lab.fuzz.backlog import run_backlog_seed
 
-# Each of these once showed a fault: full disks, a rival that carries, and a restore with a backlog.
-SHOWN = [30, 32, 51, 78, 80, 98]
+# Each of these once showed a fault: full disks, rivals that carry or write holes, and a restore with a backlog.
+SHOWN = [30, 32, 51, 78, 80, 98, 1220]
 
 
 @pytest.mark.parametrize("seed", [*range(6), *SHOWN])

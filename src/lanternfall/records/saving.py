@@ -29,6 +29,7 @@ T = TypeVar("T")
 _TOTALS_LEAD = 100_000
 _OVERTAKEN_MS = 120_000  # To start from a checkpoint takes less than to settle so much again.
 _REMEMBERED_KEYS = 64
+_SAVES_PER_LOOK_AT_HOLES = 6
 
 _decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
 
@@ -90,7 +91,7 @@ class Saver:
         self._bare_table = table
         self._table, self._totals = _TableThrough(table, self._call), _Totals(table, self._call)
         self.saved_through = 0
-        self._saved_chunks = 0
+        self._saved_chunks = self._saves = 0
         self._saved_holes: list[Gap] | None = None
         self._compared_drop = 0
         self._comparing = asyncio.Lock()
@@ -138,6 +139,9 @@ class Saver:
         One that `is_working` saves even a checkpoint that is no further, so that no other node stands in.
         """
         stored, revision = await read_checkpoint(self._table, self._partition)
+        self._saves += 1
+        if not self._saves % _SAVES_PER_LOOK_AT_HOLES:  # Another settler's write of them may have come late.
+            self._saved_holes = None
         is_overtaken = Coverage.from_state(stored.coverage).newest_ms > settler.now_ms + _OVERTAKEN_MS
         if stored.through < self.saved_through or is_overtaken:
             raise Outdated
