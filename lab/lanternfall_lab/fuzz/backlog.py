@@ -8,11 +8,14 @@ A restore loses records, so a call that a hole overlaps may then be missing. Non
 """
 
 import asyncio
+import logging
+import sys
 from bisect import bisect_right
 from collections import Counter, defaultdict, deque
 from copy import copy
 from dataclasses import dataclass, field
 from datetime import datetime
+from logging.handlers import BufferingHandler
 from math import inf
 from operator import attrgetter
 from random import Random
@@ -357,4 +360,11 @@ class World:
 
 def run_backlog_seed(seed: int) -> Report:
     world = World(seed)
-    return Report(seed, world.play(), world.counts + Counter(calls=len(world.calls)), world.faults)
+    logger, errors = logging.getLogger("lanternfall.records"), BufferingHandler(sys.maxsize)
+    logger.addHandler(errors)
+    try:
+        breaches = world.play()
+    finally:
+        logger.removeHandler(errors)
+    breaches += [errors.format(each) for each in errors.buffer if each.exc_info]
+    return Report(seed, breaches, world.counts + Counter(calls=len(world.calls)), world.faults)
