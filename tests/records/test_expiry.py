@@ -204,6 +204,17 @@ async def test_a_late_request_is_told_from_its_neighbours_while_the_marks_have_n
     assert await requests_billed(rig) == 3
 
 
+async def test_a_page_that_stays_open_admits_no_repeat_once_its_traces_are_gone(rig):
+    await rig.ship(OLD)
+    await rig.settle()
+    await rig.drop_all()
+    await rig.ship(opened(request(1, arrived_ms=NOON_MS + 60_000)), OLD)
+    await rig.mark(NOON_MS + 90_000)
+    await rig.settle()
+    await rig.ship(OLD)
+    assert await requests_billed(rig) == 1
+
+
 async def test_traces_are_dropped_once_the_marks_have_passed(rig):
     await rig.ship(*neighbours(100))
     await rig.settle()

@@ -4,6 +4,7 @@ import logging
 import re
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -200,7 +201,11 @@ def campaign(
     failures, seen = 0, Counter[str]()
     options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile + " --api" * api
     options += " --needs" * needs + " --backlog" * backlog
-    others = {run_needs_seed: needs, run_api_seed: api, run_backlog_seed: backlog}
+    others: dict[Callable[[int], Any], bool] = {
+        run_needs_seed: needs,
+        run_api_seed: api,
+        run_backlog_seed: backlog,
+    }
     usual = partial(run_seed, policy=policy, hostile=hostile)
     run = next((each for each, is_chosen in others.items() if is_chosen), usual)
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:

@@ -98,6 +98,7 @@ class Page:
     size: int = 0
     settled: set[str] = field(default_factory=set)
     traced: set[bytes] = field(default_factory=set)  # Others that are settled, whose verdicts may be gone.
+    traced_since_ms: int = FOREVER_MS  # A request that began then or later is among those, if it was settled.
     admitted_ms: int = (
         FOREVER_MS  # The first beginning of those that the entry being applied has made pending.
     )

@@ -253,8 +253,6 @@ class Settler:
         self._unread_pages.discard(number)
         unsettled_ms = self._schedulers.unsettled_since_ms(number, history.dropped_through or self.through)
         entries, since_ms = history.entries, min(whole_since_ms(history, self._horizons), unsettled_ms)
-        if 0 < history.dropped_through <= self.forgotten.through:
-            since_ms = min(since_ms, self.forgotten.begun_ms + 1)
         page = self._pages[number] = Page(number, self.through + 1, since_ms, self.now_ms, is_loading=True)
         for traces in (decode_traces(each.body) for each in entries if each.kind is Kind.TRACES):
             if traces.through <= self.through:
@@ -268,6 +266,8 @@ class Settler:
             gone_through = max([dropped, *(last for _, last in history.lost)])
             page.lulls = tuple(each for each in known.lulls if each.through >= gone_through)
             page.copied_through = self.through
+        if 0 < history.dropped_through <= self.forgotten.through:
+            page.traced_since_ms = self.forgotten.begun_ms + 1
         if known and page.whole_since_ms:
             for fact in (
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
@@ -731,7 +731,7 @@ class Settler:
 
         A late one is about to end its lull, so the page keeps a copy of that, by which to load it again.
         """
-        is_whole = begun_ms >= page.whole_since_ms
+        is_whole = begun_ms >= page.whole_since_ms or begun_ms >= page.traced_since_ms
         if is_whole and (page.is_kept_whole or begun_ms > self._horizons[-1].begun_ms):
             return True
         kept = [each for each in page.lulls if each.has(begun_ms)]

@@ -19,9 +19,9 @@ def _delay_writes(delay_s: float) -> None:
     def write_first() -> None:
         transport, payload = waiting.popleft()
         if transport._io_writer and not transport._io_writer.is_closing():
-            write(transport, payload)
+            write(transport, payload)  # type: ignore[no-untyped-call]
 
-    TcpTransport.write = write_later  # type: ignore[method-assign,assignment]
+    TcpTransport.write = write_later  # type: ignore[method-assign]
     TcpTransport.writelines = lambda self, payload: write_later(self, b"".join(payload))  # type: ignore[method-assign]
 
 
