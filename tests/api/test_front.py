@@ -139,7 +139,7 @@ async def test_a_stream_outlasts_a_kill_and_a_drain_as_one_request(rig, start_fr
 async def test_a_reply_that_is_broken_off_goes_to_the_region_that_was_named(
     rig, start_front, monkeypatch, stream, hint, goes_to
 ):
-    monkeypatch.setattr("lanternfall.client.endpoints._HINT_SEARCH_S", 100)
+    monkeypatch.setattr("lanternfall.client.endpoints._BETTER_SEARCH_S", 100)
     monkeypatch.setattr("lanternfall.front.upstream.Endpoint", partial(Endpoint, probe_timeout_s=100))
     monkeypatch.setattr("lanternfall.client.probes.PROBE_TIMEOUT_S", 100)
     cut_off = await rig.start("a", stepping=True)

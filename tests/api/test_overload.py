@@ -225,7 +225,7 @@ def test_a_refusal_sends_its_client_elsewhere_only_if_there_is_room_there(neighb
 async def test_a_resume_goes_first_in_its_tenants_queue():
     budget, order, done = CpuBudget(1.0), [], asyncio.Event()
     for name in ("new", "resume", "later resume"):
-        budget.wait(lambda name=name: order.append(name), goes_first=name != "new")
+        budget.wait(lambda name=name: order.append(name), None if name == "new" else 600.0)
     budget.wait(done.set)
     await done.wait()
     assert order == ["resume", "later resume", "new"]

@@ -14,9 +14,10 @@ import uvloop
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
-from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints, Search
+from lanternfall.client.endpoints import Endpoints, Search
 from lanternfall.client.sdk_call import SdkCall
 from lanternfall.client.state import ClientState
+from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT
 from lanternfall.runtime.tls import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request

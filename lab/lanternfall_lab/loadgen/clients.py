@@ -17,7 +17,6 @@ from lanternfall.client.endpoints import (
     HINT_LASTS_S,
     MAX_MOVES_IN_FLIGHT,
     MAX_REDIRECTS,
-    MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
     PROBE_TIMEOUT_S,
     ClientTimeouts,
@@ -31,10 +30,9 @@ from lanternfall.client.endpoints import (
     is_running,
     is_worth_moving,
     last_try_s,
-    take_turn,
-    turn_wait_s,
     with_delivered_text,
 )
+from lanternfall.client.turns import Turn, end_turn, take_turn, turn_wait_s
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
 from lanternfall_lab.loadgen.history import Attempt
@@ -66,7 +64,7 @@ class Client:
     hinted_s: float = 0.0
     has_moved: asyncio.Event | None = None  # Set at the status line that follows a hinted move.
     fell_silent: bool = False
-    turn: asyncio.Semaphore | None = None  # Held while it resumes.
+    turn: Turn | None = None  # Held while it resumes.
     moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
     failures: int = 0  # Since it last had a token.
     searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
@@ -74,8 +72,7 @@ class Client:
     def on_status(self) -> None:
         """Called also when no status line will come."""
         turn, self.turn = self.turn, None
-        if turn:
-            turn.release()
+        end_turn(turn)
         if self.has_moved:
             self.has_moved.set()
 
@@ -125,7 +122,6 @@ class Clients:
         self._asking: dict[SseConnection, tuple[Client, Endpoint]] = {}
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
-        self._turns = {endpoint: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for endpoint in known}
         self._moves = asyncio.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._pauses = PauseDetector()
         self._scan_at_s, self._nearly_silent = 0.0, list[SseConnection]()
@@ -147,14 +143,14 @@ class Clients:
         task.add_done_callback(self._tasks.discard)
 
     async def _try_in_turn(self, client: Client, endpoint: Endpoint) -> None:
-        turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = client.accepted and await take_turn(turns, turn_wait_s(client.deadline_s - queued_s))
+        turn, queued_s, deadline_s = None, monotonic(), client.deadline_s
+        if client.accepted:
+            turn = await take_turn(endpoint.turns, deadline_s, turn_wait_s(deadline_s - queued_s))
         if endpoint.failed_s <= queued_s:
-            client.turn = turns if has_turn else None
+            client.turn = turn
             self._try(client, endpoint)
             return
-        if has_turn:
-            turns.release()
+        end_turn(turn)
         self._start(self._search(client))
 
     def _try(self, client: Client, endpoint: Endpoint) -> None:
@@ -283,7 +279,10 @@ class Clients:
 
     async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
         endpoints = self._endpoints_of[client.call.arrival.region]
-        return await finish_search(Search(endpoints, self._timeouts, self._probe, client.last_try_s, hint))
+        search = Search(
+            endpoints, self._timeouts, self._probe, client.last_try_s, hint, spreads=client.accepted
+        )
+        return await finish_search(search)
 
     def _put_back(self, endpoint: Endpoint, connection: SseConnection) -> None:
         if connection.open and len(self._idle[endpoint]) < _MAX_IDLE:

@@ -78,7 +78,6 @@ _SPARE_DESCRIPTORS = 1536
 _CONNECT_S = 1.5
 _DIALECTS = (CHAT, COMPLETIONS, MESSAGES, RESPONSES)
 _LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
-_LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
 _MODEL_PATH = b"/v1/models/"
@@ -445,7 +444,7 @@ class ApiServer:
     def _last_call_for(self, account: Account, http: HttpRequest) -> LastCall | None:
         if not (resumed := self._preprocessor.resumed_id(http, account)):
             return None
-        left_s = resumed.deadline_ms / 1000 - self._clock.now_s() - _LAST_CALL_S
+        left_s = resumed.deadline_ms / 1000 - self._clock.now_s()
         ending = replace(errors.DEADLINE.for_a_resume(), ends_stream_of=resumed.id)
         return LastCall(time.monotonic() + left_s, ending)
 

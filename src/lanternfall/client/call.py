@@ -28,7 +28,6 @@ from lanternfall.client.endpoints import (
     delivered_text_header,
     is_worth_moving,
     last_try_s,
-    turn_wait_s,
     with_delivered_text,
     with_patience_s,
 )
@@ -38,6 +37,7 @@ from lanternfall.client.probes import note_answer
 from lanternfall.client.requests import Ask, Headers, seconds_in
 from lanternfall.client.silence import Pulse, Unanswered, after_silences_s, crowded_out_s
 from lanternfall.client.state import ClientState, Tries
+from lanternfall.client.turns import Turn, end_turn, turn_wait_s
 
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
 _MAX_PROXY_503S = 4
@@ -69,7 +69,7 @@ class Call:
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
         self.hint: Hint | None = None  # One that has come, and that the driver has yet to act on.
-        self.end_turn: Callable[[], None] | None = None  # Set while a resume has its turn.
+        self.turn: Turn | None = None  # Set while a resume has its turn.
         self.is_closed = self.fell_silent = self._has_proxy_failed = self._has_text_in_body = False
         self._may_add_to_body = b"content-encoding" not in ask.headers
         self._set_deadline()
@@ -110,11 +110,14 @@ class Call:
         return min(self._raise_by_s, self._patient_until_s) - monotonic()
 
     @property
+    def due_s(self) -> float:
+        """When its caller stops waiting."""
+        return min(self.deadline_s, self._patient_until_s)
+
+    @property
     def turn_wait_s(self) -> float:
         """The time that is kept for raising in, and the time that a resume needs, overlap."""
-        return min(
-            turn_wait_s(min(self.deadline_s, self._patient_until_s) - monotonic()), max(self.wait_s, 0.0)
-        )
+        return min(turn_wait_s(self.due_s - monotonic()), max(self.wait_s, 0.0))
 
     @property
     def last_try_s(self) -> float:
@@ -164,12 +167,13 @@ class Call:
         return True
 
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
-        """No hint takes a request out of its `inference_geo`."""
+        """No hint, and no long line, takes a request out of its `inference_geo`."""
         until_s, geos = min(self.last_try_s, self._patient_until_s), self._geos_to_call
         self._searched = geos
         if self.hint and self.ask.geo:
             geos = frozenset({self.ask.geo}).intersection(geos or {self.ask.geo})
-        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint, geos)
+        spreads = self.begun and not self.ask.geo
+        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint, geos, spreads=spreads)
 
     def may_call(self, endpoint: Endpoint) -> bool:
         return endpoint.takes(self._geos_to_call)
@@ -192,9 +196,8 @@ class Call:
         return not (self.is_closed or self._client.is_closed) and self.wait_s > 0
 
     def give_turn_back(self) -> None:
-        end_turn, self.end_turn = self.end_turn, None
-        if end_turn:
-            end_turn()
+        turn, self.turn = self.turn, None
+        end_turn(turn)
 
     def next_try(self, endpoint: Endpoint) -> tuple[dict[bytes, bytes], bytes]:
         """Returns the headers that replace or join the caller's, and the body. Sets `limits_s`."""

@@ -15,16 +15,10 @@ from typing import Any, Generic, TypeVar
 import httpx2
 
 from lanternfall.client.call import Call
-from lanternfall.client.endpoints import (
-    MAX_RESUMES_IN_FLIGHT,
-    Endpoint,
-    PauseDetector,
-    ProbeT,
-    finish_search,
-    take_turn,
-)
+from lanternfall.client.endpoints import Endpoint, PauseDetector, ProbeT, finish_search
 from lanternfall.client.probes import GEO_PATH, note_failed_probe, note_geo, note_probe, probe_request
 from lanternfall.client.state import ClientState
+from lanternfall.client.turns import Turn, Turns, take_turn, take_turn_blocking
 from lanternfall.client.wire import unwatched
 
 T = TypeVar("T")
@@ -41,9 +35,8 @@ def run_blocking(steps: Coroutine[Any, Any, T]) -> T:
 
 
 class Driver(ABC, Generic[ProbeT]):
-    def __init__(self, client: ClientState, semaphore: Callable[[int], Any]) -> None:
+    def __init__(self, client: ClientState) -> None:
         self.client, self.pauses = client, PauseDetector()
-        self._turns = {each: semaphore(MAX_RESUMES_IN_FLIGHT) for each in client.endpoints.all}
         self._probes: dict[Endpoint, ProbeT] = {}  # Calls that fail together share them.
 
     async def reach(self, call: Call, send: Callable[[Endpoint], Awaitable[T | None]]) -> T | None:
@@ -73,10 +66,10 @@ class Driver(ABC, Generic[ProbeT]):
 
     async def _waits_for_turn(self, call: Call, endpoint: Endpoint) -> bool:
         """False if time ran out, or that scheduler failed another call meanwhile."""
-        turns, queued_s = self._turns[endpoint], monotonic()
-        if has_turn := call.begun and await self._take_turn(turns, call.turn_wait_s):
-            call.end_turn = turns.release
-        return call.may_send(has_turn) and endpoint.failed_s <= queued_s
+        queued_s = monotonic()
+        if call.begun:
+            call.turn = await self._take_turn(endpoint.turns, call.due_s, call.turn_wait_s)
+        return call.may_send(call.turn is not None) and endpoint.failed_s <= queued_s
 
     async def move_on(self, call: Call, error: Exception | None = None) -> None:
         await self._sleep(call.move_on(error, was_paused=self.pauses.was_paused(monotonic())))
@@ -112,7 +105,7 @@ class Driver(ABC, Generic[ProbeT]):
     async def _sleep(self, seconds: float) -> None: ...
 
     @abstractmethod
-    async def _take_turn(self, turns: Any, wait_s: float) -> bool: ...
+    async def _take_turn(self, turns: Turns, due_s: float, wait_s: float) -> Turn | None: ...
 
     @abstractmethod
     def _start(self, probing: Coroutine[Any, Any, bool]) -> ProbeT: ...
@@ -132,8 +125,8 @@ class BlockingDriver(Driver[futures.Future[bool]]):
     async def _sleep(self, seconds: float) -> None:
         sleep(seconds)
 
-    async def _take_turn(self, turns: threading.Semaphore, wait_s: float) -> bool:
-        return turns.acquire(timeout=wait_s)
+    async def _take_turn(self, turns: Turns, due_s: float, wait_s: float) -> Turn | None:
+        return take_turn_blocking(turns, due_s, wait_s)
 
     def _start(self, probing: Coroutine[Any, Any, bool]) -> futures.Future[bool]:
         """Not on an executor, which takes no more work once the program's main thread has returned."""
@@ -151,8 +144,8 @@ class AsyncioDriver(Driver[asyncio.Task[bool]]):
     async def _sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
-    async def _take_turn(self, turns: asyncio.Semaphore, wait_s: float) -> bool:
-        return await take_turn(turns, wait_s)
+    async def _take_turn(self, turns: Turns, due_s: float, wait_s: float) -> Turn | None:
+        return await take_turn(turns, due_s, wait_s)
 
     def _start(self, probing: Coroutine[Any, Any, bool]) -> asyncio.Task[bool]:
         """In a context of its own, or it would be taken for the try that is waiting for it."""

@@ -1,7 +1,7 @@
 """How long a client waits for a scheduler, and which one it tries next.
 
 The shipped client, both load generators and the fault campaign all take these rules from here, so that a benchmark
-shows what a user would get. There are no sockets here, and nothing of ours is imported.
+shows what a user would get. There are no sockets here, and nothing of the server is imported.
 
 A scheduler that fails a request is ejected, and only a successful probe of `/health` lets it back in, so no request
 is spent on finding out that it is still frozen. Its neighbours may be frozen too. A client that leaves therefore
@@ -10,8 +10,8 @@ running scheduler, however many are frozen.
 
 These reactions are load, and come when there is least room for it, so each has a budget. A request's timeout
 ejects nobody while other streams are flowing from there, or if the client itself was paused. When most of a tier
-is out, those of it that still answer are used, as with Envoy's panic threshold. Only so many resumes wait for one
-scheduler's answer at a time, and only a few streams at a time leave a scheduler that is merely slow. If one
+is out, those of it that still answer are used, as with Envoy's panic threshold. Resumes take turns (see `turns`),
+and only a few streams at a time leave a scheduler that is merely slow. If one
 scheduler after another falls silent, leaving has not helped, so the client bears longer silences for a while.
 
 A scheduler may also give a hint: the name of a region where a request would be served better, or `*` for any other
@@ -24,11 +24,13 @@ import zlib
 from base64 import b64encode
 from bisect import bisect
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
 from time import monotonic
 from typing import Generic, Protocol, TypeVar
+
+from lanternfall.client.turns import Turns
 
 DEFAULT_DEADLINE_S = 600.0
 MIN_DEADLINE_S = 2.0  # From here up, a frozen scheduler cannot keep a client from hearing its ending.
@@ -37,7 +39,6 @@ ANY_OTHER = "*"
 Geos = frozenset[str] | None  # Those that a key is bound to, if it is known to be.
 ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"  # As the `Connection` header.
 MAX_REDIRECTS = 2  # Of a new request. Only its first try asks to be redirected rather than kept waiting.
-MAX_RESUMES_IN_FLIGHT = 64  # To each scheduler, from when one is sent until its status line.
 MAX_MOVES_IN_FLIGHT = 16  # Of streams that still flow. If moving them is slow, few are held up by it.
 HINT_LASTS_S = 1.0  # A scheduler that is still slow will have given it again.
 PAUSE_TICK_S = 0.025
@@ -53,9 +54,8 @@ _MIN_PAUSE_S = 0.1
 _AFTER_PAUSE_S = 0.3  # For the timeouts that a pause caused to be raised and handled.
 _HURRY_S = 2.0  # With less time left than this, every scheduler is probed at once.
 _MIN_WAIT_S = 0.3
-_LAST_TURN_S = 0.4  # A round trip across the world, and the client's own work.
 _LAST_RESORT_S = 1.0  # With less time left than this, a scheduler that can only say the ending will do.
-_HINT_SEARCH_S = 0.6
+_BETTER_SEARCH_S = 0.6  # For a better scheduler than one that would do.
 _MAX_HEADER_BYTES = 8000  # Proxies commonly refuse a header line of over 8 KiB.
 
 
@@ -79,11 +79,6 @@ def is_worth_moving(left_s: float) -> bool:
 def with_patience_s(limit_s: float, patience_s: float, left_s: float) -> float:
     """A limit on a silence that began with that much time left. Near the deadline, a resume needs all of it."""
     return limit_s + min(patience_s, max(left_s - limit_s - _HURRY_S, 0.0) / 4)
-
-
-def turn_wait_s(left_s: float) -> float:
-    """The longest that a resume waits for its turn. Any later, it could not hear its ending in time."""
-    return max(left_s - _LAST_TURN_S, 0.0)
 
 
 def last_try_s(deadline_s: float, allowed_s: float, *, accepted: bool) -> float:
@@ -163,6 +158,7 @@ class Endpoint:
     mute_s: float = float("-inf")  # When its last probe timed out, if that is how that ended.
     probe_timeout_s: float = PROBE_TIMEOUT_S
     geo: str = ""  # Empty until it is known.
+    turns: Turns = field(default_factory=Turns, repr=False)
 
     def may_be_in(self, geos: Geos) -> bool:
         """Whether it is worth a probe."""
@@ -367,7 +363,8 @@ ProbeT = TypeVar("ProbeT", bound=HealthProbe)
 class Search(Generic[ProbeT]):
     """Looks for a running scheduler. The caller waits on `pending` as long as `advance` says, and repeats.
 
-    One that has no pod is the last resort, once the others have had time to answer.
+    One that has no pod is the last resort, once the others have had time to answer. A resume also passes over one
+    where it would wait in a long line, and if all are so, takes the shortest. That spreads a crowd.
     """
 
     def __init__(
@@ -378,8 +375,12 @@ class Search(Generic[ProbeT]):
         deadline_s: float,
         hint: Hint | None = None,
         geos: Geos = None,
+        *,
+        spreads: bool = False,
     ) -> None:
         """With a hint, only a scheduler that suits it will do, and with `geos` only one inside them."""
+        self._spreads = spreads and not hint
+        self._crowded: list[Endpoint] = []
         self.pending: dict[ProbeT, Endpoint] = {}
         self._wanted: Callable[[Endpoint], bool] = lambda each: (
             each.takes(geos) and (not hint or hint.wants(each))
@@ -395,7 +396,7 @@ class Search(Generic[ProbeT]):
             known = (each for each in chain(*self._waves) if hint.move_to in (ANY_OTHER, each.region))
             self.found = next((each for each in known if each.takes(geos)), None)
         self._timeouts, self._probe, self._deadline_s = timeouts, probe, deadline_s
-        self._until_s = min(deadline_s, hint.given_s + _HINT_SEARCH_S) if hint else deadline_s
+        self._until_s = min(deadline_s, hint.given_s + _BETTER_SEARCH_S) if hint else deadline_s
         self._next_wave_s = float("-inf")
         self._last_resort: Endpoint | None = None
 
@@ -408,13 +409,19 @@ class Search(Generic[ProbeT]):
                     self._consider(endpoint, now_s)
             elif self._waves and (now_s >= self._next_wave_s or not self.pending):
                 wave = self._take_wave(now_s)
-                self.found = next((e for e in wave if self._wanted(e) and not e.needs_probe(now_s)), None)
-                self.pending |= {self._probe(endpoint): endpoint for endpoint in wave if not self.found}
+                for endpoint in wave:
+                    if not self.found and self._wanted(endpoint) and not endpoint.needs_probe(now_s):
+                        self._take_unless_crowded(endpoint, now_s)
+                self.pending |= {self._probe(e): e for e in wave if not (self.found or e in self._crowded)}
             elif self.pending:
                 return min(left_s, self._next_wave_s - now_s) if self._waves else min(left_s, PROBE_TIMEOUT_S)
             else:
                 break
-        self.found = self.found or self._last_resort
+        self.found = self.found or min(
+            self._crowded,
+            key=lambda each: each.turns.rivals(self._deadline_s, now_s),
+            default=self._last_resort,
+        )
         return None
 
     def _take_wave(self, now_s: float) -> list[Endpoint]:
@@ -431,11 +438,23 @@ class Search(Generic[ProbeT]):
 
     def _consider(self, endpoint: Endpoint, now_s: float) -> None:
         if endpoint.can_serve:
-            self.found = endpoint
+            self._take_unless_crowded(endpoint, now_s)
         elif not self._last_resort:
-            spare_s = max(self._deadline_s - now_s - _LAST_RESORT_S, 0.0)
             self._last_resort = endpoint
-            self._until_s = min(self._until_s, now_s + min(PROBE_TIMEOUT_S, spare_s / 2))
+            self._end_within(PROBE_TIMEOUT_S, now_s)
+
+    def _take_unless_crowded(self, endpoint: Endpoint, now_s: float) -> None:
+        if self._crowded and endpoint.ejected:
+            return
+        if self._spreads and endpoint.turns.is_line_long(self._deadline_s, now_s):
+            self._crowded.append(endpoint)
+            self._end_within(_BETTER_SEARCH_S, now_s)
+        else:
+            self.found = endpoint
+
+    def _end_within(self, wait_s: float, now_s: float) -> None:
+        spare_s = max(self._deadline_s - now_s - _LAST_RESORT_S, 0.0)
+        self._until_s = min(self._until_s, now_s + min(wait_s, spare_s / 2))
 
 
 async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
@@ -450,12 +469,3 @@ async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
         woken.clear()
         timer.cancel()
     return search.found
-
-
-async def take_turn(turns: asyncio.Semaphore, wait_s: float) -> bool:
-    """Whether the resume has a turn to give back. If not, it has no more time to wait."""
-    try:
-        async with asyncio.timeout(wait_s):
-            return await turns.acquire()
-    except TimeoutError:
-        return False

@@ -49,10 +49,8 @@ _TICKING_S = 30.0  # After the last request or probe was sent.
 
 
 class _Transport(Driver[Any]):
-    def __init__(self, urls: Urls, timeouts: ClientTimeouts | None, semaphore: Callable[[int], Any]) -> None:
-        super().__init__(
-            ClientState(Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()), semaphore
-        )
+    def __init__(self, urls: Urls, timeouts: ClientTimeouts | None) -> None:
+        super().__init__(ClientState(Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()))
         self.moves = threading.Semaphore(MAX_MOVES_IN_FLIGHT)
 
     async def _handle(self, request: httpx2.Request) -> httpx2.Response:
@@ -101,7 +99,7 @@ class ResumingTransport(_Transport, BlockingDriver, httpx2.BaseTransport):
     def __init__(
         self, urls: Urls, timeouts: ClientTimeouts | None = None, inner: httpx2.BaseTransport | None = None
     ) -> None:
-        super().__init__(urls, timeouts, threading.Semaphore)
+        super().__init__(urls, timeouts)
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._connects_in_time = connect_by_the_deadline(self._inner)
 
@@ -161,7 +159,7 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
         timeouts: ClientTimeouts | None = None,
         inner: httpx2.AsyncBaseTransport | None = None,
     ) -> None:
-        super().__init__(urls, timeouts, asyncio.Semaphore)
+        super().__init__(urls, timeouts)
         self._inner, self._names = inner or AsyncPools(), SlowNames()
         self._ticking_until_s = 0.0
 

@@ -143,7 +143,7 @@ class Schedulers(AsyncioDriver):
     def __init__(self, tiers: Sequence[Sequence[str]], ssl: SSLContext, timeouts: ClientTimeouts) -> None:
         known = [[Endpoint(url, "", sends_early_heartbeats=True) for url in tier] for tier in tiers]
         self.endpoints = Endpoints(known, Random())
-        super().__init__(ClientState(self.endpoints, timeouts), asyncio.Semaphore)
+        super().__init__(ClientState(self.endpoints, timeouts))
         self.in_use = Counter[Endpoint]()  # Connections.
         self._ssl = ssl
         self._connect_took_s: dict[Endpoint, float] = {}

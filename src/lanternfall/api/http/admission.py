@@ -96,7 +96,7 @@ class AdmissionQueue:
         if is_sending and not (is_refused or cpu.is_free(started_s) or connection.transport.is_closing()):
             self._is_paused = self.was_paused = True
             connection.transport.pause_reading()
-            cpu.wait(self._take_turn, goes_first=bool(incoming and incoming.last_call))
+            cpu.wait(self._take_turn, incoming.resume_deadline_s if incoming else None)
         if incoming and not self.serving and (self._is_paused or incoming.is_upload_timed):
             self._listener.on_queued(connection, connection.incoming)
 
@@ -130,7 +130,7 @@ class AdmissionQueue:
         if not (in_turn or routed.skips_queue or cpu.is_free(started_s)):
             if not routed.is_urgent:
                 connection.expires_s = min(connection.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
-                cpu.wait(self._take_turn, goes_first=routed.last_call is not None)
+                cpu.wait(self._take_turn, routed.resume_deadline_s)
                 self._listener.on_queued(connection, request)
                 return
             request.keep_alive &= not connection.responses

@@ -7,12 +7,12 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from lanternfall.api.errors import ApiError, ErrorFormat
 from lanternfall.api.tenants.quotas import Quota
+from lanternfall.api.turns import until_last_call_s
 
 if TYPE_CHECKING:
     from lanternfall.api.http.connection import HttpConnection
 
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
-_MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 
 
 class ResponseStyle(NamedTuple):
@@ -54,12 +54,12 @@ class HttpRequest:
 class LastCall:
     """When a resume that has not yet become a stream must be given an ending, whatever it is waiting for."""
 
-    at_s: float
+    deadline_s: float
     error: ApiError
 
     @property
     def left_s(self) -> float:
-        return max(self.at_s - time.monotonic(), _MIN_LAST_CALL_S)
+        return until_last_call_s(self.deadline_s - time.monotonic())
 
 
 @dataclass(slots=True)
@@ -80,6 +80,10 @@ class Routed:
     # A refusal for overload costs less than a place in the queue would, so it does not wait for CPU time either.
     skips_queue: bool = False
     is_new_work: bool = False  # Whether it takes its turn at the `CpuGate`.
+
+    @property
+    def resume_deadline_s(self) -> float | None:
+        return self.last_call.deadline_s if self.last_call else None
 
     def refuse_at_once(self, error: ApiError) -> None:
         self.serve = error

@@ -2,9 +2,10 @@
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable
 from math import exp, log
+
+from lanternfall.api.turns import Line
 
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
@@ -39,10 +40,9 @@ class CpuBudget:
 
     def __init__(self, share: float, weight: float = 1.0, peers: CpuPeers | None = None) -> None:
         """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
-        self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
+        self.waiting: Line[Callable[[], None]] = Line()
         self.at_gate = 0  # How many of its requests are queued at the `CpuGate`.
         self.waiting_since_s = 0.0  # When `waiting` was last empty.
-        self._urgent: deque[Callable[[], None]] = deque()  # These go first, if they are still waiting.
         self._share, self._weight = share, weight
         self._peers = peers or CpuPeers()
         self._waiting_weight = 0.0  # What it has added to its peers' sum. Zero unless a turn is due.
@@ -112,13 +112,11 @@ class CpuBudget:
             self._delivery_credit_s -= used_s
         return now_s
 
-    def wait(self, take_turn: Callable[[], None], *, goes_first: bool = False) -> None:
+    def wait(self, take_turn: Callable[[], None], resume_deadline_s: float | None = None) -> None:
         """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
         if not self.waiting:
             self.waiting_since_s = time.monotonic()
-        if goes_first and take_turn not in self.waiting:
-            self._urgent.append(take_turn)
-        self.waiting[take_turn] = None
+        self.waiting.join(take_turn, resume_deadline_s)
         if not self._waiting_weight:
             self._waiting_weight = self._weight
             self._peers.join(self._weight)
@@ -143,14 +141,11 @@ class CpuBudget:
         self._refill(time.monotonic())
         try:
             while self.waiting and min(self._credit_s, self._delivery_credit_s) > 0:
-                take_turn = self._urgent.popleft() if self._urgent else next(iter(self.waiting))
-                if take_turn in self.waiting:
-                    del self.waiting[take_turn]
-                    take_turn()
+                self.waiting.take_next()()
         finally:
             if self.waiting:
                 self._sleep()
             else:
-                self._urgent.clear()
+                self.waiting.clear()
                 self._peers.leave(self._waiting_weight)
                 self._waiting_weight = 0.0

@@ -1,0 +1,160 @@
+"""When a scheduler dies with many streams, their resumes take turns by deadline, and a long line is spread.
+
+Nothing here depends on timing: a resume is answered only when its test says so.
+"""
+
+import asyncio
+from collections import Counter
+from contextlib import asynccontextmanager
+from random import Random
+
+import httpx2
+import pytest
+
+from lanternfall.client import AsyncResumingTransport, ClientTimeouts
+from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT
+from tests.api.rig import completion, eventually
+from tests.api.test_quotas import exhaust
+
+pytestmark = pytest.mark.virtual_time
+
+PATIENT = ClientTimeouts(silence_s=600, admission_s=600)
+EVENTS = {"Content-Type": "text/event-stream", "X-Resume-From": "id"}
+ONE_REGION = {"here": ["http://lost"], "beside it": ["http://near"]}
+
+
+class Schedulers(httpx2.AsyncBaseTransport):
+    """`lost` accepts every new request. The others hold each resume until `answers` is released."""
+
+    def __init__(self):
+        self.streams, self.resumes, self.calls = {}, [], []
+        self.answers = asyncio.Semaphore(0)
+        self.is_lost = False
+
+    async def handle_async_request(self, request):
+        if request.url.host == "lost" and self.is_lost:
+            raise httpx2.ConnectError("refused")
+        if request.method == "GET":
+            return httpx2.Response(200, headers={"X-Lanternfall-Geo": request.url.host})
+        name = request.headers["x-name"]
+        if "last-event-id" in request.headers:
+            self.resumes.append((name, request.url.host))
+            await self.answers.acquire()
+        self.streams[name] = broken = asyncio.Event()
+
+        async def events():
+            await broken.wait()
+            raise httpx2.ReadError("reset")
+            yield
+
+        return httpx2.Response(200, headers=EVENTS, content=events())
+
+    def lose(self, names):
+        self.is_lost = True
+        for name in names:
+            self.streams[name].set()
+
+
+@asynccontextmanager
+async def streaming(urls, deadlines_s, **fields):
+    """Opens a stream at `lost` for each name."""
+    schedulers = Schedulers()
+    transport = AsyncResumingTransport(urls, PATIENT, schedulers)
+    async with httpx2.AsyncClient(transport=transport, timeout=None) as http:
+        calls = [
+            asyncio.create_task(
+                http.post(
+                    "http://lost/v1/completions",
+                    json=completion() | fields,
+                    headers={"X-Name": name, "X-Deadline-Ms": f"{deadline_s}000"},
+                )
+            )
+            for name, deadline_s in deadlines_s.items()
+        ]
+        await eventually(lambda: len(schedulers.streams) == len(calls))
+        try:
+            yield schedulers
+        finally:
+            for call in calls:
+                call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+
+
+def crowd(count, deadline_s=3000):
+    return {f"long {number}": deadline_s for number in range(count)}
+
+
+async def until_all_wait():
+    await asyncio.sleep(5)
+
+
+async def test_a_client_gives_turns_by_deadline():
+    first, rest = crowd(MAX_RESUMES_IN_FLIGHT), {f"{each}": each for each in range(2000, 3000, 20)}
+    async with streaming(ONE_REGION, first | rest) as schedulers:
+        for names in first, Random(0).sample(list(rest), len(rest)):
+            schedulers.lose(names)
+            await until_all_wait()
+        assert len(schedulers.resumes) == len(first)
+        for _ in rest:
+            schedulers.answers.release()
+        await until_all_wait()
+        assert [name for name, _ in schedulers.resumes[len(first) :]] == list(rest)
+
+
+async def test_a_short_deadline_does_not_wait_for_the_answers_to_long_ones():
+    """The scheduler answers those last, after the resumes of all its other clients."""
+    long, short = crowd(200), {f"short {number}": 60 for number in range(100)}
+    async with streaming(ONE_REGION, long | short) as schedulers:
+        for names in long, short:
+            schedulers.lose(names)
+            await until_all_wait()
+        sent = Counter(name.split()[0] for name, _ in schedulers.resumes)
+        assert sent == {"long": MAX_RESUMES_IN_FLIGHT, "short": MAX_RESUMES_IN_FLIGHT}
+
+
+async def places_of_resumes(count, **fields):
+    urls = ONE_REGION | {"abroad": ["http://far", "http://farther"]}
+    async with streaming(urls, streams := crowd(count), **fields) as schedulers:
+        schedulers.lose(streams)
+        await until_all_wait()
+        for _ in streams:
+            schedulers.answers.release()
+        await until_all_wait()
+        assert len(schedulers.resumes) == count
+        return Counter(host for _, host in schedulers.resumes)
+
+
+async def test_a_crowd_is_spread_over_the_schedulers_that_run():
+    assert await places_of_resumes(900) == {"near": 300, "far": 300, "farther": 300}
+
+
+async def test_a_short_line_stays_at_the_nearest():
+    assert await places_of_resumes(150) == {"near": 150}
+
+
+async def test_no_line_takes_a_request_out_of_its_inference_geo():
+    assert await places_of_resumes(400, inference_geo="near") == {"near": 400}
+
+
+async def test_a_scheduler_reads_the_resumes_that_wait_by_deadline(rig, monkeypatch):
+    first, other = await rig.start(stepping=True), await rig.start("b")
+    event_ids = {}
+    for deadline_s in 600, 200, 400, 100:
+        stream = await first.open(completion(), x_deadline_ms=f"{deadline_s}000")
+        event_ids[deadline_s] = (await stream.until(lambda heard: heard.marks)).marks[-1][0]
+    preprocessor, order = other.api_server._preprocessor, []
+    parse, quota = preprocessor.parse, other.api_server._keyring.account_named("ada").quota
+
+    def note(http, *rest):
+        order.append(http.headers[b"last-event-id"].decode())
+        return parse(http, *rest)
+
+    monkeypatch.setattr(preprocessor, "parse", note)
+    exhaust(quota)
+    resumes = []
+    for event_id in event_ids.values():
+        resumes.append(asyncio.create_task(other.run(completion(), last_event_id=event_id)))
+        await eventually(lambda: len(quota.cpu.waiting) == len(resumes))
+    quota.cpu._credit_s = quota.cpu._delivery_credit_s = 0.05
+    assert {heard.ending for heard in await asyncio.gather(*resumes)} == {"length"}
+    assert order == [event_ids[deadline_s] for deadline_s in sorted(event_ids)]
