@@ -6,7 +6,9 @@ from typing import cast
 
 import numpy as np
 
+from lanternfall.api.turns import Line, until_last_call_s
 from lanternfall.client.endpoints import Endpoint, last_try_s
+from lanternfall.client.turns import Turn
 from lanternfall.protocol.interfaces import ApiServerInterface, SchedulerInterface
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import Ending, EngineFailure, Refusal
@@ -42,6 +44,7 @@ class VirtualClient:
     ending: Ending | Refusal | None = None  # Stays None if it heard none.
     ended_s: float = 0.0
     endpoint: Endpoint | None = None  # Its present scheduler.
+    turn: Turn | None = None  # Held while it resumes.
     asked_s: float = 0.0  # When it sent its request there.
     timeouts: int = 0  # How often it has waited in vain for a status line.
     backoff_s: float = 0.0  # Its own, when it did.
@@ -59,6 +62,12 @@ class VirtualClient:
     @property
     def last_try_s(self) -> float:
         return last_try_s(self.deadline_s, self.call.arrival.deadline_s, accepted=self.accepted)
+
+    def end_turn(self, clock: Clock) -> None:
+        """Once the answer of its present scheduler has reached it."""
+        turn, self.turn, at_s = self.turn, None, clock.now_s + self.delay_s
+        if turn:
+            clock.call_at(at_s, turn.turns.leave, turn, at_s)
 
     def verdict(self) -> Verdict:
         call, seen = self.call, self.progress
@@ -100,7 +109,8 @@ class VirtualApiServer(ApiServerInterface):
         self.is_degraded, self._on_hint, self._on_broken = False, on_hint, on_broken
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
         self.is_draining, self._patience_s = False, 0.0
-        self._busy_until_s = 0.0  # With the resumes that have come.
+        self._line: Line[Request] = Line()
+        self._reading: Request | None = None
 
     @property
     def is_listening(self) -> bool:
@@ -109,18 +119,33 @@ class VirtualApiServer(ApiServerInterface):
 
     def submit(self, request: Request) -> None:
         """Resumes come in crowds, so each takes its CPU time in turn, and new requests wait behind them."""
-        now_s = self._clock.now_s
+        if request not in self.requests:
+            return
+        self._line.join(request, request.deadline_s if request.resume else None)
         if request.resume:
-            cost_s = _RESUME_S + _RESUME_S_PER_TOKEN * request.client.call.prompt_tokens
-            self._busy_until_s = max(self._busy_until_s, now_s) + cost_s
-        if self._busy_until_s > now_s:
-            self._clock.call_at(self._busy_until_s, self.host.run, self._hand_on, (request,))
-        else:
-            self._hand_on(request)
+            now_s = self.host.now_s()
+            self.host.call_at(now_s + until_last_call_s(request.deadline_s - now_s), self._last_call, request)
+        self._read_next()
 
-    def _hand_on(self, request: Request) -> None:
+    def _read_next(self) -> None:
+        while self._line and not self._reading:
+            if (request := self._line.take_next()).resume:
+                self._reading = request
+                cost_s = _RESUME_S + _RESUME_S_PER_TOKEN * request.client.call.prompt_tokens
+                self._clock.call_at(self._clock.now_s + cost_s, self.host.run, self._on_read, (request,))
+            else:
+                self._scheduler.submit(request)
+
+    def _on_read(self, request: Request) -> None:
+        self._reading = None
         if request in self.requests:
+            request.client.end_turn(self._clock)
             self._scheduler.submit(request)
+        self._read_next()
+
+    def _last_call(self, request: Request) -> None:
+        if request in self._line or (request is self._reading and request in self.requests):
+            self.ended(request, Ending.DEADLINE)
 
     def abandon(self, request: Request) -> VirtualClient:
         # Even a paused scheduler hears of it first, so it never writes to a slot whose client has gone.
@@ -201,7 +226,9 @@ class VirtualApiServer(ApiServerInterface):
 
     def _hang_up(self, request: Request) -> VirtualClient:
         del self.requests[request]
+        self._line.pop(request, None)
         client = cast(VirtualClient, request.client)
+        client.end_turn(self._clock)
         if client.stream != NO_STREAM:
             self._stream_in_slot[client.slot] = NO_STREAM
         return client

@@ -1,6 +1,6 @@
 """The simulator's clients.
 
-They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.endpoints`. Those of one
+They wait, eject, probe and take turns by the shipped client's own rules, from `lanternfall.client`. Those of one
 region share what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a
 partition of our own links does not cut them off. Connections cost no round trips to set up.
 """
@@ -21,6 +21,7 @@ from lanternfall.client.endpoints import (
     is_worth_moving,
     with_patience_s,
 )
+from lanternfall.client.turns import turn_wait_s
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.interfaces import SchedulerInterface
@@ -269,11 +270,36 @@ class VirtualClients:
             if self.clock.now_s >= until_s:
                 self._ended.append(client)
             elif endpoint:
-                self._connect(client, endpoint)
+                self._connect_in_turn(client, endpoint)
             else:
                 self.clock.call_at(min(self.clock.now_s + _RETRY_S, until_s), self._search, client)
 
-        self._probers[client.call.arrival.region].search(until_s, on_found)
+        self._probers[client.call.arrival.region].search(until_s, on_found, spreads=client.accepted)
+
+    def _connect_in_turn(self, client: VirtualClient, endpoint: Endpoint) -> None:
+        """As in the live load generator, a resume whose turn has not come in time is sent without one."""
+        if not client.accepted:
+            self._connect(client, endpoint)
+            return
+        clock, queued_s, is_waiting = self.clock, self.clock.now_s, True
+
+        def go_on() -> None:
+            nonlocal is_waiting
+            if not is_waiting:
+                return
+            is_waiting, has_failed = False, endpoint.failed_s > queued_s
+            if has_failed or not turn.is_given:
+                endpoint.turns.leave(turn, clock.now_s)
+            else:
+                client.turn = turn
+            if has_failed:
+                self._search(client)
+            else:
+                self._connect(client, endpoint)
+
+        turn = endpoint.turns.ask(client.deadline_s, queued_s, lambda: clock.call_at(clock.now_s, go_on))
+        if not turn.is_given:
+            clock.call_at(queued_s + turn_wait_s(client.deadline_s - queued_s), go_on)
 
     def _connect(self, client: VirtualClient, endpoint: Endpoint, tokens: bytes = b"") -> None:
         home, api_server, now_s = (
@@ -283,6 +309,7 @@ class VirtualClients:
         )
         if not api_server.is_listening:
             endpoint.eject(now_s)
+            client.end_turn(self.clock)
             self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return
         client.endpoint, client.asked_s = endpoint, now_s
@@ -375,6 +402,6 @@ class VirtualClients:
         if client.progress.wrong:
             self._ended.append(client)
         elif hinted:
-            self._connect(client, hinted)
+            self._connect_in_turn(client, hinted)
         else:
             self._search(client)

@@ -51,10 +51,15 @@ class HealthProber:
             self._probe(endpoint)
 
     def search(
-        self, deadline_s: float, then: Callable[[Endpoint | None], None], hint: Hint | None = None
+        self,
+        deadline_s: float,
+        then: Callable[[Endpoint | None], None],
+        hint: Hint | None = None,
+        *,
+        spreads: bool = False,
     ) -> None:
         """Calls `then` once, perhaps before this returns."""
-        search = Search(self.endpoints, self._timeouts, self._probe, deadline_s, hint)
+        search = Search(self.endpoints, self._timeouts, self._probe, deadline_s, hint, spreads=spreads)
         awaited: set[VirtualProbe] = set()
         is_over = False
 

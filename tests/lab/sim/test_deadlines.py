@@ -11,6 +11,7 @@ from lanternfall_lab.emulation.events import Kill, Pause
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.schedulers import may_all_be_down
 from lanternfall_lab.sim.run import Simulation
+from lanternfall_lab.workloads.scenario import Shard
 
 LIGHT = Options(workload="light", warmup_s=0, seconds=9, load=3)
 
@@ -51,3 +52,17 @@ def test_a_live_run_excuses_a_timeout_only_if_its_events_can_stop_every_schedule
     every = [*most, Kill(at_s=6, role="scheduler")]
     assert not may_all_be_down(most, fleet, 8)
     assert [may_all_be_down(every, fleet, at_s) for at_s in (5.5, 8, 13)] == [False, True, False]
+
+
+@pytest.mark.parametrize("resume_s", [0.02, 5.0], ids=["slow", "never read in time"])
+def test_a_short_deadline_hears_its_ending_in_a_crowd_of_resumes(monkeypatch, resume_s):
+    """Each resume is made costly, so that a few hundred are a crowd."""
+    monkeypatch.setattr("lanternfall_lab.sim.api_server._RESUME_S", resume_s)
+    scenario = prepare(options := Options(workload="light", warmup_s=0, seconds=8, load=3))
+    first = next(iter(scenario.arrivals(Shard())))
+    long = replace(first, region="us-east", thread=None, reply_tokens=700, deadline_s=60)
+    arrivals = [replace(long, at_s=number / 200) for number in range(800)]
+    arrivals += [replace(long, at_s=4 + number / 50, reply_tokens=60, deadline_s=4) for number in range(100)]
+    events = [Kill(at_s=6, role="scheduler", region="us-east", count=1, for_s=10)]
+    result = Simulation(options, scenario=replace(scenario, arrivals=lambda _: arrivals, events=events)).run()
+    assert result.resumes > 300 and result.kept_promises
