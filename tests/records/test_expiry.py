@@ -233,7 +233,7 @@ async def test_a_retired_trios_request_that_passes_for_a_repeat_is_named_and_lea
 ):
     first, late, last = neighbours(apart_ms)
     await rig.mark(NOON_MS - 60_000, "xyz", "xyz")
-    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 60_000))
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS - 60_000, has_stopped=True))
     await rig.ship(first, last)
     await rig.mark(DEADLINE_MS)
     await rig.settle()

@@ -1,19 +1,25 @@
 """Hourly totals, and their export."""
 
+import asyncio
 import zlib
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from lanternfall.api.tenants.quotas import Quotas
+from lanternfall.api.usage import usage_body
 from lanternfall.config.errors import InputError
+from lanternfall.records.facts import Resumes
 from lanternfall.records.holes import holes_in
-from lanternfall.records.log import PARTITIONS
+from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.marks import Coverage, Mark
-from lanternfall.records.roster import retirement
+from lanternfall.records.reading import MarkReader
+from lanternfall.records.roster import retire, retirement
 from lanternfall.records.shipping import Shipper
-from lanternfall.records.usage import Hole, Query, Row, add_usage, export_usage, read_time_s
+from lanternfall.records.usage import Correction, Hole, Query, Row, add_usage, export_usage, read_time_s
 from lanternfall.records.verdicts import Verdict
-from tests.records.rig import NOON_MS, Rig, ended, request
+from tests.records.rig import NOON_MS, Rig, ended, opened, request
 
 HOUR_MS = 3600_000
 NOON_S = NOON_MS // 1000
@@ -147,7 +153,7 @@ async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
     rig, back_ms = Rig(), NOON_MS + 120_000
     await rig.mark(NOON_MS, FAR, FAR)
     if is_retired:
-        await Shipper(rig.log).mark(retirement("x+y+z", back_ms))
+        await Shipper(rig.log).mark(retirement("x+y+z", back_ms, has_stopped=True))
     for minutes in 3, 30 * 24 * 60, 31 * 24 * 60:
         if not is_retired:
             await rig.mark(NOON_MS + 60_000 * minutes, FAR, FAR, from_ms=back_ms)
@@ -159,14 +165,126 @@ async def test_one_that_lost_its_disks_is_a_hole_for_good(is_retired):
     )
 
 
-def test_the_hole_of_a_trio_that_never_returns_ends_at_its_retirement():
-    """The marks are the same whether it was dead by then, or served on while cut off."""
-    coverage, retired_ms = Coverage(), NOON_MS + HOUR_MS
-    for trio, through_ms in (FAR, NOON_MS), ("abc", retired_ms + HOUR_MS):
-        for name in trio:
-            coverage.add(Mark("+".join(trio), name, 0, 0, 0, through_ms))
-    coverage.add(retirement("x+y+z", retired_ms))
-    assert holes_in(coverage) == [(NOON_MS, retired_ms)]
+@pytest.mark.parametrize(
+    ("stopped_after_minutes", "until"),
+    [(None, "2027-01-15T12:02:01Z"), (0, "2027-01-08T12:02:01Z"), (8, "2027-01-08T12:10:01Z")],
+)
+async def test_a_retired_trio_may_serve_on_until_it_is_said_to_have_stopped(stopped_after_minutes, until):
+    async def retire_at(minutes, **options):
+        await rig.mark(NOON_MS + 60_000 * minutes)
+        await retire(Shipper(rig.log), await MarkReader(rig.log, rig.table).coverages(), "x", **options)
+
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    await retire_at(2, has_stopped=stopped_after_minutes == 0)
+    if stopped_after_minutes != 0:
+        assert await holes_after(rig, 5) == [Hole("2027-01-08T12:00:00Z", None)]
+    if stopped_after_minutes:
+        await retire_at(2 + stopped_after_minutes, has_stopped=True)
+    for days in 1, 6, 8, 30:
+        holes = await holes_after(rig, days * 24 * 60)
+        assert holes == [
+            Hole("2027-01-08T12:00:00Z", until if days > 7 or stopped_after_minutes is not None else None)
+        ]
+
+
+@pytest.mark.parametrize("lasts_hours", [2, 48, 240])
+async def test_a_long_hole_outlasts_the_marks_from_before_it(lasts_hours):
+    rig, back_ms = Rig(), NOON_MS + lasts_hours * HOUR_MS
+    await rig.mark(NOON_MS, FAR, FAR)
+    await holes_after(rig, 2)
+    seen = set()
+    for hours in range(lasts_hours + 1, lasts_hours + 20 * 24, 17):
+        await rig.mark(NOON_MS + hours * HOUR_MS, FAR, FAR, from_ms=back_ms)
+        seen |= {tuple(await holes_after(rig, 60 * hours))}
+    ((hole,),) = seen
+    assert (read_time_s(hole.since, ""), read_time_s(hole.until, "")) == (NOON_S, back_ms // 1000 + 1)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["pending", "settled"])
+async def test_a_hole_reaches_back_to_the_arrival_of_a_request_whose_end_it_may_have_had(is_restarted):
+    rig, lost_ms = Rig(), NOON_MS + 10_000
+    await rig.ship(opened(request(arrived_ms=NOON_MS - 4000, allowed_ms=90_000), Resumes.NEVER))
+    await rig.mark(lost_ms, FAR, FAR)
+    if is_restarted:
+        await rig.start("scheduler-0", NOON_MS + 100_000)
+    for minutes in 3, 4, 30:
+        await rig.mark(NOON_MS + 60_000 * minutes, FAR, FAR, from_ms=NOON_MS + 100_000)
+        assert await holes_after(rig, minutes, to_s=NOON_S) == [
+            Hole("2027-01-08T11:59:55Z", "2027-01-08T12:01:41Z")
+        ]
+    assert bool(rig.verdicts()) == is_restarted
+
+
+def test_a_backup_from_just_after_a_trios_first_marks_leaves_a_hole():
+    coverage = Coverage(Mark("a+b+c", name, NOON_MS, 0, 0, 0) for name in "abc")
+    coverage.void()
+    for name in "abc":
+        coverage.add(Mark("a+b+c", name, NOON_MS, 0, 0, NOON_MS + HOUR_MS))
+    assert holes_in(coverage) == [(NOON_MS, NOON_MS + HOUR_MS + 10_000)]
+
+
+async def test_a_trio_that_is_cut_off_holds_counted_through_back_before_it_is_a_hole():
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    assert await holes_after(rig, 1) == []
+    assert (await export_usage(rig.table, Query())).counted_through == "2027-01-08T12:00:00Z"
+
+
+WITHDRAWALS = {
+    "a whole reply": (0, [(-1, -100, 0, -10)]),
+    "a stream": (7, [(0, 0, 0, -3)]),
+    "only its ending": (10, []),
+}
+
+
+@pytest.mark.parametrize(("position", "corrections"), WITHDRAWALS.values(), ids=WITHDRAWALS)
+@pytest.mark.parametrize("passes_the_verdict", [False, True])
+async def test_a_withdrawal_that_comes_after_its_verdict_is_corrected_once(
+    position, corrections, passes_the_verdict
+):
+    rig, unsent = Rig(), ended(request(), is_unsent=True)
+    withdrawal = replace(unsent, step=2, position=position, ending="cancelled", reason="scheduler_lost")
+    await rig.ship(unsent)
+    for minutes in 1, 7 * 60, 7 * 60 + 15:
+        await rig.mark(NOON_MS + 60_000 * minutes)
+    append = rig.log.append
+
+    async def append_behind_withdrawal(kind, page, body):
+        if kind is Kind.VERDICTS:
+            await rig.ship(withdrawal)
+        return await append(kind, page, body)
+
+    rig.log.append = append_behind_withdrawal if passes_the_verdict else append
+    await rig.settle()
+    final, rows = await rig.look_up(unsent.request), await rig.usage()
+    assert (final["status"], rows[0].completion_tokens) == ("completed", 10)
+    for is_shipped in not passes_the_verdict, True:
+        await rig.ship(*[withdrawal] * is_shipped)
+        await rig.settle()
+        export = await export_usage(rig.table, Query("acme"))
+        named = unsent.request.id, "2027-01-08T12:00:00Z", "acme", "lanternfall"
+        assert export.corrections == [Correction(*named, *each) for each in corrections]
+        assert (await rig.look_up(unsent.request), export.data) == (final, rows)
+    for query in Query("another"), Query(to_s=NOON_S):
+        assert (await export_usage(rig.table, query)).corrections == []
+
+
+async def test_a_large_hour_is_one_answer_that_the_operator_may_have_and_is_made_in_short_turns():
+    rig, turns = Rig(), 0
+    await add_usage(
+        rig.table,
+        0,
+        [(1, verdict(0, f"customer-{n}", model=f"m{m}")) for n in range(7000) for m in range(12)],
+        1,
+    )
+    making = asyncio.ensure_future(usage_body(rig.table, Query()))
+    while not making.done():
+        turns += 1
+        await asyncio.sleep(0)
+    assert turns > 84_000 / 1000
+    assert making.result() == msgspec.json.encode(await export_usage(rig.table, Query()))
+    assert len(making.result()) > 16 * 2**20 and Quotas().operator.unread_bytes.has_room(len(making.result()))
 
 
 @pytest.mark.parametrize("is_back", [False, True])
@@ -183,7 +301,6 @@ def test_a_restore_may_have_taken_all_that_a_retired_trio_served_while_it_was_cu
     for through_ms in restored_ms, restored_ms + HOUR_MS:
         for trio in ["abc", FAR] if is_back else ["abc"]:
             mark(trio, restored_ms, through_ms)
-    holes = holes_in(coverage)
-    assert (
-        any(after_ms <= retired_ms and backup_ms <= through_ms for after_ms, through_ms in holes) == is_back
+    assert any(
+        after_ms <= retired_ms and backup_ms <= through_ms for after_ms, through_ms in holes_in(coverage)
     )

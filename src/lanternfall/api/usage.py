@@ -1,5 +1,6 @@
 """Answers `GET /v1/usage`. A tenant gets its own totals, and the operator everyone's."""
 
+import asyncio
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -8,7 +9,7 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.config.errors import InputError
 from lanternfall.config.tenants import name_in
 from lanternfall.records.log import Table
-from lanternfall.records.usage import Query, export_usage, read_time_s
+from lanternfall.records.usage import ROWS_IN_A_TURN, Query, export_usage, read_time_s
 from lanternfall.runtime.store import StoreAway
 
 
@@ -34,11 +35,17 @@ def read_query(query_string: bytes, caller: str | None) -> Query:
 
 async def usage_body(table: Table, query: Query) -> bytes:
     try:
-        return msgspec.json.encode(await export_usage(table, query))
+        export = await export_usage(table, query)
     except StoreAway:
         raise ApiError(
             503, "ledger_unavailable", "The store, which has the totals, is unavailable."
         ) from None
+    parts = []
+    for first in range(0, len(export.data), ROWS_IN_A_TURN):
+        parts.append(msgspec.json.encode(export.data[first : first + ROWS_IN_A_TURN])[1:-1])
+        await asyncio.sleep(0)
+    rows = msgspec.Raw(b"[%b]" % b",".join(parts))
+    return msgspec.json.encode(msgspec.structs.asdict(export) | {"data": rows})
 
 
 def _time_s(given: dict[str, str], name: str, default_s: float) -> float:

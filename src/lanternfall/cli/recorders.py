@@ -5,7 +5,7 @@ from typing import Annotated
 from typer import Option
 
 from lanternfall.cli.options import ClusterOptions, Json, on_a_cluster, print_json
-from lanternfall.config.errors import NotDone
+from lanternfall.config.errors import InputError, NotDone
 
 _AWAIT_STORE_S = 15.0
 
@@ -22,6 +22,14 @@ def recorders(
             "Unfinished requests of the time since its last marks become unknown.",
         ),
     ] = None,
+    has_stopped: Annotated[
+        bool,
+        Option(
+            "--stopped",
+            help="With --retire, now or later: the trio's nodes no longer run. "
+            "Otherwise usage has a hole for a week, since they may still serve.",
+        ),
+    ] = False,
     leaving: Annotated[
         str | None,
         Option(
@@ -43,6 +51,8 @@ def recorders(
     from lanternfall.records.roster import give_notice, listed_trios, retire
     from lanternfall.records.shipping import Shipper
 
+    if has_stopped and not gone:
+        raise InputError("--stopped needs --retire")
     connection = cluster.find_store().connection()
     marks = MarkReader(log := StoreLog(connection), UsageTable(connection))
     before: list[Coverage] = []
@@ -51,7 +61,7 @@ def recorders(
         nonlocal before
         before = before or await marks.coverages()
         if gone:
-            await retire(Shipper(log), before, gone)
+            await retire(Shipper(log), before, gone, has_stopped=has_stopped)
         if leaving:
             await give_notice(Shipper(log), before, leaving)
         return await marks.coverages() if gone or leaving else before

@@ -148,7 +148,10 @@ class Poller:
         """Returns every page of the export as one. The first was counted least far."""
         first, *others = [page async for page in self.usage_pages(query)]
         rows = [row for page in (first, *others) for row in page.data]
-        return Export(data=rows, counted_through=first.counted_through, holes=first.holes)
+        corrections = [each for page in (first, *others) for each in page.corrections]
+        return Export(
+            data=rows, counted_through=first.counted_through, holes=first.holes, corrections=corrections
+        )
 
     async def usage_pages(self, query: Query) -> AsyncIterator[Export]:
         yield (page := await self._usage_page(query))

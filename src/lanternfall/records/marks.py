@@ -171,7 +171,13 @@ class Coverage:
         they are far behind the facts, so it also lasts until the nodes started again, as all do after a restore.
         """
         if not (self._voids and self._voids[-1][1] == FOREVER_MS):
-            self._voids.append((min([self._newest_ms, *map(self.reached_ms, self._runs)]), FOREVER_MS))
+            # A trio that has covered nothing yet has shipped nothing before it started.
+            times_ms = [
+                self.reached_ms(trio) or min(mark.started_ms for mark in runs.values())
+                for trio, runs in self._runs.items()
+                if trio != NO_TRIO
+            ]
+            self._voids.append((min(filter(None, [self._newest_ms, *times_ms]), default=0), FOREVER_MS))
 
     @property
     def marks(self) -> list[Mark]:

@@ -15,10 +15,9 @@ from zlib import crc32
 from lanternfall.records.facts import Fact
 from lanternfall.records.marks import FOREVER_MS, Coverage
 
-_DOUBTED_FOR_MS = (
-    7 * 24 * 3600_000
-)  # A trio that is silent for so long after its retirement is taken to be gone.
-_NAMED_FOR_MS = _DOUBTED_FOR_MS + 3600_000
+# A trio that is silent for so long after its retirement is taken to be gone.
+DOUBTED_FOR_MS = 7 * 24 * 3600_000
+_NAMED_FOR_MS = DOUBTED_FOR_MS + 3600_000
 _MAX_NAMED = 16
 _SILENT_AFTER_MS = 20_000
 
@@ -54,7 +53,7 @@ def _silent_trios(coverage: Coverage, own_trio: str) -> list[str]:
 
 def retirements_in(coverage: Coverage) -> list[Retirement]:
     return [
-        Retirement(tag_of(trio), at_ms, min(end_ms, at_ms + _DOUBTED_FOR_MS))
+        Retirement(tag_of(trio), at_ms, min(end_ms, at_ms + DOUBTED_FOR_MS))
         for trio, at_ms, end_ms in coverage.retirements()
     ]
 

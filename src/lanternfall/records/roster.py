@@ -6,7 +6,15 @@ from msgspec.structs import replace
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import starting_nodes
-from lanternfall.records.marks import OPERATOR, Coverage, Mark, recorders_of, removal_mark, trio_name
+from lanternfall.records.marks import (
+    FOREVER_MS,
+    OPERATOR,
+    Coverage,
+    Mark,
+    recorders_of,
+    removal_mark,
+    trio_name,
+)
 from lanternfall.records.shipping import Shipper
 
 _SILENT_FOR_MS = 60_000  # A trio whose marks are less far behind than this is taken to be running.
@@ -65,14 +73,24 @@ async def give_notice(shipper: Shipper, coverages: list[Coverage], recorder: str
         await shipper.mark(removal_mark(trio, at_ms))
 
 
-async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> None:
-    """Retires the silent trios that have that recorder. Of a trio that still marks, it gives up only that disk."""
+async def retire(
+    shipper: Shipper, coverages: list[Coverage], recorder: str, *, has_stopped: bool = False
+) -> None:
+    """Retires the silent trios that have that recorder. Of a trio that still marks, it gives up only that disk.
+
+    `has_stopped` says that their nodes no longer run, which may also be said of trios that are retired already.
+    """
     at_ms = max(each.newest_ms for each in coverages)
-    marks: dict[str, Mark] = {}
-    for coverage, trio in _open_trios_of(recorder, coverages):
+    retired = (trio for each in coverages for trio, _, back_ms in each.retirements() if back_ms == FOREVER_MS)
+    marks = {
+        trio: retirement(trio, at_ms, has_stopped=True)
+        for trio in retired
+        if has_stopped and recorder in recorders_of(trio)
+    }
+    for coverage, trio in _open_trios_of(recorder, coverages, may_be_none=bool(marks)):
         silent_since_ms = coverage.newest_ms - _SILENT_FOR_MS
         if coverage.reached_ms(trio) < silent_since_ms:
-            marks[trio] = retirement(trio, at_ms)
+            marks[trio] = retirement(trio, at_ms, has_stopped=has_stopped)
         elif coverage.awaited_since_ms(trio).get(recorder, at_ms) < silent_since_ms:
             marks.setdefault(trio, replace(retirement(trio, at_ms), recorder=recorder))
     if not marks:
@@ -83,11 +101,13 @@ async def retire(shipper: Shipper, coverages: list[Coverage], recorder: str) -> 
         await shipper.mark(mark)
 
 
-def _open_trios_of(recorder: str, coverages: list[Coverage]) -> list[tuple[Coverage, str]]:
+def _open_trios_of(
+    recorder: str, coverages: list[Coverage], *, may_be_none: bool = False
+) -> list[tuple[Coverage, str]]:
     found = [
         (each, trio) for each in coverages for trio in each.open_trios() if recorder in recorders_of(trio)
     ]
-    if not found:
+    if not (found or may_be_none):
         raise InputError(f"{recorder} is in no trio that is waited for; `lanternfall recorders` lists them")
     return found
 

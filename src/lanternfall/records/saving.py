@@ -9,8 +9,9 @@ import msgspec
 
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_key, read_checkpoint, stored_form
+from lanternfall.records.corrections import correct, unproven
 from lanternfall.records.facts import pack
-from lanternfall.records.holes import holes_in, save_holes
+from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import Kind, Log, Table
 from lanternfall.records.marks import Coverage, Gap
@@ -152,7 +153,9 @@ class Saver:
             settler.needed_from,
             settler.uncounted.copy(),
         )
-        holes = sorted({*holes_in(settler.coverage), *checkpoint.expired.values()})
+        holes = sorted({*holes_in(settler.coverage, settler.oldest_pending_ms), *checkpoint.expired.values()})
+        doubted = [verdict for _, verdict in verdicts if verdict.is_in_doubt]
+        lasting_holes, withdrawn = holes_of(doubted, settler.coverage), settler.withdrawn_late.copy()
         settled, now_ms = Settled(settler.counted_ms(holes), checkpoint.horizons), settler.now_ms
         is_new = stored.through < checkpoint.through or (stored.through == checkpoint.through and is_working)
         unsaved = max(self._saved_chunks, stored.call_chunks[1])
@@ -161,6 +164,10 @@ class Saver:
         ]
 
         async def add(begun_ms: int) -> None:
+            await keep_holes(self._table, lasting_holes)
+            if requests := [*withdrawn, *unproven(doubted)]:
+                await self._call(partial(correct, self._log, self._bare_table, requests))
+            del settler.withdrawn_late[: len(withdrawn)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)
             del settler.uncounted[: len(verdicts)]
 

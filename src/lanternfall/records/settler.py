@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from lanternfall.records.awaited import Awaited
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim
+from lanternfall.records.corrections import is_withdrawal
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, SchedulerHorizons, thinned, whole_since_ms
 from lanternfall.records.log import PAGE_S, Entry, History, Kind
@@ -96,6 +97,7 @@ class Settler:
         self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
         self.has_put_off = False  # This round has left a verdict for the next.
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
+        self.withdrawn_late: list[RequestRef] = []  # After their verdicts (see `corrections`).
         self._doubted_until_ms = start.doubted_until_ms
         self._awaited = Awaited(start.awaited)
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
@@ -680,6 +682,8 @@ class Settler:
             if request.id in page.unfinished and is_receipt(fact):
                 page.unfinished.remove(request.id)
                 self.contradicted.append(request.id)
+            elif is_withdrawal(fact) and request.id not in page.unfinished and not page.is_loading:
+                self.withdrawn_late.append(request)
             return None
         if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
             if claim := page.decided[request.id].note(fact):

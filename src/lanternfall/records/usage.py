@@ -20,6 +20,7 @@ from isal import isal_zlib
 from msgspec import Raw, Struct, field
 
 from lanternfall.config.errors import InputError
+from lanternfall.records.corrections import Overcharge, read_overcharges
 from lanternfall.records.facts import pack
 from lanternfall.records.holes import read_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
@@ -34,6 +35,7 @@ _GROUPS = 16  # Of tenants. It is part of the stored format.
 _PAGE_ROWS = 20_000
 _PAGE_KEYS = 4096
 _KEYS_AT_ONCE = 96
+ROWS_IN_A_TURN = 500  # Of the event loop.
 _OPEN_DAYS = 9  # Hardly any request stays unsettled for longer.
 _LAST_S = 253_402_214_400  # The last day that a date can be written for.
 # A shorter number is more likely a year or a date, and a longer one is in milliseconds.
@@ -64,13 +66,27 @@ class Hole(Struct, frozen=True):
     until: str | None = field(name="to")  # `None` while it lasts.
 
 
+class Correction(Struct, frozen=True):
+    """What to add to a row, since a request's reply turned out not to have been sent. No number is positive."""
+
+    request_id: str
+    hour: str
+    tenant: str
+    model: str
+    requests: int
+    prompt_tokens: int
+    cached_tokens: int
+    completion_tokens: int
+
+
 class Export(Struct, frozen=True, kw_only=True):
     object: str = "list"
     data: list[Row]
     has_more: bool = False
     next_from: str | None = None  # With `has_more`, the `from` of the next page.
-    counted_through: str | None = None  # The rows count every request that was final by then.
+    counted_through: str | None = None  # The rows count every request that had completed by then.
     holes: list[Hole] = []
+    corrections: list[Correction] = []  # Of this page's hours.
 
 
 class Settled(Struct, frozen=True, tag=1):
@@ -257,26 +273,40 @@ async def export_usage(table: Table, query: Query) -> Export:
         for after_ms, through_ms in await read_holes(table)
         if after_ms // _HOUR_MS < hours.stop and hours.start <= through_ms // _HOUR_MS
     ]
-    days = await _days(table)
-    group = "" if query.tenant is None else f"{_group_of(query.tenant)}."
+    rows, next_hour = await _read_page(table, hours, query.tenant)
+    overcharges = await read_overcharges(table, range(hours.start, next_hour or hours.stop))
+    return Export(
+        data=rows,
+        has_more=bool(next_hour),
+        next_from=_written(3600 * next_hour) if next_hour else None,
+        counted_through=counted_through,
+        holes=holes,
+        corrections=[_correction(each) for each in overcharges if query.tenant in (None, each.tenant)],
+    )
+
+
+async def _read_page(table: Table, hours: range, tenant: str | None) -> tuple[list[Row], int | None]:
+    """Also returns the first hour of the next page, if there is one."""
+    group = "" if tenant is None else f"{_group_of(tenant)}."
     rows: list[Row] = []
     keys_read = 0
-    for day in days:
+    for day in await _days(table):
         if not hours.start // 24 <= day <= (hours.stop - 1) // 24:
             continue
         keys = [key for key in await table.keys_under(f"totals.{day}.{group}") if _hour_in(key) in hours]
         for batch in _whole_hours(keys):
             if len(rows) >= _PAGE_ROWS or keys_read >= _PAGE_KEYS:
-                return Export(
-                    data=rows,
-                    has_more=True,
-                    next_from=_written(3600 * _hour_in(batch[0])),
-                    counted_through=counted_through,
-                    holes=holes,
-                )
-            rows += await _read_rows(table, batch, query.tenant)
+                return rows, _hour_in(batch[0])
+            rows += await _read_rows(table, batch, tenant)
             keys_read += len(batch)
-    return Export(data=rows, counted_through=counted_through, holes=holes)
+    return rows, None
+
+
+def _correction(each: Overcharge) -> Correction:
+    named = each.request_id, _written(each.arrived_ms // _HOUR_MS * 3600), each.tenant, each.model
+    return Correction(
+        *named, -each.requests, -each.prompt_tokens, -each.cached_tokens, -each.completion_tokens
+    )
 
 
 def _whole_hours(keys: list[str]) -> list[list[str]]:
@@ -291,22 +321,29 @@ def _whole_hours(keys: list[str]) -> list[list[str]]:
 
 
 async def _read_rows(table: Table, keys: list[str], only_tenant: str | None) -> list[Row]:
-    sums: dict[tuple[int, str, str], Counts] = {}
+    """It works in short turns, since the caller may be serving streams."""
+    found: defaultdict[tuple[int, str], list[_Totals]] = defaultdict(list)  # By hour and tenant.
     for key, entry in zip(keys, await map_concurrently(table.get, keys, _KEYS_AT_ONCE), strict=True):
         hour, totals = _hour_in(key), _decode_totals(zlib.decompress(entry.value))
         for tenant in totals.by_tenant if only_tenant is None else [only_tenant]:
+            found[hour, tenant].append(totals)
+        await asyncio.sleep(0)
+    written = {hour: _written(3600 * hour) for hour in map(_hour_in, keys)}
+    rows: list[Row] = []
+    turn_ends = ROWS_IN_A_TURN
+    for hour, tenant in sorted(found):
+        sums: dict[str, Counts] = {}
+        for totals in found[hour, tenant]:
             unknown_hits = _models_of(totals.unknown_hits, tenant)
             for model, counts in _models_of(totals.by_tenant, tenant).items():
                 counts += unknown_hits.get(model, _NO_UNKNOWN_HITS)
-                before = sums.get((hour, tenant, model))
-                sums[hour, tenant, model] = (
-                    list(map(sum, zip(before, counts, strict=True))) if before else counts
-                )
-        await asyncio.sleep(0)  # The caller may be serving streams.
-    written = {hour: _written(3600 * hour) for hour in map(_hour_in, keys)}
-    return [
-        _row(written[hour], tenant, model, sums[hour, tenant, model]) for hour, tenant, model in sorted(sums)
-    ]
+                before = sums.get(model)
+                sums[model] = list(map(sum, zip(before, counts, strict=True))) if before else counts
+        rows += [_row(written[hour], tenant, model, sums[model]) for model in sorted(sums)]
+        if len(rows) >= turn_ends:
+            turn_ends = len(rows) + ROWS_IN_A_TURN
+            await asyncio.sleep(0)
+    return rows
 
 
 def _row(hour: str, tenant: str, model: str, numbers: list[int]) -> Row:

@@ -227,7 +227,7 @@ PLANTED = {
     "nothing is withdrawn after a crash": ("billed", AT_ENDINGS, Withdrawals, "take_over", lambda _: None),
     "an ending is written with no note": ("untrue", AT_ENDINGS, Withdrawals, "strike_out", lambda *_: None),
     "a file of the backlog is dropped": ("billed", SEEDS_OF_BACKLOGS[4:60:4], Courier, "_read", read_nothing),
-    "usage lists no hole": ("usage", SEEDS_OF_BACKLOGS[58:80], saving, "holes_in", lambda _: []),
+    "usage lists no hole": ("usage", SEEDS_OF_BACKLOGS[58:80], saving, "holes_in", lambda *_: []),
     "a repeated call is billed again": ("billed", SIMULATED, Waivers, "claim", lambda *_: None),
 }
 

@@ -120,16 +120,16 @@ def is_in(holes: list[Answer], final: Answer) -> bool:
 
 
 def judge(
-    purchase: Purchase, finals: list[Answer], lost: Collection[str], late_to_withdraw: Collection[str] = ()
+    purchase: Purchase, finals: list[Answer], lost: Collection[str], unpowered: Collection[str] = ()
 ) -> list[str]:
-    """`lost` has the requests that a scheduler stopped with, and `late_to_withdraw` has schedulers."""
+    """`lost` has the requests that a scheduler stopped with, and `unpowered` the schedulers that lost power."""
     tries = [final for final in finals if final["usage"]["prompt_tokens"] == purchase.prompt_tokens]
     problems = list(_one_bill(purchase, tries))
     for final in tries:
         told = {name: final.get(name) for name in ("id", "status", "error", "usage_in_doubt", "usage")}
         is_lost = final["id"] in lost or any(call.was_cut for call in purchase.calls)
         enders = (step["scheduler"] for step in final["timeline"] if step["event"] == "completed")
-        may_be_unsent = is_lost and any(each in late_to_withdraw for each in enders)
+        may_be_unsent = is_lost and any(each in unpowered for each in enders)
         found = _bill(purchase, final, is_lost=is_lost, may_be_unsent=may_be_unsent)
         problems += [f"{each}: {told}" for each in found]
     return [f"billed: {problem}\n{purchase.account}" for problem in problems]

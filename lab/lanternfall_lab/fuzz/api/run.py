@@ -23,7 +23,7 @@ from lanternfall.records.log import Kind
 from lanternfall.records.spool import SpoolLimits
 from lanternfall_lab.emulation import fake_images
 from lanternfall_lab.emulation.fake_vllm import prompt_for
-from lanternfall_lab.fuzz.api import bills, checks, shelves
+from lanternfall_lab.fuzz.api import bills, checks, exports, shelves
 from lanternfall_lab.fuzz.api.callers import Caller, draw_caller
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
@@ -322,6 +322,8 @@ async def _story(report: SeedReport, world: World) -> None:
     faults.log = report.faults
     loop = asyncio.get_running_loop()
     looking = [loop.create_task(client.keep_looking_up()) for client in clients if rng.random() < 0.6]
+    exported: list[bills.Answer] = []
+    exporting = loop.create_task(exports.keep_exporting(world, Random(f"exports {report.seed}"), exported))
     later = Random(f"upheaval {report.seed}")
     has_upheaval = report.seed >= FIRST_UPHEAVAL_SEED and later.random() < _UPHEAVAL_SHARE
     backup = loop.create_task(back_up(world, later.uniform(0, pace.allowed_s))) if has_upheaval else None
@@ -376,12 +378,11 @@ async def _story(report: SeedReport, world: World) -> None:
         report.breaches += caller.judge()
         purchases += caller.purchases()
     lost = {request_id for request_id, losses in world.witness.losses.items() if losses}
-    late_to_withdraw = {
-        name for name in world.everyone if world.witness.may_withdraw_late(name, world.everyone)
-    }
     for purchase in purchases:
-        report.breaches += bills.judge(purchase, finals, lost, late_to_withdraw)
+        report.breaches += bills.judge(purchase, finals, lost, world.witness.lost_power)
     report.breaches += await _check_usage(world, finals)
+    exporting.cancel()
+    report.breaches += exports.judge(exported, finals)
     if report.seed in SEEDS_OF_BACKLOGS and not world.witness.gaps_s:
         report.breaches += await _check_no_hole_stays(world)
     if report.seed in SEEDS_OF_MOVES:

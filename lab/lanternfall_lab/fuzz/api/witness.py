@@ -15,8 +15,6 @@ from aiohttp import web
 from lanternfall_lab.emulation.fake_vllm import UNBOUNDED, FakeVllm
 from lanternfall_lab.fuzz.api.pipes import Pipe
 
-_AWAITED_S = 25.0  # A verdict waits 30 s for a withdrawal, and a scheduler takes some of that to start.
-
 Parts = Callable[[str, str], bool]
 
 
@@ -63,12 +61,6 @@ class Witness:
 
     def stop(self, names: Collection[str], for_s: float = inf) -> Strike:
         return self.strike(lambda one, other: one in names or other in names, for_s)
-
-    def may_withdraw_late(self, scheduler: str, everyone: Iterable[str]) -> bool:
-        """Whether its next run may have been unable to take a completion back before the verdict."""
-        strikes = self.between([scheduler], everyone, -inf, inf)
-        times_s = [min(at_s, self.now_s()) for each in strikes for at_s in (each.from_s, each.until_s)]
-        return scheduler in self.lost_power or max(times_s, default=0) - min(times_s, default=0) > _AWAITED_S
 
     def between(
         self, some: Iterable[str], others: Iterable[str], from_s: float, until_s: float

@@ -12,7 +12,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.resume.ids import Attempt, Dating, Outline, Stem
+from lanternfall.api.resume.ids import Attempt, Dating, Outline, Stem, pod_run_of
 from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.attempts import later_number
 from lanternfall.protocol.node import Node
@@ -171,8 +171,7 @@ class Outcome:
         self.leg = replace(self.leg, is_latest=False, attempt=None, branch=None)
 
     def pod_run(self, pod: str) -> int:
-        incarnation = self._node.incarnation_of(pod)
-        return incarnation % 0xFFFF + 1 if incarnation else 0
+        return pod_run_of(self._node.incarnation_of(pod))
 
     # Its records.
 

@@ -99,6 +99,7 @@ class Quotas:
         self.operator = _unshared_quota(
             OPERATOR_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES, operator_connections, MAX_LOOKUPS // 2
         )
+        self.operator.unread_bytes = PoolUsage(Pool(MAX_UNREAD_BYTES))  # An hour's usage is one answer.
 
     def set_shared(self, is_shared: bool) -> None:
         """Says whether the fleet has several tenants. A lone one may use everything."""
