@@ -14,7 +14,7 @@ from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS
 from lanternfall.link.trunk.relay import DIRECT
 from lanternfall.protocol.node import ClusterConfig, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.serving import Cancel, Replay
+from lanternfall.protocol.serving import Cancel, Declined, DeclineReason, Replay
 from lanternfall.protocol.trunks import FromRelay, ToRelay, TrunkBatch
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
@@ -74,7 +74,7 @@ def crossings(*, has_trunks):
     stage = stage_of(fleet_of(pods=24, schedulers=12, rtt_ms=80), has_trunks=has_trunks)
     connections, rng = stage.network.connections, Random(0)
     stage.run_for(4)
-    opened, idle = connections.open(), -connections.counts["messages"]
+    dials, idle = connections.counts["dials"], -connections.counts["messages"]
     stage.run_for(4)
     idle += (before := connections.counts["messages"])
     for _ in range(400):
@@ -82,12 +82,12 @@ def crossings(*, has_trunks):
         stage.run_for(0.02)
     messages = connections.counts["messages"] - before - 2 * idle
     finish(stage)
-    return connections.open() - opened, messages / 400
+    return connections.counts["dials"] - dials, messages / 400
 
 
 def test_what_crosses_a_link_does_not_grow_with_its_streams():
     opened, messages = crossings(has_trunks=True)
-    assert opened < 20 and messages < 4
+    assert opened < 10 and messages < 4
     opened, messages = crossings(has_trunks=False)
     assert opened > 100 and messages > 10
 
@@ -229,7 +229,7 @@ def bare_cluster(fleet):
 
     def build(io, config):
         node = Node(io, config)
-        node.handlers = dict.fromkeys((Cancel, Replay), lambda _, message: received.append(message))
+        node.handlers = dict.fromkeys((Cancel, Declined, Replay), lambda _, message: received.append(message))
         return node
 
     for region in fleet.regions:
@@ -252,6 +252,18 @@ def test_each_message_comes_once_and_in_order_though_a_relay_wakes_with_copies(r
     clock.call_at(4 + frozen_s, hosts[relay].wake)
     clock.run_until(40)
     assert [each.attempt for each in received] == list(range(60))
+
+
+def test_a_decline_does_not_wait_for_the_trunks_next_regular_write():
+    cluster, received = bare_cluster(fleet_of())
+    clock, caller = cluster.clock, cluster.hosts[CALLER]
+    caller.send("a-pod-0", Cancel(1))
+    clock.call_at(3.002, caller.send, "a-pod-0", Cancel(2))
+    clock.call_at(3.1, caller.send, "a-pod-0", Cancel(3))
+    clock.call_at(3.102, caller.send, "a-pod-0", Declined(4, "", DeclineReason.PREFILL))
+    for until_s, count in (3.14, 1), (3.15, 2), (3.24, 4):
+        clock.run_until(until_s)
+        assert len(received) == count
 
 
 def test_a_pod_that_the_scheduler_does_not_list_needs_no_look_up():

@@ -21,6 +21,7 @@ class ToRelay(Message, tag="ToRelay"):
     via: str  # The relay at the link's other end.
     envelope: Envelope
     is_paid: bool  # It has just passed its sender's own quota on that link.
+    is_urgent: bool = False
 
 
 class TrunkBatch(Message, tag="TrunkBatch"):

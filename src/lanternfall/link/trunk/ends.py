@@ -38,6 +38,8 @@ TRUNKED = frozenset(
     if kind.__module__ in (serving.__name__, attempts.__name__, pieces.__name__)
     and not (kind.stays_in_region or issubclass(kind, Bulk))
 )
+# A search for a pod with room may take several of these in turn, all before its first token is due.
+_URGENT = serving.Offer, serving.Declined
 _KINDS: Any = Union[(*TRUNKED, TrunkProbe, TrunkEcho, Reroute, Unreached)]
 _encode, _decode = msgpack.Encoder().encode, msgpack.Decoder(_KINDS).decode
 
@@ -131,7 +133,7 @@ class TrunkEnd:
     def _send(self, peer: _Peer, message: Message, now_s: float) -> None:
         peer.used_s = now_s
         peer.sent.append((now_s, envelope := self._numbered(peer.name, message)))
-        self._post(peer.pacer, self._path_to(peer), envelope)
+        self._post(peer.pacer, self._path_to(peer), envelope, is_urgent=type(message) in _URGENT)
 
     def _send_again(self, peer: _Peer, missed_s: float) -> None:
         since_s = self._io.now_s() - missed_s
@@ -141,11 +143,16 @@ class TrunkEnd:
     def _signal(self, region: str, path: Path, to: str, message: Message) -> None:
         self._post(self._pacer_to(region), path, Envelope(self._io.me.name, to, _encode(message)))
 
-    def _post(self, pacer: Pacer, path: Path, envelope: Envelope) -> None:
+    def _post(self, pacer: Pacer, path: Path, envelope: Envelope, *, is_urgent: bool = False) -> None:
         if not path:
             self._io.send(envelope.to, FromRelay("", [envelope]))
         elif (size_bytes := size_of(envelope)) + FRAMING_BYTES <= pacer.burst_bytes:
-            pacer.call(size_bytes, self._to_relay, path[0], ToRelay(path[1], envelope, is_paid=True))
+            pacer.call(
+                size_bytes,
+                self._to_relay,
+                path[0],
+                ToRelay(path[1], envelope, is_paid=True, is_urgent=is_urgent),
+            )
         else:
             self._to_relay(path[0], ToRelay(path[1], envelope, is_paid=False))
 

@@ -1,7 +1,7 @@
 """Passes envelopes across a link in batches, and hands out those that come back.
 
-A relay passes them only from its own region to its partner, and from there only to a node of that region. So
-content is never in a third region.
+Each end of a path is in its own relay's region, and a relay hands envelopes only to nodes of its region. So content
+is never in a third.
 
 An envelope has passed its sender's quota on the link, and a quota has room for a delay of `_FRESH_S`. A relay that
 has stood still may hold older ones, which would enter the link together. It spends its own quota on those.
@@ -22,6 +22,7 @@ Path = tuple[str, ...]  # Its two relays, the nearer first. The direct path has 
 DIRECT: Path = ()
 
 SPACING_S = 0.02  # Between a trunk's writes.
+_URGENT_SPACING_S = 0.005
 _SLACK_S = 0.004
 _FRESH_S = 0.1
 _MAX_CATCH_UP_S = 0.5
@@ -40,7 +41,8 @@ class _Trunk:
     pacer: Pacer
     envelopes: list[Envelope] = field(default_factory=list)
     size_bytes: int = 0
-    due_s: float = -inf  # When those will be written, or the last were.
+    due_s: float = inf  # When those will be written.
+    written_s: float = -inf
 
 
 class Relay:
@@ -83,16 +85,18 @@ class Relay:
         if self._is_scheduler(sender):
             self._users[message.via][sender] = message.via, now_s
         if message.is_paid and now_s >= self._stale_until_s:
-            self._gather(message.via, trunk, envelope)
+            self._gather(trunk, message)
         else:
-            trunk.pacer.call(size_of(envelope), self._gather, message.via, trunk, envelope)
+            trunk.pacer.call(size_of(envelope), self._gather, trunk, message)
 
-    def _gather(self, partner: str, trunk: _Trunk, envelope: Envelope) -> None:
+    def _gather(self, trunk: _Trunk, message: ToRelay) -> None:
+        partner, envelope = message.via, message.envelope
         if trunk.size_bytes + (size_bytes := size_of(envelope)) > _BATCH_BYTES:
             self._write(partner, trunk)
-        if not trunk.envelopes:
-            trunk.due_s = max(self._io.now_s(), min(trunk.due_s, self._io.now_s()) + SPACING_S)
-            self._io.call_near(trunk.due_s, _SLACK_S, self._write_if_due, partner, trunk, trunk.due_s)
+        spacing_s = _URGENT_SPACING_S if message.is_urgent else SPACING_S
+        if (due_s := max(self._io.now_s(), trunk.written_s + spacing_s)) < trunk.due_s:
+            trunk.due_s = due_s
+            self._io.call_near(due_s, _SLACK_S, self._write_if_due, partner, trunk, due_s)
         trunk.envelopes.append(envelope)
         trunk.size_bytes += size_bytes
 
@@ -103,12 +107,9 @@ class Relay:
     def _write(self, partner: str, trunk: _Trunk) -> None:
         if not trunk.envelopes:
             return
-        batch, size_bytes, late_s = (
-            TrunkBatch(trunk.envelopes),
-            trunk.size_bytes,
-            self._io.now_s() - trunk.due_s,
-        )
-        trunk.envelopes, trunk.size_bytes = [], 0
+        batch, size_bytes, trunk.written_s = TrunkBatch(trunk.envelopes), trunk.size_bytes, self._io.now_s()
+        late_s = trunk.written_s - trunk.due_s
+        trunk.envelopes, trunk.size_bytes, trunk.due_s = [], 0, inf
         if late_s < _FRESH_S - SPACING_S:
             self._io.send(partner, batch)
         elif late_s < _FROZEN_S:
