@@ -46,9 +46,8 @@ class UnservedQueue:
         residency: Residency | None = None,
     ) -> bool:
         """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
-        if self._availability.has_pods(residency):
-            return False
-        self._asked.add(residency)
+        if not self._availability.has_pods(residency):
+            self._asked.add(residency)
         if not (
             self._is_server_coming(residency)
             and (len(self._waiters) < MAX_WAITING or self._makes_room(tenant))
