@@ -67,7 +67,16 @@ class ApiServer(kmock.KubernetesEmulator):
         deletion = {"deletionTimestamp": "2027-01-01T00:00:00Z", "deletionGracePeriodSeconds": 310}
         self.objects[PODS, NAMESPACE, name].patch(metadata=deletion)
 
-    def place(self, name: str, node: str, *taints: str, labels: dict | None = None, age_s: float = 0) -> None:
+    def place(
+        self,
+        name: str,
+        node: str,
+        *taints: str,
+        labels: dict | None = None,
+        age_s: float = 0,
+        is_deleted: bool = True,
+    ) -> None:
+        """Karpenter deletes a Node that is being reclaimed, as well as tainting it."""
         self.objects[PODS, NAMESPACE, name].patch(spec={"nodeName": node})
         spec = {"taints": [{"key": key, "effect": "NoSchedule"} for key in taints]}
         at = datetime.fromtimestamp(time.time() - age_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
@@ -76,6 +85,8 @@ class ApiServer(kmock.KubernetesEmulator):
             "metadata": {"name": node, "labels": labels or {}, "managedFields": fields},
             "spec": spec,
         }
+        if is_deleted and "karpenter.sh/disrupted" in taints:
+            self.nodes[node]["metadata"]["deletionTimestamp"] = at
 
     def remove(self, name: str) -> None:
         self.objects[PODS, NAMESPACE, name].delete()

@@ -24,6 +24,18 @@ from tests.kubernetes.test_pools import SPOT, with_stand_ins
 pytestmark = pytest.mark.timeout(600)
 
 STEADY = ("store", "scheduler", "controller")
+RECLAIM = (  # As Karpenter does it.
+    (
+        "patch",
+        "node",
+        "going",
+        "--type=merge",
+        "-p",
+        '{"metadata":{"finalizers":["karpenter.sh/termination"]}}',
+    ),
+    ("delete", "node", "going", "--wait=false"),
+    ("taint", "node", "going", "karpenter.sh/disrupted:NoSchedule"),
+)
 READY = json.dumps({"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "True"}]}})
 
 
@@ -75,7 +87,8 @@ async def test_all_pods_of_a_reclaimed_machine_are_told_in_one_round_despite_the
             await pool.round(1, (), ())
         assert plane.get("pdb", "pod")["spec"]["minAvailable"] == 15
 
-        plane.kubectl("taint", "node", "going", "karpenter.sh/disrupted:NoSchedule")
+        for words in RECLAIM:
+            plane.kubectl(*words)
         tainted_s = time.monotonic()
         await until(lambda: pool.reclaimed_nodes.objects, 30)
         await pool.round(1, (), ())
@@ -114,7 +127,8 @@ async def test_a_reclaimed_machines_streams_move_and_its_pods_successors_are_ord
             await asyncio.sleep(5)
             pods = json.loads(await site.lanternfall("status", "--json"))["regions"][0]["pods"]
             moving = sum(pod["streams"] for pod in pods if pod["name"] in [each.name for each in going])
-            await site.kubectl("taint", "node", "going", "karpenter.sh/disrupted:NoSchedule")
+            for words in RECLAIM:
+                await site.kubectl(*words)
             tainted_s = time.monotonic()
             for step, is_done in {
                 "were under notice": lambda: all(pod.deleted.is_set() for pod in going),

@@ -214,6 +214,41 @@ async def test_a_nodes_taint_puts_its_pods_under_notice_with_a_deadline_that_sta
     assert (listing.notices, listing.troubles) == ({going: left_s} if is_notice else {}, ())
 
 
+async def test_a_plan_of_karpenters_is_no_notice(rig):
+    leader, pod = await rig.lead(1), "us-east-pod-0"
+    await leader.settle(order(0))
+    rig.east.place(pod, "a", "karpenter.sh/disrupted", is_deleted=False)
+    await relisted(rig.east)
+    await leader.settle()
+    assert leader.states == {pod: "booting"} and "deletionTimestamp" not in rig.east.pods()[pod]["metadata"]
+
+
+@pytest.mark.parametrize("reads", [False, True])
+async def test_a_watch_that_is_always_refused_is_tried_ever_more_seldom(monkeypatch, reads):
+    async def refuse(*_):
+        raise kubernetes_api.ApiFailure(403, "no `watch`")
+
+    async def pause(seconds):
+        pauses.append(seconds)
+        await sleep(0)
+
+    api, pauses, sleep = (
+        SimpleNamespace(snapshot=lambda *_: sleep(0, ([], "1")), watch=refuse),
+        [],
+        asyncio.sleep,
+    )
+    monkeypatch.setattr(
+        kubernetes_api, "asyncio", SimpleNamespace(sleep=pause, create_task=asyncio.create_task)
+    )
+    monkeypatch.setattr(kubernetes_api, "_RELIST_S", 1.0)
+    mirror = kubernetes_api.Mirror(api, "pods", {}, dict)
+    while len(pauses) < 6:
+        await mirror.read() if reads else mirror.keep_following()
+        await sleep(0)
+    mirror.close()
+    assert pauses[:6] == ([0, 1, 3, 7, 15, 15] if reads else [1, 2, 4, 8, 16, 16])
+
+
 async def test_a_taint_that_was_lifted_while_nodes_could_not_be_watched_ends_no_pod(rig):
     leader, pod = await rig.lead(1), "us-east-pod-0"
     await leader.settle(order(0))

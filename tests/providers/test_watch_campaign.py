@@ -125,6 +125,7 @@ class Server:
                 at = datetime.fromtimestamp(self.now, UTC).isoformat()
                 metadata = {
                     "name": name,
+                    "deletionTimestamp": at,
                     "managedFields": [{"time": at, "fieldsV1": {"f:spec": {"f:taints": {}}}}],
                 }
                 self.put(

@@ -61,18 +61,21 @@ def price_feeds(places: dict[str, Place], directory: Path) -> dict[str, PriceFee
 def _if_going(notice_taints: Collection[str], node: Object) -> Object | None:
     """Keeps a Node that is under notice, with the Unix time at which its taints were written, or is unreachable.
 
-    Karpenter has one taint for every disruption. Off spot that is its own choice, which a budget may delay.
+    Karpenter has one taint for every disruption, and sets it for a plan that it may give up. A reclaim is of a spot
+    Node, and deletes it too. Anything else is its own choice, which a budget may delay.
     """
-    keys = {taint["key"] for taint in node.get("spec", {}).get("taints", ())}
-    if node["metadata"].get("labels", {}).get(_KARPENTER_MARKET, "spot") != "spot":
+    keys, metadata = {taint["key"] for taint in node.get("spec", {}).get("taints", ())}, node["metadata"]
+    if not (is_terminating(node) and metadata.get("labels", {}).get(_KARPENTER_MARKET, "spot") == "spot"):
         keys.discard(KARPENTER_TAINT)
     if keys.isdisjoint(notice_taints):
         return {"is_unreachable": True} if _UNREACHABLE_TAINT in keys else None
     written_at = [
         datetime.fromisoformat(each["time"]).timestamp()
-        for each in node["metadata"].get("managedFields", ())
+        for each in metadata.get("managedFields", ())
         if "time" in each and "f:taints" in each.get("fieldsV1", {}).get("f:spec", ())
     ]
+    if written_at and KARPENTER_TAINT in keys:  # A plan may have tainted it long before.
+        written_at.append(datetime.fromisoformat(metadata["deletionTimestamp"]).timestamp())
     return {"tainted_at": max(written_at, default=math.inf)}
 
 
@@ -209,6 +212,7 @@ class RegionPool:
         self.term = 0  # These three are as of the last round that reached the desired state.
         self.instances: list[Instance] = []
         self.endings: dict[str, Ending] = {}
+        self.stopping: list[LaunchOrder] = []  # Ended, but still draining.
         self._api, self._place, self._region = api, place, region
         self._now_s, self._boot_s = now_s, max(fleet.boot_s, _MIN_BOOT_S)
         self.reclaimed_nodes = Mirror(api, "nodes", {}, partial(_if_going, place.notice_taints))
@@ -288,6 +292,11 @@ class RegionPool:
             self._min_available = None
         self.term, self.endings = desired.term, desired.endings
         self.instances = desired.instances(noticed)
+        self.stopping = [
+            LaunchOrder(name, self._region.name, "decode", pod["metadata"]["labels"][RENTED_LABEL] == "spot")
+            for name, pod in pods.items()
+            if name not in desired.rentals
+        ]
         if leading:
             going = (pods.keys() - desired.rentals.keys() | reclaimed.keys()) - self._gone_by_s.keys()
             await _call_each(partial(self._api.delete, "pods"), sorted(going))
@@ -543,6 +552,7 @@ class KubernetesProvider:
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
             unseen=tuple(sorted(self._pools.keys() - (self._fenced - self._failing.keys()))),
             troubles=tuple(troubles),
+            stopping=tuple([order for pool in pools for order in pool.stopping]),
             notices={
                 name: max(at_s - now_s, 0.0) for pool in pools for name, at_s in pool.reclaimed_at_s.items()
             },

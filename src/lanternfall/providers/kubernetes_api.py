@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from collections.abc import AsyncIterator, Callable, Set
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -26,7 +27,8 @@ _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
 _PAGE_SIZE = 250
 _WATCH_S = 30.0  # A watch is renewed this often, since a dead connection looks like a quiet one.
-_RELIST_S = 1.0
+_RELIST_S = 1.0  # It doubles with each watch that fails soon after its list, up to so many times:
+_MAX_DOUBLINGS = 4
 _KINDS: dict[str, Any] = {
     f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
     for group, kind in (
@@ -174,6 +176,7 @@ class Mirror:
         self.failure: ApiFailure | None = None
         self._api, self._kind, self._labels, self._keep = api, kind, labels, keep
         self._following: asyncio.Task[None] | None = None
+        self._listed_s, self._failures = 0.0, 0  # How many watches in a row have failed soon.
 
     @property
     def is_following(self) -> bool:
@@ -198,15 +201,25 @@ class Mirror:
     async def _follow(self) -> None:
         while True:
             try:
+                self._listed_s = time.monotonic()
                 await self._api.watch(self._kind, self._labels, await self._list(), self._take)
             except ApiFailure as failure:
                 if failure.status != 410:
                     self.objects, self.failure = {}, failure
-            await asyncio.sleep(_RELIST_S)
+            await asyncio.sleep(self._backoff_s())
+
+    def _backoff_s(self) -> float:
+        """For a watch that has just failed."""
+        is_soon = time.monotonic() - self._listed_s < _RELIST_S * 2**_MAX_DOUBLINGS
+        self._failures = self._failures + 1 if is_soon else 1
+        return float(_RELIST_S * 2 ** min(self._failures - 1, _MAX_DOUBLINGS))
 
     async def _watch(self, version: str) -> None:
+        """While watches keep failing, this passes for one that lags, so that `read` does not list in each round."""
+        self._listed_s = time.monotonic()
         with suppress(ApiFailure):
             await self._api.watch(self._kind, self._labels, version, self._take)
+        await asyncio.sleep(self._backoff_s() - _RELIST_S)
 
     async def _list(self) -> str:
         found, version = await self._api.snapshot(self._kind, self._labels)
