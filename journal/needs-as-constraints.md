@@ -10,6 +10,8 @@ With pools, models and geographies, plain use left requests with no pod for good
 
 The oracle imports nothing from the product. It searches every fleet that can be reached by renting, replacing or changing one pod at a time, without taking a pod that some want relies on. If one of those serves everybody, the controller must get there.
 
+The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as `quota`, 2 as `barred`, 1 as `unreplaced`, and 1 for a false `context_length_exceeded`. This one passed the first 200. Thousands have not been run. A seed takes about 1.3 CPU-seconds.
+
 What it does not check:
 
 - Where no fleet serves everybody, it checks only bans, quotas and prompt orders, and not who waits.
@@ -42,6 +44,19 @@ What it does not check:
 - **An order may wait for a slow `stop`.** It counted as booting while another pool had room. Stopping machines are now listed, and use up room.
 - **A draining pod is leaving.** That would have ended each pod that `roll` restarts, so a pod now says when it has a notice.
 - The campaign's first version timed `stop` on the controller's clock and not the world's, so no stop ended. Its figures from before that was mended are not used here.
+
+## Cost
+
+Three new days of an hour, in the fluid model, at 0.4.0 and now. The first row is `lanternfall frontier --fluid --seed 8501 --seeds 3 --no-hindsight dpp`. The others are `fluid_trial` on the fleet `servers` at a scale of 0.0125, with eight models.
+
+| Days | Dollars for a million good requests | Worst minute |
+|---|---|---|
+| One model, seeds 8501 to 8503 | 2,570 and 2,570 | 96.5% and 96.5% |
+| Eight models, 8501 | 3,726 and 3,726 | 87.2% and 87.2% |
+| Eight models, 8502 | 3,220 and 3,220 | 97.2% and 97.2% |
+| Eight models, 8503 | 3,498 and 3,529 (0.9% more) | 85.5% and 85.5% |
+
+Those days have no bound tenant and one size of memory, so a need seldom binds. Where one does, it costs its pod for five minutes after its last request. The request-level simulator was not run on them.
 
 ## What is left
 

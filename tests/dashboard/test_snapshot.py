@@ -59,6 +59,14 @@ def test_dollars_are_a_rate_and_a_price_for_good_requests():
     assert snapshot.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
 
 
+def test_status_says_how_many_requests_wait_for_a_pod():
+    answers = answers_of(LAPTOP, 100)
+    for name in list(answers.snapshots)[:2]:
+        answers.snapshots[name] = replace(answers.snapshots[name], unserved={"coder": 2})
+    troubles = SnapshotBuilder(LAPTOP).build(answers).provider_troubles
+    assert troubles == ["Requests that wait for a pod of coder: 4"]
+
+
 def test_a_link_shows_the_gates_belief_beside_the_truth():
     snapshot_builder = SnapshotBuilder(LAPTOP)
     for at_s in (0, 2):

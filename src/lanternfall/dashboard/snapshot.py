@@ -202,7 +202,7 @@ class SnapshotBuilder:
             tenants=tenant_figures(windows),
             models=model_figures(windows, (pod for region in seen.values() for pod in region.pods)),
             settings_troubles=_settings_troubles(answers.settings) + _model_troubles(answers.nodes),
-            provider_troubles=list(answers.listing.troubles) if answers.listing else [],
+            provider_troubles=_provider_troubles(answers),
             needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
             is_emulated=answers.is_emulated,
             has_real_engines=self._fleet.has_real_engines,
@@ -270,6 +270,12 @@ def _pools(
         price = quote.by_pool.get(name) if quote else None
         usd = price and price * pool.billed_pods(counts[pool])
         yield PoolSnapshot(name, pool.market, pool.profile, counts[pool], region.quota_of(pool), price, usd)
+
+
+def _provider_troubles(answers: Answers) -> list[str]:
+    unserved = sum([Counter(each.unserved) for each in answers.snapshots.values()], Counter[str]())
+    waits = [f"Requests that wait for a pod of {model}: {count}" for model, count in sorted(unserved.items())]
+    return [*(answers.listing.troubles if answers.listing else ()), *waits]
 
 
 def _storage_troubles(answers: Answers) -> list[str]:

@@ -101,6 +101,7 @@ class StatsSnapshot(Struct, frozen=True):
     models: dict[str, dict[str, float]] = {}  # Each one's part of some of `counts`.
     needs: list[Need] = []  # Those of recent requests that not every pod of their model could serve.
     tenant_geos: set[tuple[str, ...]] = set()  # Each set of geographies to which some tenant is bound.
+    unserved: dict[str, int] = {}  # By model: the requests that wait for it to get a pod.
 
 
 def stats(
@@ -153,6 +154,7 @@ def stats(
         },
         list(scheduler.demand.needed_s) if ask.with_needs else [],
         {each.geos for each in scheduler.tenants.in_force.values() if each.geos} if ask.with_needs else set(),
+        {name: len(pool.unserved) for name, pool in scheduler.pools.items() if pool.unserved},
     )
 
 
