@@ -367,6 +367,25 @@ CLOSED_OR_CUT = {
         '{"city":"Os"}',
         True,
     ),
+    **{
+        f"in plain JSON, it {name}": (f"{text} Done", "Done", arguments, is_run)
+        for name, text, arguments, is_run in [
+            ("has no arguments", '[{"name": "weather", "arguments": {}}]', "{}", True),
+            ("has an escape", '{"arguments": {"city": "\\u00f8{"}}', '{"city":"\u00f8{"}', True),
+            ("spells a number otherwise", '{"arguments": {"city": 1.50}}', '{"city":1.5}', True),
+            ("has its name last", '{"arguments": {"city": 1}, "name": "weather"}', '{"city":1}', True),
+            ("is in a fence", '```json\n[{"arguments": {"city": 1}}]\n```', '{"city":1}', True),
+            ("is cut in its name", '{"arguments": {"city": 1}, "name": "weather', '{"city":1}', False),
+            ("is cut after an empty value", '{"arguments": {"city": {}', "{}", False),
+            (
+                "is cut before its arguments",
+                '[{"name": "now", "arguments": {}}, {"name": "weather"',
+                "{}",
+                False,
+            ),
+            ("is cut after an object", '{"arguments": {"city": {"a": 1}', '{"city":{"a":1}}', False),
+        ]
+    },
     "its stop spans tokens": (XML_CALL + "</function>\U0001fae0", "\U0001fae0", "{}", True),
 }
 

@@ -152,10 +152,10 @@ class BlockEncoder(ABC):
         try:
             if last.kind is not Kind.CALL:
                 return bool(msgspec.json.Decoder(msgspec.Raw).decode_lines(self._said(Kind.CALL)))
-            given = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+            msgspec.json.decode(text, type=dict[str, msgspec.Raw])
         except (msgspec.DecodeError, RecursionError):
             return False
-        return is_closed or (bool(given) and ends_with_arguments(raw, stop, text))
+        return is_closed or ends_with_arguments(raw, stop, text)
 
     def _take_delta(self, message: dict[str, Any]) -> tuple[list[bytes], str]:
         """Returns the events that must come before a delta's text, and that text. It adds to one block at most."""

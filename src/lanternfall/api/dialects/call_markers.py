@@ -3,6 +3,7 @@
 An engine's parser drops those markers, and some close the JSON of a call that was cut. The tokens keep them.
 """
 
+import json
 import re
 
 # Each opening marker, and its closing one. Where a model nests two pairs, the inner one decides.
@@ -28,6 +29,8 @@ _QUOTED = (
 )
 _TAG = re.compile("|".join([*map(re.escape, [*_MARKERS, *_MARKERS.values()]), _VALUE_TAG]))
 _TAG_OR_QUOTED = re.compile(f"{_TAG.pattern}|{_QUOTED}")
+_KEY_OF_ARGUMENTS = re.compile(r'"(arguments|parameters)"\s*:\s*\Z')
+_REST_OF_A_CALL = re.compile(r'(\s*,\s*"\w+"\s*:\s*"[^"]*")*[\s}\]`]*')
 
 
 def is_last_call_closed(text: str, stop: str) -> bool | None:
@@ -53,6 +56,14 @@ def is_last_call_closed(text: str, stop: str) -> bool | None:
 
 def ends_with_arguments(text: str, stop: str, arguments: str) -> bool:
     """Whether the model wrote that JSON itself, just before the stop string. Some close a call with no marker."""
-    written, arguments = ("".join(each.split()) for each in (text.rpartition(stop)[0], arguments))
-    _, found, rest = written.rpartition(arguments)
-    return bool(found) and not rest.strip("}]")
+    written = text.rpartition(stop)[0]
+    try:
+        given = json.loads(arguments)
+        # The parser may spell them otherwise, but with as many braces, and no brace opens after them.
+        start = len(written.rsplit("{", json.dumps(given).count("{"))[0])
+        value, end = json.JSONDecoder().raw_decode(written, start)
+    except (ValueError, RecursionError):
+        return False
+    # A parser also gives no arguments for a call that was cut before them.
+    is_given = bool(given) or ("}" in written[end:] and bool(_KEY_OF_ARGUMENTS.search(written, 0, start)))
+    return is_given and value == given and bool(_REST_OF_A_CALL.fullmatch(written, end))
