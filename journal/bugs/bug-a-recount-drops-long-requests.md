@@ -17,3 +17,6 @@ The restore now always counts by itself, and keeps the checkpoints. Before, it l
 **Cost.** The stretch that is read is read twice. A lost file that holds the whole table, or a disk that only says how many keys it had, still means the whole log.
 
 **Test.** `test_lost_totals_are_made_up_from_their_own_time`, in `tests/cluster/store/archive/test_recounting_usage.py`, which also bounds the files read.
+
+**What the first fix broke.** The recount reads a file up to three times. A model that tested it had a bucket fail only the first read, and 6 to 8 of 20 requests went unbilled with no hole.
+A file that fails now stays out for the whole recount, so it is named and leaves a hole. A second restore makes those totals whole. The test is `test_a_file_that_fails_only_one_of_the_recounts_reads_is_reported`.

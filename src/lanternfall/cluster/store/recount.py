@@ -11,7 +11,7 @@ import math
 import zlib
 from array import array
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -79,6 +79,7 @@ class Recount:
         """Takes what survives of the usage table, by key."""
         self._partition = partition
         self._log = log
+        self._parts = list(log.parts)
         self._totals = {
             key: each
             for key, each in usage.items()
@@ -118,7 +119,7 @@ class Recount:
 
     def _uncounted(self, first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
         """Yields the verdicts in those entries that are later than their totals. Some may be repeats."""
-        for messages in _oldest_first(self._log.parts, first, last):
+        for messages in _oldest_first(self._parts, first, last):
             for message in filter(_has_verdicts, messages):
                 for verdict in decode_verdicts(zlib.decompress(message.body)):
                     if not verdict.is_refused and message.seq > self._through_of(verdict):
@@ -143,7 +144,7 @@ class Recount:
             if message.seq < ends[message.subject]:
                 settled[message.subject] = array("q", known)
 
-        for messages in _oldest_first(self._log.parts, *numbers):
+        for messages in _oldest_first(self._parts, *numbers):
             verdicts: list[tuple[int, Verdict]] = []
             for message in messages:
                 note_unread(message.seq, message.at_ns // 10**6 + CLOCK_SLACK_MS)
@@ -161,10 +162,14 @@ class Recount:
         return key_of(verdict, self._partition) in self._short and first > self._through_of(verdict)
 
 
-def _oldest_first(parts: Sequence[Part], first: int, last: int) -> Iterator[list[Message]]:
-    """Files overlap, and one may have what another has garbled. So a message waits for all that begin before it."""
+def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[Message]]:
+    """Files overlap, and one may have what another has garbled. So a message waits for all that begin before it.
+
+    A file that fails is taken out of `readable`. Otherwise the count might read what the search had missed, and
+    report no loss.
+    """
     parts = sorted(
-        (each for each in parts if max(each.first, first) <= min(each.last, last)), key=attrgetter("first")
+        (each for each in readable if max(each.first, first) <= min(each.last, last)), key=attrgetter("first")
     )
     found: dict[int, Message] = {}
 
@@ -177,11 +182,13 @@ def _oldest_first(parts: Sequence[Part], first: int, last: int) -> Iterator[list
             yield from take_before(part.first)
             wanted = range(max(part.first, first), min(part.last, last) + 1)
             if any(seq not in found for seq in wanted):
-                with suppress(parquet.Unreadable):
+                try:
                     new = (
                         each for each in part.parse(content) if each.seq in wanted and each.seq not in found
                     )
                     found |= {each.seq: each for each in new if not _has_verdicts(each) or is_intact(each)}
+                except parquet.Unreadable:
+                    readable.remove(part)
     yield from take_before(last + 1)
 
 

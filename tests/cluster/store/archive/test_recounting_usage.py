@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from collections import Counter
 from datetime import UTC, datetime
+from itertools import count
 from random import Random
 
 import msgspec
@@ -214,3 +215,21 @@ def test_lost_totals_are_made_up_from_their_own_time(draw):
 
     assert made_up.keys() & keys.keys() == keys.keys() - surviving.keys() and not recount.unread
     assert rows({}) == rows(made_up) and len(fetched) < 100
+
+
+@pytest.mark.parametrize("failing_read", [0, 1])
+def test_a_file_that_fails_only_one_of_the_recounts_reads_is_reported(failing_read):
+    reads = count()
+
+    def part(first, last):
+        def parse(content):
+            if first == 21 and next(reads) == failing_read:
+                raise parquet.Unreadable("503")
+            return holdings.read_file(Span(first, last), content.result()).messages
+
+        (content,) = log_file(first, last).values()
+        return Part("", first, last, len(content), lambda: content, parse)
+
+    recount = Recount(0, LogCopy([part(1, 20), part(21, 30)], 1, 0, []), {})
+    recount.run((0, FOREVER_MS), 30, FOREVER_MS)
+    assert [each[:2] for each in recount.unread] == [(21, 30)]
