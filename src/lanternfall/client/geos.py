@@ -18,13 +18,16 @@ Caller = tuple[bytes, bytes]  # The digest of a key, and the tenant that it name
 
 class _Binding(NamedTuple):
     geos: frozenset[str]
-    revision: tuple[int, ...]  # It only rises. A scheduler of release 0.4.0 states none.
+    revision: tuple[int, ...]  # The last edit, the publication, and the tenant. Release 0.4.0 states none.
     learnt_s: float
+    is_passed_over: bool = False  # A scheduler has since taken a request's other key in its place.
 
     def is_newer_than(self, revision: tuple[int, ...], asked_s: float) -> bool:
         """If the revisions do not tell, only an answer that was asked for since is known to be the later."""
-        do_tell = self.revision and revision and self.revision != revision
-        return self.revision > revision if do_tell else asked_s < self.learnt_s
+        own, other = self.revision, revision
+        if own[2:] != other[2:]:  # The key has moved, and two tenants' edits cannot be compared.
+            own, other = own[1:2], other[1:2]
+        return own > other if own and other and own != other else asked_s < self.learnt_s
 
 
 def callers_in(headers: Headers) -> list[Caller]:
@@ -42,13 +45,19 @@ class Bindings:
         return len(self._known)
 
     def of(self, callers: list[Caller]) -> Geos:
-        """A key's own `geos` also bind every tenant that it names. Of two that contradict, the later holds."""
+        """A key's own `geos` also bind every tenant that it names. Of two that contradict, the later holds.
+
+        If two keys have no geo in common, the one that schedulers take decides.
+        """
         if not self._known:
             return None
         entries = [self._known.get((key, each)) for key, tenant in callers for each in {tenant, b""}]
         if not (known := [each for each in entries if each]):
             return None
         common = frozenset.intersection(*[each.geos for each in known])
+        if not common and len(callers) > 1:
+            is_passed_over = (first := self._known.get(callers[0])) and first.is_passed_over
+            return self.of([callers[-1 if is_passed_over else 0]]) or self.of(callers[1:])
         return common or max(known, key=lambda each: each.learnt_s).geos
 
     def note(self, callers: list[Caller], headers: Headers, asked_s: float) -> None:
@@ -56,7 +65,10 @@ class Bindings:
         stated, counts = headers.get(b"x-geos", b""), headers.get(b"x-geos-revision", b"")
         if not (callers and (stated or (counts and self._known))):
             return
-        caller = callers[-1 if b"x-passed-over" in headers else 0]
+        is_passed_over = b"x-passed-over" in headers
+        if (first := self._known.get(callers[0])) and first.is_passed_over != is_passed_over:
+            self._known[callers[0]] = first._replace(is_passed_over=is_passed_over)
+        caller = callers[-1 if is_passed_over else 0]
         revision = tuple([int(each) for each in counts.split(b".") if each.isdigit() and len(each) <= 20])
         if (known := self._known.get(caller)) and known.is_newer_than(revision, asked_s):
             return

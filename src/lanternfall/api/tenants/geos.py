@@ -1,6 +1,7 @@
 """Applies a tenant's `geos` and a request's `inference_geo` at one scheduler."""
 
 from dataclasses import replace
+from zlib import crc32
 
 from lanternfall.api.errors import ApiError, invalid, unsupported
 from lanternfall.config.directory import TenantDirectory
@@ -27,7 +28,11 @@ class Geographies:
         if not (tenant := self._tenants.with_id(tenant_id)):
             return b""
         edited_ms = self._tenants.geos_edited_ms.get(tenant.name, 0)  # First, since it overrides the file.
-        revision = b"X-Geos-Revision: %d.%d\r\n" % (edited_ms, self._tenants.serial)
+        revision = b"X-Geos-Revision: %d.%d.%d\r\n" % (
+            edited_ms,
+            self._tenants.serial,
+            crc32(tenant_id.encode()),
+        )
         return revision + f"X-Geos: {', '.join(tenant.geos)}\r\n".encode() if tenant.geos else revision
 
     def suits_any_request(self, tenant: Tenant, region: str) -> bool:
