@@ -23,14 +23,19 @@ from lanternfall.cluster.store.restored_log import LogRestore
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.sources import find_sources
 from lanternfall.config.errors import InputError
+from lanternfall.protocol.node import StoreEntry
 from lanternfall.records.facts import pack
+from lanternfall.records.holes import RESTORED_HOLES
 from lanternfall.records.jetstream import UsageTable, stream_configs
 from lanternfall.records.settler import Checkpoint
+from lanternfall.records.usage import Query, add_usage, export_usage
 from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
 from lanternfall.runtime.store import StoreAway, Table, table_config
+from lanternfall_lab.emulation.memory_log import MemoryStore, MemoryTable
 from tests.cluster.store.archive.conftest import make_room, until
 from tests.cluster.store.archive.test_archiver import archived, flip_a_bit
 from tests.cluster.store.archive.test_backup_and_restore import bucket, merge, restored  # noqa: F401
+from tests.cluster.store.archive.test_recounting_usage import verdict
 
 pytestmark = pytest.mark.live
 
@@ -53,6 +58,11 @@ def results(tmp_path, *urls):
     sources = [source for url in urls for source in find_sources(str(url), print)]
     streams = restore(sources, tmp_path / "merged", first_wins=False, warn=print)
     return {each.stream: (each.count, each.dropped + each.gaps) for each in streams}
+
+
+def restored_usage(tmp_path):
+    keys = msgspec.msgpack.decode((tmp_path / "merged/seed").read_bytes(), type=seed.Seed).keys
+    return {key.subject[6:]: StoreEntry(key.body, 1) for key in keys if key.subject.startswith("usage.")}
 
 
 WHOLE = {"control": (1, []), "totals": (3, []), "log": (6, [])}
@@ -235,7 +245,9 @@ async def test_the_numbers_that_a_restore_skipped_are_no_loss(rig, totals, start
     new = await restored(start_rig, rig.disk_of(0))
     await new.append(1)
     assert not (await back_up(new.connection, Directory(tmp_path / "backup"))).lacking
-    assert results(tmp_path, tmp_path / "backup") == WHOLE | {"log": (7, [])}
+    # This store has no record log, so the first restore gave its usage a hole.
+    assert results(tmp_path, tmp_path / "backup") == WHOLE | {"log": (7, []), "usage": (1, [])}
+    assert restored_usage(tmp_path).keys() == {RESTORED_HOLES}
 
 
 @pytest.mark.parametrize("key", "abc")
@@ -305,17 +317,27 @@ async def test_a_lone_node_whose_log_has_a_sound_end_loses_only_the_damaged_mess
 async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_missing(
     rig, tmp_path, is_cut_short
 ):
-    await rig.create(stream_configs()[-1])
-    await Table(rig.connection, "control").put("settings", b"value")
-    for key in ("totals.0", "checkpoint.0", "totals.0"):
-        await UsageTable(rig.connection).put(key, zlib.compress(pack(Checkpoint())))
+    async def settle(n):
+        seq = (await rig.connection.ask("records-0.v.0", zlib.compress(pack([verdict(n)]))))["seq"]
+        await add_usage(table, 0, [(seq, verdict(n))], seq)
         await rig.flush_all()
+        return seq
+
+    for config in (stream_configs()[0], stream_configs()[-1]):
+        await rig.create(config)
+    await Table(rig.connection, "control").put("settings", b"value")
+    table = UsageTable(rig.connection)
+    await table.put("checkpoint.0", zlib.compress(pack(Checkpoint(through=await settle(3)))))
+    await rig.flush_all()
+    await settle(5)  # Its total replaces the one that the checkpoint relies on.
     await back_up(rig.connection, Directory(place := tmp_path / "backup"))
     if is_cut_short:
         max(place.glob("*/usage/*")).unlink()
-    assert bool(results(tmp_path, place)["usage"][1]) == is_cut_short
-    keys = msgspec.msgpack.decode((tmp_path / "merged/seed").read_bytes(), type=seed.Seed).keys
-    assert any(key.subject == "usage.checkpoint.0" for key in keys) != is_cut_short
+    assert bool((await asyncio.to_thread(results, tmp_path, place))["usage"][1]) == is_cut_short
+    (store := MemoryStore()).table |= restored_usage(tmp_path)
+    (row,) = (await export_usage(MemoryTable(store), Query())).data
+    # A settler counts whatever follows the checkpoint.
+    assert "checkpoint.0" in store.table and row.prompt_tokens == (3 if is_cut_short else 3 + 5)
 
 
 async def test_a_total_that_survives_is_exported_though_the_key_that_lists_its_day_was_lost(rig, tmp_path):
@@ -327,8 +349,7 @@ async def test_a_total_that_survives_is_exported_though_the_key_that_lists_its_d
     await back_up(rig.connection, Directory(place := tmp_path / "backup"))
     min(place.glob("*/usage/*")).unlink()
     assert results(tmp_path, place)["usage"][1]
-    keys = msgspec.msgpack.decode((tmp_path / "merged/seed").read_bytes(), type=seed.Seed).keys
-    assert {"usage.days.7", "usage.totals.7.0.0.0"} <= {key.subject for key in keys}
+    assert {"days.7", "totals.7.0.0.0"} <= restored_usage(tmp_path).keys()
 
 
 async def test_a_bucket_keeps_its_copy_of_a_file_that_the_node_has_set_aside(rig, totals, tmp_path):
