@@ -22,7 +22,8 @@ from lanternfall.scheduler.streams.sequencer import FrameBatcher
 
 _FIELDS = tuple(field.name for field in fields(Request))
 _values_of = attrgetter(*_FIELDS)
-_LEARNED = frozenset({"identity", "window_tokens", "worked_s", "estimated_tokens", "reply"})  # By the core.
+# What the core learns of a request.
+_LEARNED = frozenset({"identity", "window_tokens", "worked_s", "estimated_tokens", "reply", "resume"})
 _ENDINGS = frozenset({"refused", "ended", "failed"})
 _OF_NO_REQUEST = frozenset({"deliver", "set_degraded", "set_patience"})
 
