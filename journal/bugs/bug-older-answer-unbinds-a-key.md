@@ -14,9 +14,10 @@
 
 **Cost.** Each answer to a tenant has about 60 more bytes of headers. Against schedulers of 0.4.0, a client keeps a lifted binding until it restarts.
 
-**What the first fix broke.** A model that tested it found two new leaks, each in 2 of 2 runs.
+**What the first fix broke.** A model that tested it found two new leaks and an outage, each in 2 of 2 runs.
 
 - A key that moved to another tenant kept its old binding for good, since two tenants' edits were compared. The revision now names its tenant.
 - A request with two keys whose geos had nothing in common went by the binding that was learnt last. It now goes by the key that schedulers take.
+- A gateway's own `geos` went on binding its tenants after they were lifted, unless it called for itself again. An answer for a tenant outside them now ends that. It does not unbind the gateway's own calls, since its scheduler may only lag.
 
-Both are in `tests/api/test_bindings.py`. The header grew by up to 11 bytes.
+The tests are in `tests/api/test_bindings.py`. The header grew by up to 11 bytes.

@@ -39,3 +39,13 @@ def test_of_two_keys_with_no_geo_in_common_the_one_that_schedulers_take_decides(
     assert tell(bindings, FIRST | SECOND, b"us", b"0.1.22", x_passed_over=b"Authorization") == {"us"}
     assert bindings.of(callers_in(FIRST)) == {"eu"}
     assert tell(bindings, FIRST | SECOND, b"eu", b"0.1.11") == {"eu"}
+
+
+def test_a_gateways_geos_bind_its_tenants_until_it_is_served_for_one_outside_them():
+    bindings, named, other = Bindings(), FIRST | {b"x-tenant": b"a"}, FIRST | {b"x-tenant": b"b"}
+    tell(bindings, FIRST, b"eu", b"0.1.11")
+    assert tell(bindings, named, b"eu", b"0.1.22") == bindings.of(callers_in(other)) == {"eu"}
+    assert tell(bindings, named, b"", b"0.2.22") is bindings.of(callers_in(other)) is None
+    assert bindings.of(callers_in(FIRST)) == {"eu"}  # That scheduler may only have lagged.
+    tell(bindings, FIRST, b"eu", b"0.1.11")
+    assert bindings.of(callers_in(other)) == {"eu"}

@@ -21,6 +21,7 @@ class _Binding(NamedTuple):
     revision: tuple[int, ...]  # The last edit, the publication, and the tenant. Release 0.4.0 states none.
     learnt_s: float
     is_passed_over: bool = False  # A scheduler has since taken a request's other key in its place.
+    binds_named: bool = True  # Until its key is served for a tenant that may go elsewhere.
 
     def is_newer_than(self, revision: tuple[int, ...], asked_s: float) -> bool:
         """If the revisions do not tell, only an answer that was asked for since is known to be the later."""
@@ -51,7 +52,8 @@ class Bindings:
         """
         if not self._known:
             return None
-        entries = [self._known.get((key, each)) for key, tenant in callers for each in {tenant, b""}]
+        entries = [self._known.get(each) for each in callers]
+        entries += [own for key, _ in callers if (own := self._known.get((key, b""))) and own.binds_named]
         if not (known := [each for each in entries if each]):
             return None
         common = frozenset.intersection(*[each.geos for each in known])
@@ -72,11 +74,13 @@ class Bindings:
         revision = tuple([int(each) for each in counts.split(b".") if each.isdigit() and len(each) <= 20])
         if (known := self._known.get(caller)) and known.is_newer_than(revision, asked_s):
             return
+        geos = frozenset([geo.strip() for geo in stated.decode("latin-1").split(",")])
+        own = self._known.get((caller[0], b"")) if caller[1] else None
+        if own and own.learnt_s < asked_s and not (stated and geos <= own.geos):
+            self._known[caller[0], b""] = own._replace(binds_named=False)
         if not stated:
             self._known.pop(caller, None)
-            return
-        geos = frozenset([geo.strip() for geo in stated.decode("latin-1").split(",")])
-        if not known or known[:2] != (geos, revision):
+        elif not (known and known.binds_named and known[:2] == (geos, revision)):
             if not known and len(self._known) >= _MAX_KEYS:
                 self._known.pop(next(iter(self._known)), None)
             self._known[caller] = _Binding(geos, revision, monotonic())
