@@ -87,7 +87,7 @@ partition over about 15 s after its settler dies, or after one to two minutes in
 
 - **Only a request's first verdict counts,** and only once it is read back from the log. So a settler needs no disk and no lease, and a crash or a second settler changes nothing.
 - **Each request is added once to the usage totals.** A total names the last entry that it includes, and changes only by compare-and-set. Totals are never trimmed.
-- **A scheduler that restarts says so in the log.** Its open legs will never end, so they settle with `usage_in_doubt`. It says the same for an interim that has ended. One that is only silent is waited for six hours.
+- **A scheduler that restarts says so in the log.** Its open legs will never end, so they settle with `usage_in_doubt`. It says the same for an interim that has ended. One that is only silent is waited for six hours, also by a completion that has no receipt.
 - **A resume's completion waits for the request's first leg,** which has its call key and its cache hit, or for marks that show it is lost.
 - **A silent trio is waited for until it marks or is retired,** but only by the requests that need its marks. If the archive needs
   their room, the settler appends their facts again, so that the rest can be dropped.
@@ -101,7 +101,7 @@ waits until each trio has shipped what it had by then. Later completions are wai
 by that try's deadline. There are three limits:
 
 - A trio that has been silent for 15 s is not waited for. If the first try completed there, a later one carries the call's bill.
-  That also happens for about 30 s after a completion whose receipt was lost. An unfinished try waits for that completion's verdict.
+  That also happens while a completion waits for its receipt. An unfinished try waits for that completion's verdict.
 - A partition remembers its last 4,194,304 calls. That is 12 minutes of 22,000 requests/s, or 46 hours of 100.
 - In each partition, a tenant may have 1,048,576 tokens waived, and one more for every ten that it is billed. Further
   repeats are billed, or one key would buy any number of samples. This *credit* also pays for some prompts that got no token.
@@ -121,7 +121,8 @@ order, and the trio leaves the list with no request in doubt.
 
 Retire a trio if two of its nodes have gone without closing. Requests that were open since its last marks then settle in doubt.
 The command refuses a trio that is less than a minute behind. In case it was only cut off, event ids name it for a week, and it
-saves no resume of their requests. A request whose scheduler had not heard of the retirement settles in doubt.
+saves no resume of their requests. A request whose scheduler had not heard of the retirement settles in doubt. Usage has a hole for that week, unless `--stopped` is given.
+A trio whose nodes have all stopped in order is retired by the first scheduler whose fleet file lacks them.
 
 If one recorder is dead and another crashes, the trio waits for the dead one's disk, and the list names that node.
 Start it again, or retire it: that gives up only its disk, and the other two go on.

@@ -1,11 +1,17 @@
 """Verdicts go on, and no fact is lost, when a node leaves for good."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.holes import holes_in
+from lanternfall.records.log import Kind
+from lanternfall.records.marks import decode_mark
 from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
+from lanternfall.runtime.store import StoreAway
+from lanternfall_lab.emulation.memory_log import MemoryLog
 from tests.records.recorders import FIRST, LAPTOP, OLD_TWIN, SECOND, STORE, Fleet, one_region, running
 
 SMALL = replace(
@@ -13,6 +19,7 @@ SMALL = replace(
     regions=(LAPTOP.regions[0], *(replace(each, schedulers=1, gates=1) for each in LAPTOP.regions[1:])),
     controllers=1,
 )
+WITH_GATES = replace(LAPTOP, regions=(replace(LAPTOP.regions[0], gates=5), *LAPTOP.regions[1:]))
 LAPTOPS_GATE = planned_trios(LAPTOP)[0].recorders[-1]
 SCHEDULER, GATE, POD = planned_trios(SMALL)[-1].recorders
 
@@ -114,7 +121,7 @@ def test_a_trio_that_was_stopped_saves_resumes_after_a_start_without_the_store(s
 
 @pytest.mark.parametrize("stopping", [stop, stop_together])
 def test_gates_that_were_stopped_are_waited_for_only_while_the_fleet_file_has_them(stopping):
-    with running(replace(LAPTOP, regions=(replace(LAPTOP.regions[0], gates=5), *LAPTOP.regions[1:]))) as rig:
+    with running(WITH_GATES) as rig:
         since_ms = rig.now_ms()
         stopping(rig, *planned_trios(rig.fleet)[0].recorders)
         assert not is_covered_since(rig, since_ms)
@@ -128,7 +135,36 @@ def test_gates_that_were_stopped_are_waited_for_only_while_the_fleet_file_has_th
         assert holes_in(rig.coverage()) == []
 
 
-def test_so_they_do_if_one_of_the_two_never_started():
+def test_such_a_retirement_reaches_every_partition_though_an_append_fails(monkeypatch):
+    append, failed = MemoryLog.append, set()
+
+    async def fail_once(log, kind, page, body):
+        if page == 1 and kind is Kind.MARKS and decode_mark(body).is_closing and log not in failed:
+            failed.add(log)
+            await asyncio.sleep(1)
+            raise StoreAway
+        return await append(log, kind, page, body)
+
+    with running(WITH_GATES) as rig:
+        stop(rig, *(gone := planned_trios(WITH_GATES)[0]).recorders)
+        monkeypatch.setattr(MemoryLog, "append", fail_once)
+        rig.fleet = LAPTOP
+        rig.kill(FIRST)
+        rig.start(FIRST)
+        rig.wait(20.0)
+        coverages = rig.finish(FIRST, rig.records[FIRST].marks.coverages())
+        assert failed and not any(gone.name in each.open_trios() for each in coverages)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may start again without the store.")
+def test_marks_go_on_while_all_three_nodes_of_a_planned_trio_are_stopped():
+    with running() as rig:
+        since_ms = rig.now_ms()
+        stop(rig, *planned_trios(LAPTOP)[-1].recorders)
+        assert is_covered_since(rig, since_ms)
+
+
+def test_marks_go_on_while_one_node_is_down_and_another_never_started():
     rig = Fleet(SMALL)
     try:
         for name in sorted(rig.nodes.keys() - {POD}):

@@ -61,6 +61,7 @@ class Records:
         self._shipper = Shipper(log, entry_bytes)
         self.is_store_writable = False  # Only a scheduler keeps this up to date, and the next.
         self.retired: tuple[int, ...] = ()  # As in `Fact`.
+        self._retiring: list[Mark] = []
         self._store_answered_s = 0.0
         self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
         self._relieved_disk: Disk | None = None
@@ -240,8 +241,10 @@ class Records:
         coverage = await self.marks.coverage(0)
         newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage, self._reach.nearest_trio)
         self.writer.unshipped.compare_with(coverage)
-        for mark in retirements_of_stopped(coverage, self._node.config.fleet):
-            await self._shipper.mark(mark)
+        self._retiring = self._retiring or retirements_of_stopped(coverage, self._node.config.fleet)
+        while self._retiring:  # An append that fails may have reached this partition, and not the others.
+            await self._shipper.mark(self._retiring[-1])
+            self._retiring.pop()
         self.clock.keep_after((newest_ms + TRAIL_MS) / 1000)
         now_s, through_ms = self._node.io.now_s(), self.clock.now_ms() - TRAIL_MS
         if newest_ms != self._newest_mark[0]:
