@@ -1,6 +1,7 @@
 """A trio is retired though its region was only cut off, and clients go on resuming there. It is in virtual time."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -53,9 +54,10 @@ def test_it_serves_no_resume_of_a_request_whose_scheduler_knew_that(where, statu
 
 def test_another_request_is_served_there_and_is_unknown():
     async def story(world):
-        await retire_the_west(world)
-        assert not world.records[EAST].retired
-        client = await left_in_the_east(world)
+        # The request comes before its scheduler has next read the marks, which it does at random times.
+        with patch("lanternfall.records.service.retired_tags", return_value=()):
+            await retire_the_west(world)
+            client = await left_in_the_east(world)
         await read(client, WEST, client.events[-1])
         early, last = await look_up(client, EAST), await final(client, EAST)
         assert (client.ending, early["final"]) == ("completed", False)
