@@ -59,4 +59,4 @@ What stands in the way now:
 1. **Hosts that stall.** One machine in ten loses up to a quarter of its requests while its host withholds a third of its time.
 2. **The records are now most of what crosses a link.** In a sample of 4 s, the store and the recorders sent 10,700 packets a second, and the trunks 3,400. Lists of members sent 1,600.
    The links' machines also carry the store, so the first figure includes its clients in the same region.
-3. **The store still reported a stream with no quorum** under load, for a few lines at two moments of the second run. The first and the third had none under load. We did not trace it.
+3. **[A store node restarted itself](bugs/bug-a-sound-store-node-restarts-under-load.md)** in the second run, and one partition of the log had no quorum at two moments.
