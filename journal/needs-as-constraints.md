@@ -10,7 +10,7 @@ With pools, models and geographies, plain use left requests with no pod for good
 
 The oracle imports nothing from the product. It searches every fleet that can be reached by renting, replacing or changing one pod at a time, without taking a pod that some want relies on. If one of those serves everybody, the controller must get there.
 
-The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as `quota`, 2 as `barred`, 1 as `unreplaced`, and 1 for a false `context_length_exceeded`. This one passed the first 200. Thousands have not been run. A seed takes about 1.3 CPU-seconds.
+The controller of 0.4.0 fails 19 of the first 60 seeds: 11 as `unordered`, 4 as `quota`, 2 as `barred`, 1 as `unreplaced`, and 1 for a false `context_length_exceeded`. This one passed 460 of 462. One of the two failures is mended, and the other is under "What is left". Thousands have not been run. A seed takes about 1.3 CPU-seconds.
 
 What it does not check:
 
@@ -43,6 +43,7 @@ What it does not check:
 - **Take a pod for a floor at each decision.** Each such change was cold, so a new model with `min_pods = 5` had two pods after 160 s. One pod is now taken at a time, and the dealer copies the rest from it.
 - **An order may wait for a slow `stop`.** It counted as booting while another pool had room. Stopping machines are now listed, and use up room.
 - **A draining pod is leaving.** That would have ended each pod that `roll` restarts, so a pod now says when it has a notice.
+- **Only a cloud sends a `Drain` of term 0.** A campaign's change of role does too, and so does the simulator's restart, whose pods were then replaced. Only the reader of a cloud's notices now sets `has_notice`.
 - The campaign's first version timed `stop` on the controller's clock and not the world's, so no stop ended. Its figures from before that was mended are not used here.
 
 ## Cost
@@ -60,6 +61,7 @@ Those days have no bound tenant and one size of memory, so a need seldom binds. 
 
 ## What is left
 
+- Seed 455: a model that only bound requests ask for is also owed a pod anywhere. In a full fleet that useless pod can hold the one place to which another model could move, to free a pod inside.
 - A need for large pods has no work of its own, beyond its first pod and its stalled streams. New long prompts that find every large pod full rent no more of them.
 - Two models that need the only large pod take no turns on it.
 - A pod that a need relies on stays in a dear pool until the dealer happens to give its model another.

@@ -432,7 +432,6 @@ class Pod(PodNode):
         self.empty_by_s = self.io.now_s() + drain.within_s
         if drain.term == 0:  # A controller waits for streams that cannot leave.
             self.gone_s = min(self.gone_s, self.empty_by_s)
-            self.has_notice |= self._leaving
         works_for_s = prefills_for_s(drain.within_s) if drain.term == 0 else 0.0
         if works_for_s:
             self.io.call_at(self.io.now_s() + works_for_s, self._close)
@@ -448,9 +447,9 @@ class Pod(PodNode):
 
     def stop_within(self, seconds: float) -> None:
         """Drains as on a short preemption notice, but streams that cannot leave have all that time to finish."""
-        gone_s, has_notice = min(self.gone_s, self.io.now_s() + seconds), self.has_notice
+        gone_s = min(self.gone_s, self.io.now_s() + seconds)
         self.on_message(CLOUD_NODE, Drain(term=0, within_s=min(seconds, _MIGRATION_S)))
-        self.gone_s, self.has_notice = gone_s, has_notice
+        self.gone_s = gone_s
 
     def _could_serve_as(self, role: PodRole) -> bool:
         if not self.engine.capabilities.changes_role:

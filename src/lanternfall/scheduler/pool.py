@@ -148,8 +148,7 @@ class Pool:
 
     def own_memory_blocks(self, residency: Residency | None) -> int:
         """The largest pod of those regions that may run this model, may lately have done so, or may be dealt it."""
-        now_s = self._io.now_s()
-        since_s, is_dealt = now_s - _REPLACED_WITHIN_S, now_s < self.unserved.promised_until_s
+        since_s, is_dealt = self._io.now_s() - _REPLACED_WITHIN_S, self.cluster_state.fleet.controllers > 0
         sizes = [
             blocks
             for name, blocks in self.memory_blocks.items()

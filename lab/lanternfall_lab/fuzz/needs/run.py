@@ -170,7 +170,8 @@ class _Trial:
             world, notice_s = self.stage.world, self._rng.choice((5.0, 30.0, 60.0))
             self._noticed.add(pod)
             self._log(f"{pod} has {notice_s} s")
-            if self._site:  # Only the pod hears of it.
+            if self._site:  # Only the pod hears of it, as with `--notices`.
+                self.stage.pod(pod).has_notice = True
                 world.warn(pod, notice_s)
                 self.stage.clock.call_at(self.stage.clock.now_s + notice_s, world.end, pod)
             else:
