@@ -4,6 +4,7 @@ Nothing here depends on timing: a resume is answered only when its test says so.
 """
 
 import asyncio
+import time
 from collections import Counter
 from contextlib import asynccontextmanager
 from random import Random
@@ -12,7 +13,7 @@ import httpx2
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts
-from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT
+from lanternfall.client.turns import MAX_RESUMES_IN_FLIGHT, Turns, end_turn, take_turn, take_turn_blocking
 from tests.api.rig import completion, eventually
 from tests.api.test_quotas import exhaust
 
@@ -158,3 +159,22 @@ async def test_a_scheduler_reads_the_resumes_that_wait_by_deadline(rig, monkeypa
     quota.cpu._credit_s = quota.cpu._delivery_credit_s = 0.05
     assert {heard.ending for heard in await asyncio.gather(*resumes)} == {"length"}
     assert order == [event_ids[deadline_s] for deadline_s in sorted(event_ids)]
+
+
+@pytest.mark.parametrize("how", ["timed out", "cancelled", "blocking"])
+async def test_a_resume_that_stops_waiting_holds_no_place(how):
+    turns, now_s = Turns(), time.monotonic()
+    held = [await take_turn(turns, now_s + 600, 0) for _ in range(MAX_RESUMES_IN_FLIGHT)]
+    if how == "blocking":
+        assert take_turn_blocking(turns, now_s + 600, 0) is None
+    elif how == "timed out":
+        assert await take_turn(turns, now_s + 600, 1) is None
+    else:
+        waiting = asyncio.create_task(take_turn(turns, now_s + 600, 500))
+        await until_all_wait()
+        end_turn(held.pop())  # It is given its turn, and is cancelled before it can use it.
+        waiting.cancel()
+        await asyncio.wait([waiting])
+    assert all(held) and turns.rivals(now_s + 600, now_s) == len(held)
+    end_turn(held.pop())
+    assert take_turn_blocking(turns, now_s + 600, 0)

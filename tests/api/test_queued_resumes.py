@@ -3,6 +3,7 @@
 import asyncio
 import threading
 import time
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -71,9 +72,25 @@ async def test_a_resume_that_cannot_get_cpu_time_ends_in_time(rig, send, is_whol
     await asyncio.wait_for(reader.readuntil(b"resume_timed_out"), deadline_s - time.monotonic())
 
 
+def waiting_connection(deadline_s):
+    return SimpleNamespace(last_call=deadline_s and SimpleNamespace(deadline_s=deadline_s), closing=False)
+
+
+async def test_large_resumes_get_the_thread_by_deadline():
+    worker, quota, order = task_pool._Worker(), SimpleNamespace(cpu=CpuBudget(1.0)), []
+    jobs = {
+        each: asyncio.create_task(worker.run(waiting_connection(each), quota, partial(order.append, each)))
+        for each in (900, None, 600, 200, 50, 400, 100)
+    }
+    await asyncio.sleep(0)
+    jobs.pop(50).cancel()
+    await asyncio.gather(*jobs.values())
+    assert order == [900, 100, 200, 400, 600, None]
+
+
 async def test_work_that_was_given_up_still_earns_its_thread_a_rest():
     """Otherwise resumes that time out would keep a tenant's thread busy, with their bodies queued for free."""
-    worker, connection = task_pool._Worker(), SimpleNamespace(last_call=True, closing=False)
+    worker, connection = task_pool._Worker(), waiting_connection(600.0)
     quota, begun, may_end = SimpleNamespace(cpu=CpuBudget(1e-9)), threading.Event(), threading.Event()
     first = asyncio.create_task(worker.run(connection, quota, lambda: (begun.set(), may_end.wait(20))))
     await eventually(begun.is_set)

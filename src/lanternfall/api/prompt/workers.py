@@ -8,9 +8,9 @@ caller's quota.
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from hashlib import blake2s
@@ -30,6 +30,7 @@ from lanternfall.api.models import ApiModel
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.geos import Geographies
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
+from lanternfall.api.turns import Line
 from lanternfall.api.window import OVERFLOW, overflow, prompt_too_long
 from lanternfall.protocol.pieces import PieceSender, pieces_of
 from lanternfall.protocol.residency import Residency
@@ -59,11 +60,12 @@ def weigh_body(http: HttpRequest, renderings: int) -> int:
 class _Worker:
     """A thread that sleeps after each job for long enough to keep to its quota's share of a core.
 
-    Resumes go first: all other work has to pass `_queue`, so only one such job is ever ahead of them.
+    Resumes go first, by deadline.
     """
 
     def __init__(self) -> None:
-        self._thread, self._turn, self._queue = ThreadPoolExecutor(1), asyncio.Lock(), asyncio.Lock()
+        self._thread, self._is_taken = ThreadPoolExecutor(1), False
+        self._line: Line[asyncio.Event] = Line()
         self._rested_s = 0.0
         self._job: Future[Any] | None = None
 
@@ -77,7 +79,7 @@ class _Worker:
                 self._rested_s = time.monotonic() + rest_s
 
         give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
-        async with nullcontext() if connection.last_call else self._queue, self._turn:
+        async with self._turn(connection.last_call.deadline_s if connection.last_call else None):
             if self._job:  # It was given up, and is still running.
                 await asyncio.wrap_future(self._thread.submit(int))
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
@@ -87,6 +89,23 @@ class _Worker:
             self._job = job
             job.add_done_callback(self._forget)  # Its result holds a prompt.
             return await asyncio.wrap_future(job)
+
+    @asynccontextmanager
+    async def _turn(self, resume_deadline_s: float | None) -> AsyncIterator[None]:
+        self._line.join(given := asyncio.Event(), resume_deadline_s)
+        self._give_turn()
+        try:
+            await given.wait()
+            yield
+        finally:
+            self._line.pop(given, None)
+            self._is_taken &= not given.is_set()
+            self._give_turn()
+
+    def _give_turn(self) -> None:
+        if self._line and not self._is_taken:
+            self._is_taken = True
+            self._line.take_next().set()
 
     def _forget(self, job: Future[Any]) -> None:
         self._job = None
