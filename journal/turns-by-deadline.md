@@ -1,0 +1,41 @@
+# Turns by deadline
+
+**The problem.** [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md), and were sent with 0.4 s left.
+
+**They are now sent at once. That is not yet enough if the nearest scheduler is saturated.**
+
+## The rules
+
+- **Order.** The client's turns, the tenant's wait for CPU time and its thread for large bodies all go by deadline.
+- **Rivals.** Order alone lets 64 long resumes hold a client's turns while the scheduler serves other clients' short ones. So a resume counts only those with at most about twice its time left.
+- **Spreading.** A resume with 192 rivals at a scheduler looks for another for up to 0.6 s, and then takes the shortest line.
+
+We did not raise the last turn from 0.4 s to 2 s, though that hid the fault in two runs. It would release the limit on resumes in flight just when a crowd is largest. The rules were not measured one by one.
+
+## Figures
+
+`laptop`, with 7,000 long streams and 500 with a deadline of 4 s offered to one region, and one of its two schedulers killed. Each row is one live run with four client processes, on a shared machine.
+In all but the last row, the schedulers refused much of the load, so the crowd was smaller than was meant.
+
+| Code | Cores | Resumes | Lost |
+|---|--:|--:|--:|
+| Before | 3 | 2,650 | 134 |
+| Before | 3 | 789 | 53 |
+| After | 3 | 739 | 0 |
+| After | 3 | 824 | 78 |
+| After | 3 | 750 | 0 |
+| After | 7 | 1,824 | 1 |
+| After | 7 | 1,513 | 0 |
+| After, with the load ramped over 21 s | 7 | 3,336 | 45 |
+
+In the simulator, 750 long prompts lost 44 requests before, and lose none now.
+
+## What stands in the way
+
+We guessed that a short deadline should stay at the nearest scheduler, since it passes the line there. In the last run that was wrong. Each lost request that we followed was sent within 0.8 s of the kill, with 1 to 2.4 s left, to the region's other
+scheduler. That one had about 3,500 streams of its own, and left 297 resumes with no status line. The four schedulers abroad answered all but 4 of 2,970.
+
+We have not traced the wait inside it. Writing tokens may use up the tenant's share of its CPU, so that resumes wait until their last call, whose 0.4 s is then too short. Two things are left to try: to judge a scheduler by how long
+its answers take as well as by its line, and to let a resume that is nearly due pass the tenant's debt for writing tokens.
+
+One try with 10,000 streams through two fronts was stopped after 130 s, before it had a result.
