@@ -184,8 +184,9 @@ class Players:
     async def _write(self, number: int, schedulers: dict[str, Records], region: str) -> None:
         options, begun = self._options, 0
         rate = options.rate * _SHARES[list(FULL_SIZE.region_named).index(region)] / options.schedulers
+        seed = 10_000 * options.seed + 100 * number
         traffics = [
-            (records, Traffic(Resumes[options.resumes], [name], 10_000 * options.seed + 100 * number + place))
+            (records, Traffic(Resumes[options.resumes], [name], seed + place, options.partition))
             for place, (name, records) in enumerate(schedulers.items())
         ]
         while (at_s := time.monotonic() - self.began_s.value) < options.seconds or any(
@@ -337,6 +338,7 @@ def main() -> None:
     )
     parser.add_argument("--kill", action="store_true", help="Kills every settler, with its node.")
     parser.add_argument("--settler-delay", type=float, default=0, help="Seconds added to their round trips.")
+    parser.add_argument("--partition", type=int, help="Puts all the load there, to suit a small machine.")
     parser.add_argument("--patience", type=float, default=300, help="Seconds to wait after the load.")
     parser.add_argument("--state", type=Path, help="Keeps the cluster's disks and logs there.")
     parser.add_argument(
