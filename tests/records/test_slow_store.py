@@ -11,6 +11,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.records import apart
 from lanternfall.records.checkpoint import Checkpoint, stored_form
 from lanternfall.records.facts import Resumes, pack
+from lanternfall.records.log import Kind
 from lanternfall.records.roster import retirement
 from lanternfall.records.settling import Pace, PartitionRunner, Progress, settle_own_share
 from lanternfall.records.shipping import Shipper
@@ -53,14 +54,30 @@ def test_a_successor_reads_its_calls_though_some_read_always_fails(far):
     assert far.billed().total() == 1
 
 
+async def test_a_successor_reads_the_recent_log_again_in_place_of_its_many_pages():
+    rig = Rig()
+    early, late = ([request(k, 4 * n, NOON_MS + k) for n in range(100)] for k in range(2))
+    await rig.ship(*map(ended, early), *map(opened, late))
+    await rig.settle()
+    read_page, kinds = rig.log.read_page, set()
+    rig.log.read_page = lambda kind, *others, **options: (
+        kinds.add(kind) or read_page(kind, *others, **options)
+    )
+    await rig.ship(*map(ended, early + late))
+    await rig.settle()
+    assert (kinds, [row.requests for row in await rig.usage()]) == ({Kind.MARKS}, [200])
+
+
 def test_a_successor_loads_many_pages_at_once_after_each_stall(far):
     refs = [request(page=4 * n) for n in range(700)]
     far.for_a_second(far.ship(*map(opened, refs)))
     far.for_a_second(far.settle())
+    far.for_a_second(far.ship(ended(request(1, arrived_ms=DEADLINE_MS))))  # The others are no longer recent.
+    far.for_a_second(far.settle())
     far.for_a_second(far.ship(*map(ended, refs)))
     start_on_a_stalling_store(far)
     far.clock.run_until(600)
-    assert far.billed().total() == 700
+    assert far.billed().total() == 701
 
 
 class Nodes:

@@ -20,6 +20,7 @@ from math import inf
 from operator import attrgetter
 from random import Random
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -363,7 +364,9 @@ def run_backlog_seed(seed: int) -> Report:
     logger, errors = logging.getLogger("lanternfall.records"), BufferingHandler(sys.maxsize)
     logger.addHandler(errors)
     try:
-        breaches = world.play()
+        # Its pages are few, so for half of the seeds a successor reads the log again as a large fleet's does.
+        with patch("lanternfall.records.rereading._FEW_PAGES", 64 * (seed % 2)):
+            breaches = world.play()
     finally:
         logger.removeHandler(errors)
     breaches += [errors.format(each) for each in errors.buffer if each.exc_info]

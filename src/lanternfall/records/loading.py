@@ -4,43 +4,16 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Collection
 from functools import partial
-from itertools import compress
 
-import msgspec
-from msgspec import Raw, Struct
-
-from lanternfall.records.facts import pack
 from lanternfall.records.log import Entry, History, Kind, Log, partition_of
+from lanternfall.records.rereading import Remains
 from lanternfall.records.saving import Saver
 from lanternfall.records.settler import Settler
 from lanternfall.records.tasks import map_concurrently
-from lanternfall.records.verdicts import decode_verdicts
 from lanternfall.records.window import Window
 
 # For entries, and as many for verdicts. A page is two reads, and an archiver takes 256 calls at once.
 MAX_FETCHES = 128
-
-
-class _Named(Struct, array_like=True, gc=False):
-    id: str
-
-
-class _FactOf(Struct, array_like=True, gc=False, tag=1):
-    request: _Named
-
-
-_decode_requests = msgspec.msgpack.Decoder(list[_FactOf]).decode
-_decode_packed = msgspec.msgpack.Decoder(list[Raw]).decode
-
-
-def _without_completed(facts: list[Entry], verdicts: list[Entry]) -> list[Entry]:
-    """Nearly all of a page is facts of requests that were settled as completed. They can change nothing."""
-    statuses = {each.id: each.status for entry in reversed(verdicts) for each in decode_verdicts(entry.body)}
-    left = []
-    for entry in facts:
-        matter = [statuses.get(each.request.id) != "completed" for each in _decode_requests(entry.body)]
-        left.append(entry._replace(body=pack(list(compress(_decode_packed(entry.body), matter)))))
-    return left
 
 
 class Loader:
@@ -132,11 +105,11 @@ class Loader:
 
         facts, verdicts = await map_concurrently(read, (Kind.FACTS, Kind.VERDICTS))
         dropped_through = max(facts.dropped_through, verdicts.dropped_through)
-        entries = sorted(_without_completed(facts.entries, verdicts.entries) + verdicts.entries)
+        entries = Remains(page, verdicts.entries + facts.entries).entries()
         history = History(
             entries, max(facts.whole_since_ms, verdicts.whole_since_ms), verdicts.lost, dropped_through
         )
-        del facts
+        del facts, verdicts
         if dropped_through and settler.has_traces:  # They are read last and to the end, since they move on.
             entries += (await call(partial(self._log.read_page, Kind.TRACES, page))).entries
         await self._saver.account_for_drop(settler, dropped_through)

@@ -15,6 +15,7 @@ from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
 from lanternfall.records.log import Kind, Log, Table
 from lanternfall.records.marks import Coverage, Gap
+from lanternfall.records.rereading import reread
 from lanternfall.records.settler import Settler
 from lanternfall.records.tasks import finish_all, map_concurrently
 from lanternfall.records.usage import Settled, add_usage, last_counted, save_settled
@@ -88,7 +89,8 @@ class Saver:
 
     def __init__(self, records: Log, table: Table, partition: int, *, is_patient: bool) -> None:
         self._log, self._partition = records, partition
-        self._window = Window(32, 128, is_patient=is_patient)
+        self._window = Window(128, 128, is_patient=is_patient)
+        self._reads = Window(1, 1, is_patient=is_patient)
         self._bare_table = table
         self._table, self._totals = _TableThrough(table, self._call), _Totals(table, self._call)
         self.saved_through = 0
@@ -102,11 +104,20 @@ class Saver:
     async def restore(self) -> Settler:
         start, _ = await read_checkpoint(self._table, self._partition)
         self._saved_chunks = start.call_chunks[1]
-        counting = asyncio.ensure_future(self._read_counted(start))
+        jobs = (
+            asyncio.ensure_future(self._read_calls(start)),
+            asyncio.ensure_future(self._read_counted(start)),
+            asyncio.ensure_future(reread(self._log, self._partition, start, self._reads)),
+        )
         try:
-            settler = Settler(start, await self._read_calls(start), await counting)
+            calls, counted, pages = await asyncio.gather(*jobs)
         finally:
-            counting.cancel()
+            for job in jobs:
+                job.cancel()
+        settler = Settler(start, calls, counted)
+        for number in list(pages):
+            settler.load_from_its_start(number, pages.pop(number).entries())
+            await rest(0)
         self.saved_through = start.through
         return settler
 

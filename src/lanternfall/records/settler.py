@@ -314,6 +314,14 @@ class Settler:
             )
         self._note_change(number, page)
 
+    def load_from_its_start(self, number: int, entries: list[Entry]) -> None:
+        """Takes all from the `first_sequence` of a page that was begun unread, and so knows what it knew then."""
+        begun_ms = self.open_pages[number].begun_ms
+        self.load(number, History(entries))
+        page = self._pages[number]
+        page.begun_ms = page.listed_from_ms = begun_ms
+        self._note_change(number, page)
+
     def apply(self, entry: Entry) -> None:
         if entry.kind is Kind.GAP:
             self._pass_gap(entry.sequence)

@@ -23,7 +23,7 @@ _LONGEST_LEG_MS = 7 * 24 * 3600 * 1000
 AWAIT_RECEIPT_MS = 30_000
 _MAX_LEGS = 256
 _ENTRY_BYTES = 2**20
-_NO_LEGS = Raw(pack([]))
+NO_LEGS = Raw(pack([]))
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
@@ -41,7 +41,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=
     is_in_doubt: bool = False
     is_waived: bool = False  # Its usage is on no bill.
     deciding_leg: int = 0
-    legs: Raw = _NO_LEGS  # The last fact of each, for `decode_facts`. Only look-ups need them.
+    legs: Raw = NO_LEGS  # The last fact of each, for `decode_facts`. Only look-ups need them.
     answer: bytes = (
         b""  # The JSON that an earlier release gave for the request. It takes the place of `legs`.
     )
