@@ -61,6 +61,14 @@ async def config_of(connection):
     return (await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(0)}", b""))["config"]
 
 
+async def test_traces_are_stored_as_marks_that_no_reader_of_marks_is_given(connection):
+    log = StoreLog(connection)
+    traces = Entry(await log.append(Kind.TRACES, 0, b"traces"), Kind.TRACES, 0, b"traces")
+    assert (await log.read(0, 0)).entries == (await log.read_page(Kind.TRACES, 0)).entries == [traces]
+    assert not (await log.read_page(Kind.MARKS, 0)).entries
+    assert (await connection.ask_for_last(stream_name(0), f"{stream_name(0)}.m.*"))["message"]
+
+
 async def test_a_store_has_an_id_before_it_has_any_other_stream(connection):
     await connection.ask(f"$JS.API.STREAM.DELETE.{FOUNDING_TABLE}", b"")
     await Table(connection, "first").create()

@@ -11,7 +11,7 @@ from lanternfall.records.contests import ContestsState
 from lanternfall.records.facts import pack
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, SchedulerHorizons
 from lanternfall.records.log import Table
-from lanternfall.records.marks import FOREVER_MS, CoverageState, Gap
+from lanternfall.records.marks import FOREVER_MS, CoverageState
 from lanternfall.records.tries import TriesState
 
 
@@ -70,7 +70,6 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     # Each verdict up to that entry has a trace after it, unless its request began by that time.
     forgotten: Horizon = NOTHING_COUNTED
     traced_ms: int = 0  # No request with a trace began later.
-    expired: dict[int, Gap] = {}  # By hour: when the requests arrived that may have expired unbilled.
     awaited: dict[int, bytes] = {}  # See `Awaited`.
     tries: TriesState = {}
     waived_tries: dict[bytes, int] = {}

@@ -110,7 +110,9 @@ class Loader:
             entries, max(facts.whole_since_ms, verdicts.whole_since_ms), verdicts.lost, dropped_through
         )
         del facts, verdicts
-        if dropped_through and settler.has_traces:  # They are read last and to the end, since they move on.
+        if (
+            dropped_through and settler.retention.has_traces
+        ):  # They are read last and to the end, since they move on.
             entries += (await call(partial(self._log.read_page, Kind.TRACES, page))).entries
         await self._saver.account_for_drop(settler, dropped_through)
         for last in settler.undated_gaps(history):

@@ -158,13 +158,14 @@ class Saver:
         if stored.through < self.saved_through or is_overtaken:
             raise Outdated
         if stored.through <= settler.through:
-            settler.note_forgotten(stored.forgotten)
+            settler.retention.adopt(stored.forgotten)
         checkpoint, needed_from, verdicts = (
             settler.checkpoint(),
             settler.needed_from,
             settler.uncounted.copy(),
         )
-        holes = sorted({*holes_in(settler.coverage, settler.oldest_pending_ms), *checkpoint.expired.values()})
+        holes = holes_in(settler.coverage, settler.oldest_pending_ms)
+        expired = settler.retention.unsaved_holes.copy()
         doubted = [verdict for _, verdict in verdicts if verdict.is_in_doubt]
         lasting_holes, withdrawn = holes_of(doubted, settler.coverage), settler.withdrawn_late.copy()
         settled, now_ms = Settled(settler.counted_ms(holes), checkpoint.horizons), settler.now_ms
@@ -175,7 +176,8 @@ class Saver:
         ]
 
         async def add(begun_ms: int) -> None:
-            await keep_holes(self._table, lasting_holes)
+            await keep_holes(self._table, [*lasting_holes, *expired.values()])
+            settler.retention.note_saved(expired)
             if requests := [*withdrawn, *unproven(doubted)]:
                 await self._call(partial(correct, self._log, self._bare_table, requests))
             del settler.withdrawn_late[: len(withdrawn)]
@@ -207,7 +209,7 @@ class Saver:
                 stored, _ = await read_checkpoint(self._table, self._partition)
                 if stored.through > settler.through:
                     raise Outdated
-                settler.note_forgotten(stored.forgotten)
+                settler.retention.adopt(stored.forgotten)
                 self._compared_drop = dropped_through
 
     async def _call(self, call: Callable[[], Awaitable[T]]) -> T:

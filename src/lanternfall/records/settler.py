@@ -14,7 +14,7 @@ The log keeps all from the oldest such page on. When the store needs that room, 
 began after the slowest trio's marks, or else its trace (see `traces`).
 """
 
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -31,6 +31,7 @@ from lanternfall.records.marks import FOREVER_MS, Coverage, Gap, decode_mark
 from lanternfall.records.outcome import Bill, Outcome, is_receipt, legs_of, outcome
 from lanternfall.records.pending import ENDED, Page, Pending
 from lanternfall.records.plain import decode_outlines, is_plain, plain_covered_ms, plain_verdict
+from lanternfall.records.retention import Retention
 from lanternfall.records.retirements import (
     Retirement,
     is_open_to_any,
@@ -49,7 +50,6 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 1000
-_HOUR_MS = 3600_000
 _FEW_REQUESTS = 8  # Looking at so many takes less than keeping to an agenda.
 _YOUNG_MS = MAX_DOUBT_MS // 2
 _DATING_MARKS = 6  # Any one may be of a recorder that is behind.
@@ -86,12 +86,7 @@ class Settler:
         self.uncounted: list[
             tuple[int, Verdict]
         ] = []  # First verdicts, with their entries' sequence numbers.
-        self.expired = Counter[str]()  # By request, the facts that came too late to be told from repeats.
-        self._expired_arrivals = start.expired.copy()
-        self.forgotten, self._traced_ms = start.forgotten, start.traced_ms
-        self._tracing: list[
-            tuple[int, int]
-        ] = []  # How far verdicts are traced, and those traces' last entry.
+        self.retention = Retention(start)
         # By page: how far trios must have shipped, or else marked, before it is worth another look.
         self._asleep: dict[int, tuple[int, int]] = {}
         self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
@@ -133,16 +128,12 @@ class Settler:
     @property
     def needed_from(self) -> int:
         """The first sequence number that the log must keep."""
-        return min(self.forgotten.through + 1, self._first_open_sequence())
+        return min(self.retention.forgotten.through + 1, self._first_open_sequence())
 
     @property
     def oldest_pending_ms(self) -> int:
         """No pending request arrived earlier."""
         return min((page.arrived_ms for page in self.open_pages.values()), default=FOREVER_MS)
-
-    @property
-    def has_traces(self) -> bool:
-        return self._traced_ms > self.forgotten.begun_ms
 
     @property
     def marks_lag_ms(self) -> int:
@@ -197,11 +188,10 @@ class Settler:
             contests=self._waivers.contests.state(),
             schedulers=self._schedulers.copy(),
             doubted_until_ms=self._doubted_until_ms,
-            forgotten=self.forgotten,
-            traced_ms=self._traced_ms,
+            forgotten=self.retention.forgotten,
+            traced_ms=self.retention.traced_ms,
             tries=self._waivers.tries.state(),
             waived_tries=dict(self._waivers.waived_tries),
-            expired=self._expired_arrivals.copy(),
             awaited=self._awaited.state(oldest_first, self._pages),
             last_arrival_ms=max(
                 [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
@@ -268,8 +258,7 @@ class Settler:
             gone_through = max([dropped, *(last for _, last in history.lost)])
             page.lulls = tuple(each for each in known.lulls if each.through >= gone_through)
             page.copied_through = self.through
-        if 0 < history.dropped_through <= self.forgotten.through:
-            page.traced_since_ms = self.forgotten.begun_ms + 1
+        page.traced_since_ms = self.retention.traced_since_ms(history.dropped_through)
         if known and page.whole_since_ms:
             for fact in (
                 fact for each in entries if each.kind is Kind.FACTS for fact in decode_facts(each.body)
@@ -302,7 +291,7 @@ class Settler:
         if known:
             page.admitted_ms = FOREVER_MS
             if known.arrived_ms and all(each.arrived_ms > known.arrived_ms for each in page.pending.values()):
-                self._note_expired(
+                self.retention.note_expired(
                     f"page {number:x}", known.arrived_ms, known.arrived_ms + int(1000 * PAGE_S)
                 )
         page.heard_ms.clear()
@@ -340,7 +329,7 @@ class Settler:
             self._waivers.contests.note_mark(mark, self.now_ms)
             self.now_ms = max(self.now_ms, mark.through_ms)
         elif entry.kind is Kind.TRACES:
-            self._traced_ms = max(self._traced_ms, decode_traces(entry.body).begun_ms)
+            self.retention.traced_ms = max(self.retention.traced_ms, decode_traces(entry.body).begun_ms)
         else:
             page = self._use(entry.page)
             if entry.kind is Kind.FACTS:
@@ -529,23 +518,16 @@ class Settler:
 
     def entries_to_trace(self, wanted_through: int) -> tuple[int, int]:
         """Returns the entries after one and up to another, whose verdicts keep the store from making that room."""
-        after = max([self.forgotten.through, *(through for through, _ in self._tracing)])
+        after = self.retention.traced_through
         last = min((wanted_through + self.through) // 2, self._first_open_sequence() - 1)
         return after, last if after < wanted_through else after
 
-    def note_traced(self, through: int, sequence: int) -> None:
-        """Takes the last entry of the traces."""
-        self._tracing.append((through, sequence))
-
     def note_untraced(self, first: int, last: int) -> None:
         """Takes entries that were gone before they could be traced."""
-        if last > self.forgotten.through and not any(a <= first and last <= b for a, b in self._skipped):
+        is_skipped = any(each[0] <= first and last <= each[1] for each in self._skipped)
+        if last > self.retention.forgotten.through and not is_skipped:
             begun_ms = next((each.begun_ms for each in self._horizons if each.through >= last), self.begun_ms)
-            self.note_forgotten(Horizon(0, begun_ms))
-
-    def note_forgotten(self, forgotten: Horizon) -> None:
-        """It may be another settler's, if that one had read no further."""
-        self.forgotten = Horizon(*map(max, self.forgotten, forgotten))
+            self.retention.adopt(Horizon(0, begun_ms))
 
     def _forget(self) -> None:
         """A request's first fact is saved as it begins, and so is in the log before the marks pass that time."""
@@ -553,11 +535,7 @@ class Settler:
             self._slowest_ms(self.coverage.whole_through_ms) - _MARKS_LAG_MS if self.now_ms else FOREVER_MS
         )
         oldest_ms = min([shipped_ms, *(page.oldest_ms - 1 for page in self.open_pages.values())])
-        begun_ms = min(max(self.forgotten.begun_ms, oldest_ms), self._horizons[-1].begun_ms)
-        passed = (each.through for each in self._horizons if each.begun_ms <= begun_ms)
-        traced = (through for through, sequence in self._tracing if sequence <= self.through)
-        self.forgotten = Horizon(max([self.forgotten.through, *passed, *traced]), begun_ms)
-        self._tracing = [each for each in self._tracing if each[0] > self.forgotten.through]
+        self.retention.forget(oldest_ms, self._horizons)
 
     def trim(self, max_held: int) -> None:
         """Drops pages from memory, until it is within that bound."""
@@ -731,12 +709,7 @@ class Settler:
             at_ms <= saved_ms and arrived_ms <= back_ms for _, at_ms, back_ms in self.coverage.retirements()
         )
         if is_retired or not self._covers(arrived_ms, saved_ms):
-            self._note_expired(fact.request.id, arrived_ms, arrived_ms)
-
-    def _note_expired(self, name: str, first_ms: int, last_ms: int) -> None:
-        self.expired[name] += 1
-        after_ms, through_ms = self._expired_arrivals.get(hour := first_ms // _HOUR_MS, (FOREVER_MS, 0))
-        self._expired_arrivals[hour] = min(after_ms, first_ms - 1), max(through_ms, last_ms)
+            self.retention.note_expired(fact.request.id, arrived_ms, arrived_ms)
 
     def _is_new(self, page: Page, begun_ms: int) -> bool:
         """Whether a request that the page does not know can have had no verdict that has been dropped.

@@ -432,7 +432,7 @@ class _Stages:
         settler, follower, size_bytes = self._settler, LogFollower(self._partition), 0
         after, last = settler.entries_to_trace(self._wanted_through)
         while after < last:
-            tracer, read_bytes = Tracer(settler.forgotten.begun_ms), 0
+            tracer, read_bytes = Tracer(settler.retention.forgotten.begun_ms), 0
             while after < last and read_bytes < _TRACED_BYTES:
                 entries = (await self._appends.call(partial(follower.read, self._log, after))).entries
                 for entry in entries:
@@ -445,7 +445,9 @@ class _Stages:
                         break
                     await rest(0)
                 await rest(0 if entries else self._pace.round_s)
-            settler.note_traced(after, max(await map_concurrently(append, tracer.bodies(), 256), default=0))
+            settler.retention.note_traced(
+                after, max(await map_concurrently(append, tracer.bodies(), 256), default=0)
+            )
             size_bytes += tracer.size_bytes
         return size_bytes
 
@@ -462,13 +464,13 @@ class _Stages:
     async def _save(self, *, is_working: bool = False) -> None:
         settler, progress = self._settler, self._progress
         await self._saver.save(settler, progress.count, is_working)
-        progress.expired_facts += settler.expired.total()
+        progress.expired_facts += settler.retention.expired.total()
         progress.contradicted += len(settler.contradicted)
-        for name in settler.expired:
+        for name in settler.retention.expired:
             log.error("a request may not be billed, since its records came too late", extra={"request": name})
         for name in settler.contradicted:
             log.error("a request completed, but its verdict says otherwise", extra={"request": name})
-        settler.expired.clear()
+        settler.retention.expired.clear()
         settler.contradicted.clear()
         is_stuck = self._is_log_away or (self._unapplied and settler.through == self._counted_through)
         if not is_stuck:
