@@ -11,7 +11,7 @@ These figures are of a prototype in that model, with a kill at 600 s and load un
 | None | 208 to 242 s | 455 to 518 s | |
 | Each call is retried alone | 102 s | 357 s | Yes |
 | Also, reading, appending and saving run apart | 35 s | 312 s | Yes |
-| Also, a successor rereads two minutes of the log, and a load skips settled facts | 36 s | 171 s | Only the second |
+| Also, a successor rereads two minutes of the log, and a load skips settled facts | 36 s | 171 s | Yes |
 | Also, verdicts are read beyond the backlog, and pages that only wait for marks sleep | 29 to 36 s | 129 to 133 s | Only the second |
 
 Sixteen partitions kept up, but stood still for 600 s after a kill, and made three times the appends.
@@ -21,6 +21,7 @@ Sixteen partitions kept up, but stood still for 600 s after a kill, and made thr
 One loop applies entries and decides. It never waits for the store, only for news. Around it, one task reads ahead into a bounded queue, one saves, and one makes room. Each page's load and each append is a task of its own, in a window that retries it alone.
 
 - A page that an entry needs is fetched as soon as the entry is in the queue, so 128 overlap.
+- A successor reads the last 150 s of the log again, beside its calls. We first left that out, since prefetching seemed enough. At full size it then spent 150 s loading 1,200 pages.
 - A save remembers the totals that it wrote, which saves two reads in a row.
 - A call that is retried might land in a store that has been restored meanwhile. So after any failure a save first reads the checkpoint again.
 - Reading beyond the backlog lets totals lead the checkpoint by any distance, which restores and 0.4.0 do not expect. We left it out. A settler that is slower than its load therefore still counts a final answer late.

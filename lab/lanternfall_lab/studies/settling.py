@@ -119,6 +119,30 @@ def store_address(ports: FreePorts) -> str:
     return f"127.0.0.1:{port}"
 
 
+def start_store(stack: ExitStack) -> tuple[list[str], bytes, list[int]]:
+    """Returns its three nodes' addresses, their secret and their process ids."""
+    folder = stack.enter_context(tempfile.TemporaryDirectory())
+    secret_file = Path(folder, "secret")
+    secret_file.touch(0o600)
+    secret_file.write_text(os.urandom(32).hex())
+    secret = read_secret(secret_file)
+    ports = FreePorts("127.0.0.1")
+    addresses = [store_address(ports) for _ in range(3)]
+    pids = []
+    for n in range(len(addresses)):
+        peers = ",".join(addresses[n:] + addresses[:n])
+        command = ["store", "--name", f"store-{n}", "--store", peers, "--state", f"{folder}/{n}"]
+        store = subprocess.Popen(
+            [sys.executable, "-m", "lanternfall", *command, "--secret-file", secret_file],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+        stack.callback(store.wait)
+        stack.callback(store.terminate)
+        pids.append(store.pid)
+    return addresses, secret, pids
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--requests", type=int, default=1_320_000)
@@ -130,25 +154,9 @@ def main() -> None:
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     options = parser.parse_args()
     captured_stories()
-    with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
-        secret_file = Path(folder, "secret")
-        secret_file.touch(0o600)
-        secret_file.write_text(os.urandom(32).hex())
-        secret = read_secret(secret_file)
-        ports = FreePorts("127.0.0.1")
-        addresses = [store_address(ports) for _ in range(3)]
-        groups: dict[str, list[int]] = {"Store": [], "Settlers": []}
-        for n in range(len(addresses)):
-            peers = ",".join(addresses[n:] + addresses[:n])
-            command = ["store", "--name", f"store-{n}", "--store", peers, "--state", f"{folder}/{n}"]
-            store = subprocess.Popen(
-                [sys.executable, "-m", "lanternfall", *command, "--secret-file", secret_file],
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-            )
-            stack.callback(store.wait)
-            stack.callback(store.terminate)
-            groups["Store"].append(store.pid)
+    with ExitStack() as stack:
+        addresses, secret, pids = start_store(stack)
+        groups = {"Store": pids, "Settlers": []}
         for partition in range(PARTITIONS):
             settler = multiprocessing.Process(target=settle, args=(addresses, secret, partition))
             settler.start()

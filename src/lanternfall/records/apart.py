@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 
 _EVERY_S = 1.0
 _FROZEN_S = 20  # A child that has reported nothing for so long, while its node ran, is replaced.
+_LONGEST_START_S = 120
 _SPREAD_EVERY_S = 15.0
 _LENGTH_BYTES = 4
 # On engines that do not repeat themselves, 12,500 requests a second wait for about a minute each.
@@ -115,7 +116,7 @@ class SettlersApart:
         try:
             child.stdin.write(pickle.dumps(self._orders))
             told: set[int] = set()
-            self._silent_s, self._start_s = -self._start_s, self._start_s + _FROZEN_S
+            self._silent_s, self._start_s = -self._start_s, min(self._start_s + _FROZEN_S, _LONGEST_START_S)
             while not hearing.done() and (wanted := self._follow(share)):
                 if self._silent_s > _FROZEN_S:
                     raise TimeoutError("it has stopped reporting")
