@@ -155,6 +155,21 @@ async def test_a_retirement_long_ago_leaves_the_quick_way_to_a_verdict_open(monk
     assert list(rig.verdicts()) == [end.request.id]
 
 
+async def test_tries_whose_receipts_are_in_a_backlog_are_not_judged_again_in_each_round(monkeypatch):
+    rig = Rig()
+    await rig.mark(NOON_MS)
+    await rig.ship(*(ended(request(n), call=b"%d" % n, is_unsent=True) for n in range(100)))
+    await rig.settle(runner := rig.runner())
+    with monkeypatch.context() as patch:
+        patch.delattr("lanternfall.records.settler.outcome")
+        await rig.ship(ended(request(100)))
+        await rig.settle(runner)
+    await rig.ship(*(ended(request(n), call=b"%d" % n, step=2) for n in range(100)))
+    await rig.mark(NOON_MS + 5000)
+    await rig.settle(runner)
+    assert len(rig.verdicts()) == 101
+
+
 async def test_a_checkpoint_grows_old_while_the_settlers_processes_die_as_they_start(monkeypatch):
     async def die(_):
         now_s[0] += 50

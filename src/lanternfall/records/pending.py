@@ -49,6 +49,10 @@ class Pending(Struct, gc=False):
     def has_claimed(self) -> bool:
         return bool(self.call) and self.completed_tokens is not None
 
+    @property
+    def may_yet_claim(self) -> bool:
+        return not (self.is_decided or self.has_claimed) and self.ended_ms < FOREVER_MS
+
     def note(self, fact: Fact, *, needs_receipt: bool = True) -> CallClaim | None:
         """Returns the request's claim on its call, if this fact is the last that it took."""
         if self.call and self.completed_tokens is not None:
@@ -105,6 +109,7 @@ class Page:
     unfinished: set[str] = field(default_factory=set)  # Those in `settled` that were not found completed.
     pending: dict[str, Pending] = field(default_factory=dict)
     decided: dict[str, Pending] = field(default_factory=dict)  # Their verdicts have yet to be read back.
+    may_claim: dict[str, Pending] = field(default_factory=dict)  # Tries that were seen to lack a receipt.
     # The pending requests by the second of their `covered_ms`, and perhaps by seconds that no longer hold.
     agenda: defaultdict[int, dict[str, Pending]] = field(default_factory=lambda: defaultdict(dict))
     unlisted_ms: int = FOREVER_MS  # It leaves out open first legs until the first of their deadlines.

@@ -435,12 +435,14 @@ class Settler:
             if each.covered_ms > early_ms:
                 next_early_ms = min(next_early_ms, each.covered_ms)
         self.note_decided(number, verdicts)
+        while page.may_claim and not next(reversed(page.may_claim.values())).may_yet_claim:
+            page.may_claim.popitem()
         if page.named:
             later_ms = (1000 * second for second in page.agenda if second > early_ms // 1000)
             opened.without_named_ms = (
                 early_ms if contested_ms < FOREVER_MS else min([next_early_ms, *later_ms])
             )
-        elif contested_ms < FOREVER_MS:
+        elif contested_ms < FOREVER_MS or (page.may_claim and has_agenda):
             later_ms = (1000 * second for second in page.agenda if second > covered_ms // 1000)
             self._asleep[number] = contested_ms, min(next_ms, page.unlisted_ms, *later_ms)
         if page.decided:  # It stays due, since a successor may have to write those verdicts.
@@ -451,6 +453,8 @@ class Settler:
         else:
             opened.covered_ms = min(each.covered_ms for each in requests.values())
             opened.latest_ms = min(each.latest_ms for each in requests.values())
+        if page.may_claim:  # A successor must load it before it decides another try of that call.
+            opened.covered_ms = 0
         return verdicts
 
     def note_decided(self, number: int, request_ids: Iterable[str]) -> None:
@@ -830,8 +834,8 @@ class Settler:
         self._resize(page, _FACT_SIZE * (len(found.legs) - pending.count))
         pending.keep(found.legs)  # A leg's last fact stands alone.
         if found.call and found.lacks_receipt:
-            pending.covered_ms = 0
-        elif covered_ms > self.covered_ms:
+            page.may_claim[found.deciding.request.id] = pending
+        if covered_ms > self.covered_ms:
             pending.covered_ms = covered_ms
         else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
             pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)
