@@ -18,7 +18,7 @@ class Retention:
         self.forgotten = start.forgotten
         self.traced_ms = start.traced_ms
         self.expired = Counter[str]()  # By request, the facts that came too late to be told from repeats.
-        self.unsaved_holes: dict[int, Gap] = {}  # When those requests arrived, by hour.
+        self.unsaved_holes: dict[int, Gap] = {}  # When requests arrived that may be unbilled, by hour.
         self._tracing: list[
             tuple[int, int]
         ] = []  # How far verdicts are traced, and those traces' last entry.
@@ -54,6 +54,9 @@ class Retention:
 
     def note_expired(self, name: str, first_ms: int, last_ms: int) -> None:
         self.expired[name] += 1
+        self.note_hole(first_ms, last_ms)
+
+    def note_hole(self, first_ms: int, last_ms: int) -> None:
         after_ms, through_ms = self.unsaved_holes.get(hour := first_ms // _HOUR_MS, (FOREVER_MS, 0))
         self.unsaved_holes[hour] = min(after_ms, first_ms - 1), max(through_ms, last_ms)
 

@@ -339,6 +339,8 @@ class Settler:
                 for verdict in self._file_verdicts(page, entry, is_news=True):
                     self.uncounted.append((entry.sequence, verdict))
                     self._waivers.count(verdict)
+                    if verdict.is_free and verdict.completion_tokens:  # Lost entries may have billed it.
+                        self.retention.note_hole(verdict.arrived_ms, verdict.arrived_ms)
             self._schedulers.note(entry.page, page.accepted_ms, page.heard_ms, self.through, self.now_ms)
             page.heard_ms.clear()
             self._note_change(entry.page, page)
