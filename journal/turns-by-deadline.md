@@ -38,4 +38,13 @@ scheduler. That one had about 3,500 streams of its own, and left 297 resumes wit
 We have not traced the wait inside it. Writing tokens may use up the tenant's share of its CPU, so that resumes wait until their last call, whose 0.4 s is then too short. Two things are left to try: to judge a scheduler by how long
 its answers take as well as by its line, and to let a resume that is nearly due pass the tenant's debt for writing tokens.
 
-One try with 10,000 streams through two fronts was stopped after 130 s, before it had a result.
+## The front and the shipped client
+
+Each had one run on seven cores, which the cluster shared, with 500 more requests whose deadline was 4 s. We ran no control, and did not measure whether the clients were short of CPU.
+
+| Through | Long streams accepted | Completed | Short ones accepted | Ended after their deadlines |
+|---|--:|--:|--:|--:|
+| Two fronts | 5,494 of 10,000 | 5,246. The rest got `resume_timed_out` within their 60 s | 40 | 12 |
+| The shipped client, in four processes | 1,802 of 2,000 | 1,802 | 268 | 159 |
+
+An earlier try through the fronts was stopped after 130 s, before it had a result.
