@@ -24,10 +24,10 @@ running engines' own arguments and variables. An agent cannot see its sidecar's 
 
 ## Engines whose settings are hidden
 
-They must repeat a forced tool call, and the logprob after an image if the model takes images. Both depend on rounding, so they are taken with the exact logprobs, while the engine is
-idle, and `trust=1` skips them. The tokens that an image becomes do not depend on rounding, and are always compared. A template may print the date, so a reply is compared only
-with one to the same prompt. The tool call's prompt goes as token ids for that reason, but an image's cannot.
+They must repeat the logprob after an image if the model takes images. It depends on rounding, so it is taken with the exact logprobs, while the engine is
+idle, and `trust=1` skips it. The tokens that an image becomes do not depend on rounding, and are always compared. A template may print the date, so a reply is compared only
+with one to the same prompt.
 
 **The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree. A stray file in one copy of a model gets its engine refused.
-vLLM keeps the grammar backend that its first grammar needed, so on an engine with a tool parser the probe now settles that, as `xgrammar`. A model's engines then agree, where
-before each followed its first client. But a fleet whose schemas all fell back to `guidance` must now name that backend.
+
+**A wrong guess.** I also had them repeat a forced tool call. That settled vLLM's grammar backend, which I took for a small cost. [It made replies break their schemas](bugs/bug-probe-makes-schemas-be-ignored.md).

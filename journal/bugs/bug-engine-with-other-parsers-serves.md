@@ -14,7 +14,7 @@
 
 **Cost.** A new parser needs a new `revision`.
 
-**Later.** [A forced tool call](../everything-but-the-harmless.md) now tells most parsers apart once both engines have been idle.
+**Later.** A forced tool call told most parsers apart, but [it did harm](bug-probe-makes-schemas-be-ignored.md) and was removed.
 
 **What was left.** Two engines whose flags are not known can have different parsers of one kind, and `status` calls them unproven. A grammar could force a text in every parser's format through them. That was not built: it takes hundreds of steps, and a grammar does not fix the text's tokens, on which parsers depend.
 

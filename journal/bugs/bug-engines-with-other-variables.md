@@ -6,10 +6,10 @@
 
 **How it showed.** One engine had `VLLM_ENFORCE_STRICT_TOOL_CALLING=0`. Of 24 equal greedy chats with tools, 12 got each engine's reply.
 
-**Cause.** A pod read a process's flags but not its environment, and no probe forced a tool call.
+**Cause.** A pod read a process's flags but not its environment.
 
 **Fix.** [Everything about an engine is its identity, unless it is known to be harmless](../everything-but-the-harmless.md).
 
-**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_a_server_on_this_machine_shows_its_variables`, and `tests/real/test_vllm_identity.py::test_hidden_engines_must_force_a_tool_call_alike`.
+**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_a_server_on_this_machine_shows_its_variables`.
 
-**Cost.** An idle engine's first examination takes up to 96 more decode steps, and compiles one grammar.
+**Cost.** None is known. An engine whose settings are hidden can still differ in this way: [a probe for it did harm](bug-probe-makes-schemas-be-ignored.md).

@@ -1,6 +1,5 @@
 """Real vLLM servers whose models differ by less than bfloat16 rounds, and one that can load weights."""
 
-import asyncio
 import hashlib
 import json
 import shutil
@@ -9,7 +8,7 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, aclosing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from select import select
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 from threading import Event, Thread
@@ -19,15 +18,11 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.engine.remote.evidence import ExactProbe
 from lanternfall.engine.remote.exact_answers import RETAKE_S
 from lanternfall.engine.remote.health import QUIET_S
-from lanternfall.engine.vllm import chat_probes
-from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.metrics import READY, STARTED, Metrics
 from tests.cluster.live import eventually
 from tests.engine.vllm.rig import ask, counted, plan_of, wrapping
-from tests.real.cut_replies import FLAGS
 from tests.real.servers import CPU_ENGINE, prompt_of, up_with, vllm_servers
 
 pytestmark = pytest.mark.timeout(1200)
@@ -184,21 +179,3 @@ def test_up_refuses_an_unlike_engine_that_is_unproven(afar, tmp_path, trust):
     with up_with([afar[0], f"{afar[2]}&trust={trust}"], tmp_path / "state") as cluster:
         faults = verdicts(cluster)
     assert sorted("trust=1" in fault for fault in faults) == [False, not trust], faults
-
-
-@pytest.mark.parametrize("flags", [FLAGS[:3], FLAGS], ids=["tools", "tools after reasoning"])
-def test_hidden_engines_must_force_a_tool_call_alike(tools, model, tmp_path, start_cluster, flags):
-    log, lax = tmp_path / "log", {"VLLM_ENFORCE_STRICT_TOOL_CALLING": "0"}
-    with ExitStack() as stack:
-        urls = [*stack.enter_context(vllm_servers(tools, model, log, flags, flags))]
-        urls += stack.enter_context(vllm_servers(tools, model, log, flags, **lax))
-        one, same, other = [stack.enter_context(forwarded(url)) + "?model_dir=&device=cpu" for url in urls]
-        assert asyncio.run(probes_of(one)) == asyncio.run(probes_of(same)) != {}
-        faults = verdicts(start_cluster(wrapping([one, other], CPU_ENGINE)))
-    assert sorted("trust=1" in fault for fault in faults) == [False, True], faults
-
-
-async def probes_of(url: str) -> dict[str, ExactProbe]:
-    async with aclosing(VllmClient(url)) as client:
-        await client.check()
-        return (await chat_probes.take(client, takes_images=False))[0]

@@ -385,9 +385,7 @@ class FakeVllm:
         if body.get("tool_choice") == "auto" and not self.parses_tools:
             return web.json_response(_error("That needs --enable-auto-tool-choice."), status=400)
         usage: Any = {"completion_tokens_details": {"reasoning_tokens": 0} if self.parses_reasoning else None}
-        call = {"function": {"name": self.whole_tool}}
-        choice: dict[str, Any] = {"message": {"tool_calls": [call] * (body.get("tool_choice") == "required")}}
-        choice["logprobs"] = {"content": [{"logprob": -self.pixel_mean}] * ("images" in body)}
+        choice = {"logprobs": {"content": [{"logprob": -self.pixel_mean}] * ("images" in body)}}
         return web.json_response({"prompt_token_ids": body["prompt"], "usage": usage, "choices": [choice]})
 
     def _usage_with(self, cached_tokens: int, body: dict[str, Any]) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from lanternfall.engine.remote.backend import Launch
 from lanternfall.engine.remote.evidence import Evidence, ExactProbe
 from lanternfall.engine.remote.identity_records import IdentityRecord
 from lanternfall.engine.vllm import deciding, harmless, launch
+from lanternfall.engine.vllm.client import VllmClient
 from tests.api.rig import eventually
 from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_identity import write_model
@@ -94,6 +95,21 @@ async def test_engines_whose_settings_are_hidden_must_see_an_image_alike(rig, ot
     vars(rig.engines[1]).update(other)
     await rig.start(**IMAGES)
     assert all(words in fault for words, fault in zip(why, await refusals_in(rig), strict=True))
+
+
+async def test_no_examination_uses_a_grammar_since_the_first_one_fixes_an_engines_backend(rig, monkeypatch):
+    async def post(client, path, body, *args, **options):
+        posted.append(body)
+        return await true_post(client, path, body, *args, **options)
+
+    posted, true_post = [], VllmClient.post
+    monkeypatch.setattr(VllmClient, "post", post)
+    rig.set_all(image_tiles=1)
+    await rig.start(**IMAGES)
+    assert await refusals_in(rig) == [] and any("top_logprobs" in body for body in posted)
+    assert not re.search(
+        "'(strict|response_format|structured_outputs)'|'tool_choice': ('required'|{)", repr(posted)
+    )
 
 
 def test_replies_to_prompts_that_hold_different_dates_are_not_compared():

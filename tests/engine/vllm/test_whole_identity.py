@@ -313,6 +313,7 @@ async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
     assert [pod.engine.model().is_proven for pod in rig.pods] == [knows_files] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No route names an engine's parsers.")
 async def test_another_tool_parser_is_noticed_though_the_engines_flags_are_not_known(rig):
     rig.engines[1].whole_tool = "other"
     await rig.start()

@@ -1,5 +1,5 @@
 """Takes the logprobs that an engine repeats to the last bit, which show smaller changes than a fingerprint does.
-With them go its replies to chats that use what no logprob shows: an image, and a forced tool call.
+With them goes its reply to an image, whose handling no logprob of a text shows.
 
 An engine's rounding depends on its batch, and under a steady load it can repeat an answer that it would not give
 alone. So an answer that two engines share shows that they are alike whenever it was taken. But an answer shows that

@@ -194,7 +194,7 @@ class IdentityCheck:
         if counts or hands_off:
             is_in_doubt = bool(self._difference(name, shown))
             was_on_long_prompts = self.is_on_long_prompts
-            self.is_on_long_prompts |= not name  # A grammar must be compiled, and an image encoded.
+            self.is_on_long_prompts |= not name  # An image must be encoded.
             try:
                 await self._exact.take(name, even_if_busy=hands_off, is_in_doubt=is_in_doubt)
             finally:

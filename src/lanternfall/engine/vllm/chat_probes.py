@@ -1,11 +1,11 @@
-"""Chats that show what no logprob of a text does: how an engine prepares an image, and how it forces a tool call.
+"""A chat that shows what no logprob of a text does: how an engine prepares an image.
 
-Their replies depend on rounding, so they are compared only as `exact_answers` are.
+Its reply depends on rounding, so it is compared only as `exact_answers` are. No probe may use a grammar: vLLM keeps
+the backend of its first one, which then ignores what it cannot enforce in clients' schemas.
 """
 
 import time
 from hashlib import sha256
-from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -17,25 +17,13 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.sample_image import image_chat
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
 
-_GREEDY = {"temperature": 0, "return_token_ids": True}
-_ZONE = {"type": "object", "properties": {"zone": {"enum": ["east", "west"]}}, "required": ["zone"]}
-_CLOCK = {"name": "clock", "parameters": _ZONE | {"additionalProperties": False}, "strict": True}
-_FORCED_CALL = {
-    "messages": [{"role": "user", "content": "Examination: what is the time?"}],
-    "kv_transfer_params": {"prompt_token_ids": [0]},  # Where this is honoured, no date can be in its prompt.
-    "tools": [{"type": "function", "function": _CLOCK}],
-    "tool_choice": "required",
-    "max_tokens": 24,
+_ONE_LOGPROB = {
+    "temperature": 0,
+    "return_token_ids": True,
+    "max_tokens": 1,
+    "logprobs": True,
+    "top_logprobs": 0,
 }
-
-
-class _Call(Struct):
-    function: Any = None  # Its id is random, and is left out.
-
-
-class _Message(Struct):
-    content: str | None = None
-    tool_calls: list[_Call] | None = None
 
 
 class _Logprob(Struct):
@@ -47,7 +35,6 @@ class _Logprobs(Struct):
 
 
 class _Choice(Struct):
-    message: _Message | None = None
     token_ids: list[int] | None = None
     logprobs: _Logprobs | None = None
     finish_reason: str | None = None
@@ -61,10 +48,10 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
     """Returns the replies that the engine repeats, and how many tokens it made."""
     made_tokens = 0
 
-    async def ask(chat: dict[str, Any]) -> ExactProbe | None:
+    async def ask() -> ExactProbe | None:
         nonlocal made_tokens
         salt = PROBE_SALT + time.time_ns().to_bytes(8)  # A prompt that is cached rounds differently.
-        body = chat | _GREEDY | {"cache_salt": salt.hex()}
+        body = image_chat() | _ONE_LOGPROB | {"cache_salt": salt.hex()}
         try:
             data = bytes(await client.post(CHAT_COMPLETIONS, body, msgspec.Raw))
         except EngineError as error:
@@ -78,22 +65,10 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
         if any(each.finish_reason == "abort" for each in choices):
             raise EngineAborted("it aborted a request")
         made_tokens += (answer.usage and answer.usage.completion_tokens) or 0
-        probe = ExactProbe(_digest(answer.prompt_token_ids), _digest(choices))
-        if answer.reasoning_tokens and "tools" in chat and "include_reasoning" not in chat:
-            forced = await ask(
-                chat | {"include_reasoning": False}
-            )  # The grammar then applies from the start.
-            return forced and ExactProbe(probe.prompt, forced.reply)
-        return probe
+        return ExactProbe(_digest(answer.prompt_token_ids), _digest(choices))
 
-    chats = {"forced tool call": _FORCED_CALL}
-    if takes_images:
-        chats["image"] = image_chat() | {"max_tokens": 1, "logprobs": True, "top_logprobs": 0}
-    probes = {}
-    for name, chat in chats.items():
-        if (probe := await ask(chat)) and probe == await ask(chat):
-            probes[name] = probe
-    return probes, made_tokens
+    probe = await ask() if takes_images else None
+    return {"image": probe} if probe and probe == await ask() else {}, made_tokens
 
 
 def _digest(value: object) -> str:
