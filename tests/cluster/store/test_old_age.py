@@ -60,6 +60,16 @@ def test_a_node_that_has_lost_more_keys_than_an_answer_holds_is_found_out(monkey
     assert len((told := as_told(theirs, mine)).keys) == 200 and mine.lacks_any(told)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_an_answer_that_is_cut_is_not_taken_to_lack_what_it_leaves_out(monkeypatch, seed):
+    """Key 0 is written again and again, as a checkpoint is, so its latest revision is cut off."""
+    monkeypatch.setattr(summaries, "MAX_KEYS", 200)
+    writes = [n if n % 10 else 0 for n in range(3000)]
+    mine, theirs = usage_after(writes[: Random(seed).randrange(1, 2500)]), usage_after(writes)
+    told = as_told(theirs, mine)
+    assert len(told.keys) == 200 and not told.lacks_any(mine) and not mine.lacks_any(told)
+
+
 @pytest.mark.live
 async def test_a_keeper_lists_only_the_keys_that_the_asker_may_lack(store):
     async with store.at(0) as connection:

@@ -89,6 +89,9 @@ class Replica(Struct):
     snapshot_seq: int = 0
     logged_keys: set[str] = set()
     shared: Ranges = []  # In an answer: revisions whose keys are left out, since the asker has the same.
+    is_cut: bool = (
+        False  # In an answer: other keys are left out too, so it may have any that it does not list.
+    )
 
     @property
     def first_seq(self) -> int:
@@ -139,6 +142,7 @@ class Replica(Struct):
             max(self.keys.get(key, _NO_VALUE).seq, unseen_seq) < value.seq <= self.last_seq
             for key, value in other.keys.items()
             if self.keys.get(key) != value
+            and (key in self.keys or not self.is_cut)
             and not self.shares(value.seq, value.seq)
             and key not in self.logged_keys
             and not 0 < value.expires_ns < expired_ns

@@ -32,7 +32,9 @@ def abridged(replicas: Replicas, summary: Summary) -> Replicas:
     def abridge(name: str, replica: Replica) -> Replica:
         runs = replica.runs[-_MAX_RUNS:] if name in STEADY_TABLES else replica.runs
         shared, names = _Keys(replica).compare(summary[name]) if name in summary else ([], [])
-        return replace(replica, runs=runs, shared=shared, keys={each: replica.keys[each] for each in names})
+        keys = {each: replica.keys[each] for each in names[:MAX_KEYS]}
+        is_cut = name not in summary or len(keys) < len(names)
+        return replace(replica, runs=runs, shared=shared, keys=keys, is_cut=is_cut)
 
     return {name: abridge(name, each) if each.limits.is_table else each for name, each in replicas.items()}
 
@@ -57,7 +59,7 @@ class _Keys:
         return stretches[::-1]
 
     def compare(self, stretches: list[tuple[int, str]]) -> tuple[Ranges, list[str]]:
-        """Returns the revisions in which the other node has the same keys, and the first keys outside those."""
+        """Returns the revisions in which the other node has the same keys, and the keys outside those."""
         shared, others, start, first_seq = [], list[str](), 0, 1
         for last_seq, digest in stretches:
             end = bisect_right(self._seqs, last_seq)
@@ -66,7 +68,7 @@ class _Keys:
             else:
                 others += self._names[start:end]
             start, first_seq = end, last_seq + 1
-        return merged(shared), (others + self._names[start:])[:MAX_KEYS]
+        return merged(shared), others + self._names[start:]
 
     def _digest(self, start: int, end: int) -> str:
         content = msgspec.msgpack.encode((self._names[start:end], self._seqs[start:end]))
