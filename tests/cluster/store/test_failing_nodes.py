@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.replicas import Reader
+from lanternfall.cluster.store.reports import Report
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.archive import LiveLog, LogReader
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
@@ -94,6 +95,49 @@ async def test_a_leader_whose_sync_takes_as_long_as_a_call_waits_steps_down(tmp_
     watching = asyncio.create_task(node._step_down_if_stalled())
     assert await asyncio.to_thread(has_stepped_down.wait, 60)
     watching.cancel()
+
+
+SYNCS = {
+    "it alone is slow": ([0.9] * 4, [0.01, 0.05], True),
+    "two of five are slow": ([0.5] * 4, [0.01, 0.01, 0.01, 0.5], True),
+    "its one peer is faster": ([0.9] * 4, [0.01], True),
+    "all are slow": ([1.1] * 4, [1.1, 1.1], False),
+    "two of three are slow": ([0.9] * 4, [0.01, 0.9], False),
+    "it is slow now and then": ([0.9, 0.9, 0.01, 0.9], [0.01, 0.01], False),
+    "it is fast enough": ([0.1] * 4, [0.001, 0.001], False),
+}
+
+
+async def steps_down(folder, monkeypatch, syncs, peers_s, *, is_mute=False):
+    """Runs a leader's keeper until those syncs are used up."""
+
+    async def answer(subject, _):
+        asked.append(subject)
+        if is_mute and "PURGE" in subject:
+            raise StoreAway
+        return {"cluster": {"leader": "a"}}
+
+    asked = []
+    monkeypatch.setattr(keeper, "_sync", lambda _: next(syncs, None) or 1 / 0)
+    monkeypatch.setattr(keeper, "_BEHIND_S", 0.01)
+    write(folder, span(1, 3), ROOMY)
+    node = keeper.Keeper(StoreSite("a", 0, "abc", "abc", "", 0, 0, folder, b"secret"), Reader(folder), 0)
+    node._connection, node._reports = AsyncMock(ask=answer), [Report(sync_s=each) for each in peers_s]
+    with pytest.raises(ZeroDivisionError):
+        await node._step_down_if_stalled()
+    return any(each.endswith("STEPDOWN.log") for each in asked)
+
+
+@pytest.mark.parametrize(("syncs_s", "peers_s", "should"), SYNCS.values(), ids=SYNCS)
+async def test_a_slow_leader_makes_way_for_faster_peers(tmp_path, monkeypatch, syncs_s, peers_s, should):
+    assert await steps_down(tmp_path, monkeypatch, iter(syncs_s), peers_s) == should
+
+
+async def test_calls_that_fail_on_equally_slow_disks_cause_no_election(tmp_path, monkeypatch):
+    for name, value in (("_STALLED_S", 0.01), ("_HOPELESS_S", 600)):
+        monkeypatch.setattr(keeper, name, value)
+    syncs = (threading.Event().wait(0.1) or 0.1 for _ in range(2))
+    assert not await steps_down(tmp_path, monkeypatch, syncs, [60, 60], is_mute=True)
 
 
 async def test_one_that_cannot_step_down_is_cut_off_from_its_peers(tmp_path, monkeypatch):

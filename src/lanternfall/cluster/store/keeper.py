@@ -13,7 +13,8 @@ import os
 import shutil
 import signal
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -26,7 +27,7 @@ from lanternfall.cluster.store import backlog, disk, eras, leftovers, quota, tai
 from lanternfall.cluster.store.archive.service import ask_to_flush
 from lanternfall.cluster.store.pacer import say
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
-from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
+from lanternfall.cluster.store.queries import add_copies, step_down, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
 from lanternfall.cluster.store.reports import (
     SUMMARY_HEADER,
@@ -51,7 +52,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.relays import RelayNotice, notice_subject
 from lanternfall.runtime.store import DISK_SIZES, TIMEOUT_S, StoreAway
-from lanternfall.runtime.store_connection import until_answered
+from lanternfall.runtime.store_connection import StoreConnection, until_answered
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
@@ -59,7 +60,8 @@ _ARCHIVING_S = 10.0
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
 _BEHIND_S = 3.0
 _STALLED_S = TIMEOUT_S / 2  # A call waits for its own sync, and for the one that is under way.
-_LONG_STALL_S = 12.0
+_HOPELESS_S, _LONG_STALL_S = 3.0, 12.0
+_SLOW_S, _SLOWER_BY, _SYNCS_KEPT = 0.2, 3, 3
 _FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
 _ASKING_S, _TWIN_LOOKS = 5.0, 30
 _EVERY_KEEPER = "replicas.all"
@@ -96,6 +98,7 @@ class Keeper:
         self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
         self._spoiled_at_start: set[Path] = set()
         self._reports: list[Report] = []  # The peers' answers to the last round.
+        self._syncs_s = deque([0.0], maxlen=_SYNCS_KEPT)  # How long the last few took.
 
     def become(self, may_be_behind: bool) -> NoReturn:
         try:
@@ -302,13 +305,34 @@ class Keeper:
         """An idle leader sends heartbeats without touching its disk, so no election comes if that disk stalls."""
         while True:
             await rest(_BEHIND_S)
+            began_s = time.monotonic()
             syncing = asyncio.create_task(asyncio.to_thread(_sync, self._site.disk))
             leaving = asyncio.create_task(self._leave_peers_after(_LONG_STALL_S))
             syncing.add_done_callback(leaving.cancel)
             while not (await asyncio.wait([syncing], timeout=_STALLED_S))[0]:
-                say(f"This store node's disk has not synced for {_STALLED_S:.0f} s")
-                steps = (step_down_if_mute(self._connection, name, self._site.name) for name in self._good)
-                await asyncio.gather(*steps, return_exceptions=True)
+                waited_s = time.monotonic() - began_s
+                say(f"This store node's disk has not synced for {waited_s:.0f} s")
+                if waited_s > _HOPELESS_S or self._is_slower_than_peers(waited_s):
+                    await self._in_every_stream(step_down_if_mute)
+            self._syncs_s.append(syncing.result())
+            if (
+                (least_s := min(self._syncs_s)) > _SLOW_S
+                and self._reports
+                and self._is_slower_than_peers(least_s)
+            ):
+                say(
+                    f"This store node's syncs take {least_s:.1f} s, so it leaves the lead to its faster peers"
+                )
+                await self._in_every_stream(step_down)
+
+    def _is_slower_than_peers(self, sync_s: float) -> bool:
+        """Not if half of those that answer are about as slow, since an election would then gain nothing."""
+        alike = sum(_SLOWER_BY * each.sync_s > sync_s for each in self._reports)
+        return not alike or 2 * alike < len(self._reports)
+
+    async def _in_every_stream(self, step: Callable[[StoreConnection, str, str], Awaitable[None]]) -> None:
+        steps = (step(self._connection, name, self._site.name) for name in self._good)
+        await asyncio.gather(*steps, return_exceptions=True)
 
     async def _leave_peers_after(self, wait_s: float) -> None:
         """A leader that is stuck in a write may answer no call to step down, and yet send heartbeats."""
@@ -366,6 +390,7 @@ class Keeper:
             report = Report(
                 self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
             )
+            report.sync_s = max(self._syncs_s)
             if request.subject != _EVERY_KEEPER:
                 report.roster = read_roster(self._site.disk, self._site.client_addresses)
             elif request.data:
@@ -425,8 +450,10 @@ class Keeper:
             os.kill(self._server_pid, signal.SIGTERM)  # A container's first process ignores SIGKILL.
 
 
-def _sync(root: Path) -> None:
-    """Writes in place, since a draft that came and went would fail whoever is copying the disk."""
+def _sync(root: Path) -> float:
+    """Returns its time. It writes in place, since a draft that came and went would fail a copy of the disk."""
+    began_s = time.monotonic()
     with suppress(OSError), open(os.open(root / "synced", os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
         file.write(b"\n")
         os.fsync(file.fileno())
+    return time.monotonic() - began_s

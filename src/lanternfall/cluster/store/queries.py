@@ -159,14 +159,24 @@ async def add_copies(connection: StoreConnection, stream: str, count: int) -> No
         await connection.ask(f"$JS.API.STREAM.UPDATE.{stream}", wanted)
 
 
+async def step_down(connection: StoreConnection, stream: str, site_name: str) -> None:
+    """One try, if that node leads the stream."""
+    if await _leads(connection, stream, site_name):
+        await connection.ask(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream}", b"")
+
+
 async def step_down_if_mute(connection: StoreConnection, stream: str, site_name: str) -> None:
     """One try, if that node leads the stream and answers no purge of it."""
-    info = await connection.ask(f"$JS.API.STREAM.INFO.{stream}", b"")
-    if info.get("cluster", {}).get("leader") == site_name:
+    if await _leads(connection, stream, site_name):
         try:
             await connection.ask(f"$JS.API.STREAM.PURGE.{stream}", PURGE_NOTHING)
         except StoreAway:
             await connection.ask(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream}", b"")
+
+
+async def _leads(connection: StoreConnection, stream: str, site_name: str) -> bool:
+    info = await connection.ask(f"$JS.API.STREAM.INFO.{stream}", b"")
+    return bool(info.get("cluster", {}).get("leader") == site_name)
 
 
 async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:

@@ -41,6 +41,7 @@ class Report(Struct):
     dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
     notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
     last_writes: dict[str, int] = {}  # With its logs, for those that look whole. See `disk.last_writes`.
+    sync_s: float = 0.0  # The longest of its disk's last few syncs.
 
 
 def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -> None:
