@@ -83,6 +83,7 @@ def restore(
     from lanternfall.cluster.store import restore as restoring
     from lanternfall.cluster.store.archive.options import ArchiveOptions
     from lanternfall.cluster.store.sources import find_sources
+    from lanternfall.runtime.node import CONTROL_TABLE
 
     warnings: set[str] = set()
 
@@ -117,6 +118,13 @@ def restore(
             f"all else was restored to {state}, but needed files of {', '.join(lacking)} could not be fetched. "
             "Run this again once they can be read. A store that starts without them may take keys that were "
             "revoked, and lack bills"
+        )
+    if any(each.gaps for each in streams if each.stream == CONTROL_TABLE):
+        raise NotDone(
+            f"all else was restored to {state}, but no source has a readable copy of some writes to "
+            f"`{CONTROL_TABLE}`, which holds the keys and the tenants. Run this again with another source. "
+            "If there is none, start the store, and check every tenant's keys and geos before it serves: a key "
+            "that was revoked may be valid again"
         )
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."

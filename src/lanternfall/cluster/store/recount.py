@@ -10,11 +10,13 @@ import asyncio
 import math
 import zlib
 from array import array
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from contextlib import closing
 from operator import attrgetter
 from typing import NamedTuple
 
+from lanternfall.cluster.store import restored_log
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.archiver import is_intact
 from lanternfall.cluster.store.archive.ranges import Range, Ranges, missing_from
@@ -172,12 +174,13 @@ def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[
         (each for each in readable if max(each.first, first) <= min(each.last, last)), key=attrgetter("first")
     )
     found: dict[int, Message] = {}
+    cold, in_a_row = set[Part](), 0
 
     def take_before(seq: int) -> Iterator[list[Message]]:
         if numbers := sorted(each for each in found if each < seq):
             yield [found.pop(each) for each in numbers]
 
-    with closing(read_ahead(parts, attrgetter("size_bytes"), lambda part: part.fetch())) as reads:
+    with _reading(each for each in parts if each not in cold) as reads:
         for part, content in reads:
             yield from take_before(part.first)
             wanted = range(max(part.first, first), min(part.last, last) + 1)
@@ -187,9 +190,31 @@ def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[
                         each for each in part.parse(content) if each.seq in wanted and each.seq not in found
                     )
                     found |= {each.seq: each for each in new if not _has_verdicts(each) or is_intact(each)}
+                    in_a_row = 0
                 except parquet.Unreadable:
-                    readable.remove(part)
+                    cold.add(part)
+                    if (in_a_row := in_a_row + 1) == restored_log.MAX_UNUSABLE:
+                        cold.update(_given_up(parts[parts.index(part) + 1 :]))
+                    readable[:] = (each for each in readable if each not in cold)
     yield from take_before(last + 1)
+
+
+def _given_up(parts: list[Part]) -> list[Part]:
+    """Finds where cold storage begins, from the newest file back. Returns the files that are older."""
+    in_a_row = 0
+    with _reading(reversed(parts)) as reads:
+        for done, (part, content) in enumerate(reads):
+            try:
+                part.parse(content)
+                in_a_row = 0
+            except parquet.Unreadable:
+                if (in_a_row := in_a_row + 1) == restored_log.MAX_UNUSABLE:
+                    return parts[: len(parts) - done]
+    return []
+
+
+def _reading(parts: Iterable[Part]) -> closing[Generator[tuple[Part, Future[bytes]], None, None]]:
+    return closing(read_ahead(parts, attrgetter("size_bytes"), lambda part: part.fetch()))
 
 
 def _has_verdicts(message: Message) -> bool:

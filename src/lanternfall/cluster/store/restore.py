@@ -184,16 +184,17 @@ class Merge:
         )
         for partition in range(PARTITIONS):
             log = logs.get(stream := stream_name(partition)) or Restored(stream, is_table=False)
-            usage.mend(partition, log, partial(self._copy_of, stream), self._lost_keys.get(USAGE_TABLE))
+            usage.mend(partition, log, partial(self._copy_of, log), self._lost_keys.get(USAGE_TABLE))
         return usage.new_keys()
 
-    def _copy_of(self, stream: str) -> LogCopy:
+    def _copy_of(self, log: Restored) -> LogCopy:
         """The new disk's last file may have writes that the sources have only in their Raft logs."""
+        stream = log.stream
         parts = [part for source in self._sources for part in source.parts(stream)]
         files, end = Shelf(self._folder / stream), max((part.last for part in parts), default=0)
         parts += (part_of(span, files.path(span)) for span in files.files if span.last > end)
         return LogCopy(
-            parts,
+            [part for part in parts if part.last > log.cold_through],
             origin_of(self._config(stream)),
             max((source.config(stream) or {}).get("first_seq", 0) for source in self._sources),
             merged(each for source in self._sources for each in source.skipped(stream)),

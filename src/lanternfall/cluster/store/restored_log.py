@@ -37,6 +37,7 @@ class Restored:
     gaps: Ranges = field(default_factory=list)  # Numbers up to `last` that no source has.
     dropped: Ranges = field(default_factory=list)  # The same, of a log's start, which had been released.
     left: Range | None = None  # Settled messages that stay in the sources.
+    cold_through: int = 0  # Files that end no later were given up, after `MAX_UNUSABLE` in a row.
     unfetched: list[OSError] = field(default_factory=list)  # Of the files that may have needed `gaps`.
 
     def note(self, message: Message) -> None:
@@ -171,6 +172,7 @@ class LogRestore:
                 except parquet.Unreadable as error:
                     self._report(part, error)
                     if last < NO_LIMIT and (in_a_row := in_a_row + 1) == MAX_UNUSABLE:
+                        self.result.cold_through = part.last
                         yield from copies.take_after(0)
                         raise _TooManyUnusable from None
                     continue

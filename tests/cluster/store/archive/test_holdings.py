@@ -313,10 +313,8 @@ async def test_a_lone_node_whose_log_has_a_sound_end_loses_only_the_damaged_mess
     assert [Span.named(path.name).range for path in rig.disk.rglob("*.lost")] == [(seqs[1], seqs[1])]
 
 
-@pytest.mark.parametrize("is_cut_short", [False, True])
-async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_missing(
-    rig, tmp_path, is_cut_short
-):
+@pytest.mark.parametrize("lost", [[], [-1], [0, -1]], ids=["none", "its new value", "both values"])
+async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_missing(rig, tmp_path, lost):
     async def settle(n):
         seq = (await rig.connection.ask("records-0.v.0", zlib.compress(pack([verdict(n)]))))["seq"]
         await add_usage(table, 0, [(seq, verdict(n))], seq)
@@ -331,13 +329,14 @@ async def test_usage_is_counted_again_if_a_checkpoint_is_past_a_total_that_is_mi
     await rig.flush_all()
     await settle(5)  # Its total replaces the one that the checkpoint relies on.
     await back_up(rig.connection, Directory(place := tmp_path / "backup"))
-    if is_cut_short:
-        max(place.glob("*/usage/*")).unlink()
-    assert bool((await asyncio.to_thread(results, tmp_path, place))["usage"][1]) == is_cut_short
+    files = sorted(place.glob("*/usage/*"))
+    for at in lost:
+        files[at].unlink()
+    assert bool((await asyncio.to_thread(results, tmp_path, place))["usage"][1]) == bool(lost)
     (store := MemoryStore()).table |= restored_usage(tmp_path)
     (row,) = (await export_usage(MemoryTable(store), Query())).data
     # A settler counts whatever follows the checkpoint.
-    assert "checkpoint.0" in store.table and row.prompt_tokens == (3 if is_cut_short else 3 + 5)
+    assert "checkpoint.0" in store.table and row.prompt_tokens == (3 if lost else 3 + 5)
 
 
 async def test_a_total_that_survives_is_exported_though_the_key_that_lists_its_day_was_lost(rig, tmp_path):

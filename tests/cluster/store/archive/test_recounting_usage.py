@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from collections import Counter
 from datetime import UTC, datetime
+from functools import partial
 from itertools import count
 from random import Random
 
@@ -11,7 +12,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.store import seed
+from lanternfall.cluster.store import read_ahead, restored_log, seed
 from lanternfall.cluster.store.archive import holdings, parquet
 from lanternfall.cluster.store.archive.shelf import Span
 from lanternfall.cluster.store.recount import LogCopy, Recount
@@ -233,3 +234,40 @@ def test_a_file_that_fails_only_one_of_the_recounts_reads_is_reported(failing_re
     recount = Recount(0, LogCopy([part(1, 20), part(21, 30)], 1, 0, []), {})
     recount.run((0, FOREVER_MS), 30, FOREVER_MS)
     assert [each[:2] for each in recount.unread] == [(21, 30)]
+
+
+def test_a_recount_tries_few_files_in_cold_storage_and_counts_all_that_follow(monkeypatch):
+    def parse(n, _):
+        if n <= 500:
+            raise parquet.Unreadable("403")
+        return [Message(n, 0, f"{LOG}.{Kind.VERDICTS}.0", b"", zlib.compress(pack([verdict(n)])))]
+
+    monkeypatch.setattr(restored_log, "MAX_UNUSABLE", 3)
+    monkeypatch.setattr(read_ahead, "MAX_FILES", 2)
+    fetched = set()
+    parts = [Part("", n, n, 1, partial(fetched.add, n), partial(parse, n)) for n in range(1, 521)]
+    recount = Recount(0, LogCopy(parts, 1, 0, []), {})
+    assert prompt_tokens_in(recount.run((0, FOREVER_MS), 520, FOREVER_MS)) == owed(range(501, 521))
+    assert [each[:2] for each in recount.unread] == [(1, 500)] and len(fetched) <= 20 + 2 * 4
+
+
+def prompt_tokens_in(values):
+    (store := MemoryStore()).table |= {key: StoreEntry(value, 1) for key, value in values.items()}
+    rows = asyncio.run(export_usage(MemoryTable(store), Query())).data
+    return {row.tenant: row.prompt_tokens for row in rows}
+
+
+@pytest.mark.timeout(600)
+def test_a_repeat_is_known_after_millions_of_other_verdicts():
+    """Those between are refusals, which cost least to count."""
+    refusal = replace(verdict(1), is_refused=True)
+    others = pack([replace(refusal, id=f"@@{n}") for n in range(420_000)])
+    bodies = [pack([verdict(1)]), *(others.replace(b"@@", b"%d-" % n) for n in range(10))]
+    bodies.append(pack([verdict(1), verdict(3)]))
+    parts = [
+        Part("", n, n, 1, bytes, lambda _, message=message: [message])
+        for n, body in enumerate(bodies, 1)
+        for message in [Message(n, 0, f"{LOG}.{Kind.VERDICTS}.0", b"", zlib.compress(body, 1))]
+    ]
+    made_up = Recount(0, LogCopy(parts, 1, 0, []), {}).run((0, FOREVER_MS), len(parts), FOREVER_MS)
+    assert prompt_tokens_in(made_up) == owed([1, 3])

@@ -78,7 +78,7 @@ class Disk:
     def fail_to_restore(self):
         with pytest.raises(NotDone) as failure:
             self.restore()
-        return f"{self._capsys.readouterr().err}{failure.value}"
+        return "".join([*self._capsys.readouterr(), str(failure.value)])
 
     def shelf(self, log="records-0"):
         return Shelf(self.path / "archive/restoring" / log)
@@ -190,16 +190,26 @@ def test_an_unusable_file_of_settled_records_costs_only_those(bucket, disk, monk
     assert "No source has numbers 51 to 60. They were settled" in said and "could not be fetched" not in said
 
 
-@pytest.mark.parametrize("how", [each for each in FAULTS if each not in (403, 409)])
+@pytest.mark.parametrize("how", FAULTS)
 def test_an_unusable_file_of_needed_records_is_reported(bucket, disk, monkeypatch, how):
     fill(bucket)
     for key in (NEEDED, OLD_TOTAL):
         spoil(bucket, key, how, monkeypatch)
-    said = disk.restore()
+    said = disk.fail_to_restore() if (is_refused := how in (403, 409)) else disk.restore()
     assert len(disk.numbers()) == LAST - 10 and {"control.key", "usage.totals.8.0.0.0"} <= disk.subjects()
     assert "No source has numbers 181 to 190. Their requests may not have been settled" in said
     assert "No source has numbers 1 to 1. A key that was last written then is missing" in said
-    assert "could not be fetched" not in said
+    assert said.count("could not be fetched") == (3 if is_refused else 0)  # For each file, and in the error.
+
+
+@pytest.mark.parametrize("how", FAULTS)
+@pytest.mark.parametrize("number", [1, 3], ids=["oldest", "newest"])
+def test_a_restore_that_cannot_read_a_file_of_keys_fails(bucket, disk, monkeypatch, number, how):
+    fill(bucket)
+    spoil(bucket, f"id/control/{Span(number, number).name}", how, monkeypatch)
+    said = disk.fail_to_restore()
+    assert f"No source has numbers {number} to {number}." in said and "revoked" in said
+    assert disk.numbers() == list(range(1, LAST + 1))
 
 
 @pytest.mark.parametrize("status", [403, 409, 503])
@@ -209,7 +219,8 @@ def test_a_bucket_that_fails_for_a_needed_file_fails_the_command_though_the_rest
 ):
     fill(bucket)
     bucket.statuses[key] = status
-    assert "Run this again" in disk.fail_to_restore()
+    said = disk.fail_to_restore()
+    assert "Run this again" in said and said.count("are there but could not be fetched (1)") == 1
     assert "control.key" in disk.subjects()
 
 
@@ -271,10 +282,11 @@ def test_history_ends_where_two_old_files_disagree(bucket, disk):
     assert disk.numbers() == list(range(56, LAST + 1))
 
 
-def test_files_in_cold_storage_are_not_all_tried(bucket, disk, monkeypatch):
+@pytest.mark.parametrize("checkpoint", [None, Checkpoint(through=UNSETTLED - 1)], ids=["recount", "none"])
+def test_files_in_cold_storage_are_not_all_tried(bucket, disk, monkeypatch, checkpoint):
     monkeypatch.setattr(restored_log, "MAX_UNUSABLE", 3)
     monkeypatch.setattr(read_ahead, "MAX_FILES", 2)
-    fill(bucket, checkpoint=Checkpoint(through=UNSETTLED - 1))
+    fill(bucket, checkpoint=checkpoint)
     bucket.statuses = {f"id/records-0/{Span(n, n + 9).name}": 403 for n in range(1, 150, 10)}
     said = disk.restore()
     assert "Left in the sources: numbers 1 to 150" in said and "No source" not in said
