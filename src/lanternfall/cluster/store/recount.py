@@ -121,11 +121,9 @@ class Recount:
 
     def _uncounted(self, first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
         """Yields the verdicts in those entries that are later than their totals. Some may be repeats."""
-        for messages in _oldest_first(self._parts, first, last):
-            for message in filter(_has_verdicts, messages):
-                for verdict in decode_verdicts(zlib.decompress(message.body)):
-                    if not verdict.is_refused and message.seq > self._through_of(verdict):
-                        yield message, verdict
+        for message, verdict in verdicts_in(self._parts, first, last):
+            if not verdict.is_refused and message.seq > self._through_of(verdict):
+                yield message, verdict
 
     def _count(self, numbers: Range, at_ms: int, ends: dict[str, int], begun_ms: int) -> dict[str, bytes]:
         """`ends` has the last entry that counts in each page, by its subject. `at_ms` dates the first number."""
@@ -162,6 +160,14 @@ class Recount:
         """Not if it may repeat a verdict that cannot be read, and that its total includes."""
         first = next((each.first for each in self.unread if verdict.arrived_ms <= each.until_ms), math.inf)
         return key_of(verdict, self._partition) in self._short and first > self._through_of(verdict)
+
+
+def verdicts_in(readable: list[Part], first: int, last: int) -> Iterator[tuple[Message, Verdict]]:
+    """Yields those of these entries, oldest first."""
+    for messages in _oldest_first(readable, first, last):
+        for message in filter(_has_verdicts, messages):
+            for verdict in decode_verdicts(zlib.decompress(message.body)):
+                yield message, verdict
 
 
 def _oldest_first(readable: list[Part], first: int, last: int) -> Iterator[list[Message]]:

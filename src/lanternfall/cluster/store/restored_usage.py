@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 from lanternfall.cluster.store.recount import CLOCK_SLACK_MS, LogCopy, Recount, Unread
+from lanternfall.cluster.store.restored_calls import made_up_chunks
 from lanternfall.cluster.store.restored_log import Restored
 from lanternfall.records.checkpoint import checkpoint_in, checkpoint_key
 from lanternfall.records.facts import pack
@@ -48,6 +49,8 @@ class UsageRestore:
             begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint and checkpoint.horizons else FOREVER_MS
             self._changed |= recount.run(lost, last, begun_ms)
             self._note_unread(log.stream, recount.unread)
+        if checkpoint:
+            self._changed |= made_up_chunks(partition, checkpoint, self._usage, copy)
         if not log.count:
             self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._since_ms, FOREVER_MS)
         elif checkpoint and any(last > checkpoint.through for _, last in log.dropped):

@@ -1,0 +1,71 @@
+"""Makes up the chunks of claimed calls that a restored checkpoint names, and that no source has.
+
+Without one, a settler would forget it and all before it, and bill a further try of any of those calls again. A
+billed verdict names its call, so the latest calls that the surviving chunks lack take the lost ones' places.
+"""
+
+import os
+from collections.abc import Callable, Iterator, Mapping
+
+import msgspec
+
+from lanternfall.cluster.store.recount import LogCopy, verdicts_in
+from lanternfall.cluster.store.restored_log import MAX_UNUSABLE
+from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.facts import decode_facts, pack
+from lanternfall.records.verdicts import Verdict
+from lanternfall.records.waivers import CHUNK_BYTES, MAX_CHUNKS, Calls, Waivers
+from lanternfall.runtime.archive import Message
+
+_FILES_AT_ONCE = 8
+
+_decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
+
+
+def made_up_chunks(
+    partition: int, checkpoint: Checkpoint, usage: Mapping[str, Message], copy: Callable[[], LogCopy]
+) -> dict[str, bytes]:
+    """Takes what survives of the usage table, and returns the keys to write."""
+    lost, surviving = dict[str, int](), list[bytes]()
+    for number in range(*checkpoint.call_chunks):
+        key = f"calls.{partition}.{number % MAX_CHUNKS}"
+        stored_number, keys = _decode_chunk(usage[key].body) if key in usage else (-1, b"")
+        if stored_number < number:
+            lost[key] = number
+        elif stored_number == number:
+            surviving.append(keys)
+    if not lost:
+        return {}
+    found = _calls_beside([*surviving, checkpoint.calls], copy(), checkpoint.through, len(lost) * CHUNK_BYTES)
+    return {
+        key: pack((number, found[n * CHUNK_BYTES : (n + 1) * CHUNK_BYTES]))
+        for n, (key, number) in enumerate(reversed(lost.items()))
+    }
+
+
+def _calls_beside(known: list[bytes], log: LogCopy, last: int, size_bytes: int) -> bytes:
+    """Returns so many bytes of other calls' keys, newest first. Chunks must be full, so random keys fill up."""
+    calls = Calls(max_chunks=2 * MAX_CHUNKS + 2)
+    for keys in known:
+        calls.add_all(keys)
+    waivers, start = Waivers(calls, Checkpoint()), sum(map(len, known))
+    for verdict in _newest_first(log, last):
+        waivers.count(verdict)  # It notes the calls of those that were billed with no receipt.
+        if verdict.status == "completed" and not (verdict.is_waived or verdict.is_in_doubt):
+            for call in filter(None, (leg.call for leg in decode_facts(verdict.legs))):
+                calls.add(call)
+        if len(calls.chunks) * CHUNK_BYTES + len(calls.tail) >= start + size_bytes:
+            break
+    found = b"".join([*calls.chunks, calls.tail])[start : start + size_bytes]
+    return found + os.urandom(size_bytes - len(found))
+
+
+def _newest_first(log: LogCopy, last: int) -> Iterator[Verdict]:
+    """It holds the verdicts of a few files at a time, and gives up once many files have been unreadable."""
+    parts = list(log.parts)
+    firsts = sorted({part.first for part in parts if part.first <= last}, reverse=True)
+    for first in firsts[_FILES_AT_ONCE - 1 : -1 : _FILES_AT_ONCE] + firsts[-1:]:
+        yield from reversed([verdict for _, verdict in verdicts_in(parts, first, last)])
+        if len(log.parts) - len(parts) >= MAX_UNUSABLE:
+            return
+        last = first - 1

@@ -1,0 +1,63 @@
+"""A restore's sources have lost some of the chunks in which a settler remembers the calls that it has billed."""
+
+import zlib
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.store import restored_calls
+from lanternfall.cluster.store.recount import LogCopy
+from lanternfall.cluster.store.restored_log import Restored
+from lanternfall.cluster.store.restored_usage import UsageRestore
+from lanternfall.cluster.store.sources import Part
+from lanternfall.protocol.node import StoreEntry
+from lanternfall.records import waivers
+from lanternfall.records.log import Kind
+from lanternfall.runtime.archive import Message
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
+
+CALLS, IN_A_CHUNK = 43, 8
+
+
+def restore(rig, lost):
+    messages = [
+        Message(each.sequence, 0, f"records-0.{each.kind}.0", b"", zlib.compress(each.body))
+        for each in rig.store.partitions[0]
+        if each.kind is Kind.VERDICTS
+    ]
+    parts = [Part("", each.seq, each.seq, 1, bytes, lambda _, each=each: [each]) for each in messages]
+    for number in lost:
+        del rig.store.table[f"calls.0.{number}"]
+    keys = {f"usage.{key}": Message(1, 0, "", b"", each.value) for key, each in rig.store.table.items()}
+    usage = UsageRestore(keys, 0, pytest.fail)
+    usage.mend(0, Restored("records-0", is_table=False, count=1), lambda: LogCopy(parts, 1, 1, []), None)
+    for subject, key in usage.new_keys().items():
+        rig.store.table[subject.removeprefix("usage.")] = StoreEntry(key.body, 1)
+
+
+@pytest.mark.parametrize("lost", [[], [0], [2], [4], [1, 3], range(5)], ids=str)
+async def test_a_call_whose_chunk_was_lost_is_not_billed_again(monkeypatch, lost):
+    for module in (waivers, restored_calls):
+        monkeypatch.setattr(module, "CHUNK_BYTES", IN_A_CHUNK * waivers.KEY_BYTES)
+    monkeypatch.setattr(restored_calls, "_FILES_AT_ONCE", 2)
+    rig, at_ms = Rig(), NOON_MS
+
+    async def complete(numbers):
+        nonlocal at_ms
+        at_ms += DEADLINE_MS - NOON_MS + 60_000
+        page = 4 * (at_ms - NOON_MS) // 1000
+        facts = [ended(request(n, page, at_ms), call=b"call-%03d" % n) for n in numbers]
+        await rig.ship(*(replace(each, tenant=f"t{n}") for n, each in zip(numbers, facts, strict=True)))
+        await rig.mark(at_ms + DEADLINE_MS - NOON_MS + 30_000)
+        await rig.settle()
+
+    for first in range(0, CALLS, 5):
+        await complete(range(first, min(first + 5, CALLS)))
+    restore(rig, lost)
+    await complete(range(CALLS + 1))  # A further try of each, and one new call.
+    verdicts = rig.verdicts().values()
+    assert len(verdicts) == 2 * CALLS + 1
+    assert Counter(each.tenant for each in verdicts if not each.is_waived) == {
+        f"t{n}": 1 for n in range(CALLS + 1)
+    }
