@@ -85,6 +85,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Links
 
+- [far-traffic-on-36-machines](far-traffic-on-36-machines.md): what trunks do to the packets on real links, and where the time then goes.
 - [two-nodes-of-one-name](two-nodes-of-one-name.md): which of them stops, and how a share holds until it has, and while counts change.
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
@@ -95,6 +96,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Sizing the fleet
 
+- [needs-as-constraints](needs-as-constraints.md): demand as a table of needs, and the campaign that checks it.
 - [sizing-rule](sizing-rule.md): drift plus penalty, and how far it gets.
 - [a-cheaper-reserve](a-cheaper-reserve.md): what the sizer did not know, and what learning it saved.
 - [safe-sizing](safe-sizing.md): room for a surge, a floor for each region, and what they cost.
@@ -117,6 +119,12 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Serving
 
+- [settling-in-stages](settling-in-stages.md): reading, appending and saving apart, so that being behind slows no settler.
+- [telling-a-late-fact-from-a-repeat](telling-a-late-fact-from-a-repeat.md): what the archive may drop, so that a backlog is billed once.
+- [continuing-only-on-proof](continuing-only-on-proof.md): when a greedy or seeded reply may go on at another engine.
+- [everything-but-the-harmless](everything-but-the-harmless.md): which of an engine's settings are its identity.
+- [one-gate-for-a-clients-content](one-gate-for-a-clients-content.md): where our client and the front may send a bound key's prompts.
+- [turns-by-deadline](turns-by-deadline.md): the order of a crowd of resumes, and what is still late.
 - [tenants-behind-a-gateway](tenants-behind-a-gateway.md): `X-Tenant`, and why it is no way round `geos` or `models`.
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [a-digest-that-cannot-be-forged](a-digest-that-cannot-be-forged.md): why an event id hides a keyed digest of the reply, where it had a CRC.
@@ -1011,3 +1019,91 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A waiver vanished after the final answer](bugs/bug-waiver-vanishes-after-final-answer.md)
 - [A scheduler that had just woken answered look-ups with 503](bugs/bug-woken-scheduler-refuses-look-ups.md)
 - [A scheduler that woke undid a confirmed setting](bugs/bug-woken-scheduler-undoes-a-confirmed-setting.md)
+
+### Since 0.4.0
+
+- [A backlog that was shipped again was billed twice](bugs/bug-a-backlog-that-was-shipped-again-was-billed-twice.md)
+- [A call had several bills](bugs/bug-a-call-had-several-bills.md)
+- [A crash left ten seconds of tokens unbilled](bugs/bug-a-crash-left-ten-seconds-of-tokens-unbilled.md)
+- [A cut tool call passed as whole if its markers could not be read](bugs/bug-a-cut-call-with-unread-markers-passed-as-whole.md)
+- [A request in a cut-off region was called expired](bugs/bug-a-cut-off-request-was-called-expired.md)
+- [One stream from abroad made its scheduler ping every scheduler of that region](bugs/bug-a-far-stream-pings-every-far-scheduler.md)
+- [A frozen scheduler billed a call that had timed out](bugs/bug-a-frozen-scheduler-billed-a-call-that-timed-out.md)
+- [A second settler's verdicts and copies changed bills once records had been dropped](bugs/bug-a-frozen-settlers-verdicts-were-counted-again.md)
+- [A hole missed the hour of its requests](bugs/bug-a-hole-missed-the-hour-of-its-requests.md)
+- [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
+- [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
+- [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)
+- [A long hole was forgotten](bugs/bug-a-long-hole-was-forgotten.md)
+- [A missed batch waited for a holder that lacked it](bugs/bug-a-missed-batch-waited-for-a-holder-that-lacked-it.md)
+- [A new settler stood still on a slow store](bugs/bug-a-new-settler-stood-still-on-a-slow-store.md)
+- [A stream that was made during a cold start kept a store node out for ever](bugs/bug-a-new-stream-keeps-a-node-out.md)
+- [A pod under notice drained until it was too late to exit](bugs/bug-a-pod-drains-until-too-late-to-exit.md)
+- [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
+- [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
+- [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
+- [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
+- [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
+- [A retired trio's later requests were in no hole](bugs/bug-a-retired-trios-requests-were-in-no-hole.md)
+- [A scheduler forgot what only lost disks had](bugs/bug-a-scheduler-forgot-what-only-lost-disks-had.md)
+- [Requests in a slow backlog were never billed](bugs/bug-a-slow-backlog-was-never-billed.md)
+- [A store leader with a slow disk kept its lead](bugs/bug-a-slow-leader-keeps-its-lead.md)
+- [A slow follower kept a new disk out](bugs/bug-a-slow-peer-keeps-a-new-disk-out.md)
+- [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md) (**open**)
+- [A timer outranked a withdrawal that was on its way](bugs/bug-a-timer-outranked-a-withdrawal.md)
+- [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
+- [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
+- [A bound request never got a pod](bugs/bug-bound-request-got-no-pod.md)
+- [A bound tenant used one scheduler](bugs/bug-bound-tenant-uses-one-scheduler.md)
+- [A broken watch listed every Node and Pod each second](bugs/bug-broken-watch-listed-everything-each-second.md)
+- [A client with no scheduler inside sent every prompt abroad](bugs/bug-client-with-no-scheduler-inside-sends-every-prompt.md)
+- [A continued completion's offsets started again at 0](bugs/bug-continued-logprobs-restart-their-offsets.md)
+- [A continued reply repeated its thinking budget's closing words](bugs/bug-continued-reply-repeats-its-closing-words.md)
+- [`counted_through` ran ahead of the rows](bugs/bug-counted-through-ran-ahead-of-the-rows.md)
+- [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md) (**partly fixed**)
+- [`drain` and `roll` took the last node of a geography](bugs/bug-drain-took-a-geographys-last-node.md)
+- [`echo` garbled characters that span tokens, and `token_strs` were not vLLM's](bugs/bug-echo-garbled-characters-that-span-tokens.md)
+- [An edit after a restore unbound a tenant](bugs/bug-edit-after-a-restore-unbinds-a-tenant.md)
+- [Engines that prepared images differently passed as one model](bugs/bug-engines-that-see-images-differently.md)
+- [Engines with other variables passed as one model](bugs/bug-engines-with-other-variables.md)
+- [Every stand-in took every partition while the log was full](bugs/bug-every-stand-in-settled-at-once.md)
+- [Facts took the room that their verdicts needed](bugs/bug-facts-took-the-room-of-their-verdicts.md)
+- [A cloud whose starts failed got every order](bugs/bug-failing-cloud-kept-every-order.md)
+- [Five options were ignored](bugs/bug-five-options-were-ignored.md)
+- [An engine in bfloat16 passed for exact if its head was in float32](bugs/bug-float32-head-hides-bfloat16.md)
+- [Floors were missed](bugs/bug-floors-were-only-priced.md)
+- [A gateway acted for a name's next holder](bugs/bug-gateway-acts-for-a-names-next-holder.md)
+- [A hint sent a narrowed request abroad](bugs/bug-hint-sends-a-narrowed-request-abroad.md)
+- [Karpenter's own plan ended every engine of a Node](bugs/bug-karpenters-plan-ended-every-engine.md)
+- [`/tokenize` with no key listed private models](bugs/bug-keyless-tokenize-lists-private-models.md)
+- [The only large pod was replaced by a small one](bugs/bug-large-pod-swapped-for-a-small-one.md)
+- [A region whose summaries were late made a large tenant look like a flood](bugs/bug-late-summaries-refuse-beside-idle-pods.md)
+- [A listed engine's agent was refused for having `--engine`, and told that it must have it](bugs/bug-listed-pod-is-told-that-it-must-have-engine.md)
+- [A logged exception could quote a request](bugs/bug-logged-exception-may-quote-a-request.md)
+- [A second lost boot, or a dead pod beside a dead scheduler, got no stand-in](bugs/bug-lost-machines-got-no-stand-in.md)
+- [Marks waited for a read of every mark](bugs/bug-marks-waited-for-a-read-of-every-mark.md)
+- [A model was started outside its regions](bugs/bug-model-started-outside-its-regions.md)
+- [After seven months, no store node could restart](bugs/bug-no-store-node-restarts-after-seven-months.md)
+- [A pod under notice got no successor under `fixed`](bugs/bug-noticed-pod-got-no-successor.md)
+- [An older answer unbound a key](bugs/bug-older-answer-unbinds-a-key.md)
+- [One key in two headers went abroad](bugs/bug-one-key-in-two-headers-goes-abroad.md)
+- [An open call resumed outside its geos](bugs/bug-open-call-resumes-outside-its-geos.md)
+- [Lost pods were not replaced for open streams](bugs/bug-open-streams-were-no-demand.md)
+- [Three of eight pods on an Azure machine never read its notice](bugs/bug-pods-starve-at-azures-limit-on-polls.md)
+- [A pool passed its quota while a stop ran](bugs/bug-pool-passed-its-quota-during-a-stop.md)
+- [A probe made replies break their JSON schema](bugs/bug-probe-makes-schemas-be-ignored.md)
+- [A proxy's 404 counted as inside](bugs/bug-proxys-404-counts-as-inside.md)
+- [Rival publications lost a binding](bugs/bug-rival-publications-lose-a-binding.md)
+- [A rollback ignored a new binding](bugs/bug-rollback-ignores-a-new-binding.md)
+- [Four faults of a large fleet's settlers](bugs/bug-settlers-outgrew-their-bounds.md)
+- [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
+- [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
+- [The pacer ended routes that it had itself stopped reading](bugs/bug-the-pacer-ends-a-route-that-it-does-not-read.md)
+- [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
+- [The trial of seeds passed by luck](bugs/bug-trial-of-seeds-passes-by-luck.md)
+- [Two resumes that were open at once both completed, with other tokens](bugs/bug-two-open-resumes-both-completed.md)
+- [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)
+- [Unlike servers refused or failed what one of them could serve](bugs/bug-unlike-servers-refused-what-they-could-serve.md)
+- [`up --engine` refused images for a model that takes them](bugs/bug-up-says-a-vision-model-takes-only-text.md)
+- [A waiting call got a 421 with the old geos](bugs/bug-waiting-call-gets-a-421-with-old-geos.md)
+- [A waiting request kept its old `models` and `regions`](bugs/bug-waiting-request-keeps-old-models-and-regions.md)

@@ -155,14 +155,11 @@ def test_all_that_the_docs_name_exists(check: Callable[[Path], Iterator[str]], p
     assert not problems, "\n".join(problems)
 
 
-def test_the_readme_names_the_gravest_known_issues_and_counts_the_rest() -> None:
-    gravest, others = list[str](), list[str]()
-    for section in (ROOT / "docs/known-issues.md").read_text().split("\n## ")[1:]:
-        is_grave = section.startswith(("Can give a wrong", "Can lose data"))
-        (gravest if is_grave else others).extend(re.findall(r"^### (.*)", section, re.MULTILINE))
-    readme = (ROOT / "README.md").read_text()
-    assert gravest == re.findall(r"- \[(.*)\]\(docs/known-issues.md#", readme)
-    assert f"[{len(others)} other bugs](docs/known-issues.md)" in readme
+def test_the_readme_ends_with_a_line_for_each_known_issue() -> None:
+    issues = re.findall(r"^### (.*)", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    last_section = (ROOT / "README.md").read_text().rpartition("\n## ")[2]
+    assert re.findall(r"^- (.*)\.$", last_section, re.MULTILINE) == issues != []
+    assert "(docs/known-issues.md)" in last_section
 
 
 def test_each_limit_has_its_reason_and_its_test() -> None:
