@@ -4,7 +4,7 @@
 and a completion's offsets. Two were checks that passed wrongly: the measure of precision, and the trial of seeds.
 
 **The rule.** Where engines repeat themselves, a pod offers to continue only if its engine says that it is wholly in float32, and has passed a trial of seeds that luck
-cannot pass. Otherwise the reply is made again. Where engines do not repeat themselves, only sampled replies and those with `continue` are continued, and any fair sample is right.
+cannot pass. Otherwise the reply is made again, [unless it may differ anyway](bugs/bug-failed-seed-trial-stops-all-continuing.md). Where engines do not repeat themselves, only sampled replies and those with `continue` are continued, and any fair sample is right.
 Such a pod now continues even if its trial of seeds fails, with a new seed. Before, that took the ability away unless the engine had drafts.
 
 ## State

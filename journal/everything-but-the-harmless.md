@@ -2,7 +2,7 @@
 
 **The problem.** [An identity](what-proves-an-engine.md) listed the flags and files that decide a reply, and the list fell short three times: for `--dtype`, for images, and for variables.
 
-**The rule.** Every flag, every `VLLM_` variable and every file in the model's folder counts, unless it is on a list of what is harmless. A test fails if the installed vLLM has
+**The rule.** Every flag and every `VLLM_` variable counts, unless it is on a list of what is harmless. Files were treated so too, until [a stray file refused a fleet](bugs/bug-stray-file-refuses-an-engine.md), and now count by the names that an engine reads. A test fails if the installed vLLM has
 a flag or a variable that is on neither list. The lists are model-labelled, from each setting's name and default.
 
 Parallelism and kernels count as harmless, since they change only rounding, and a model's pools of different GPUs need them to differ. `--watermark` had been listed as deciding,
@@ -16,7 +16,7 @@ but it is a share of KV memory. I first counted `--lora-dtype` against the base 
 | A new field of the record | Not used for settings. A pod of 0.4.0 that amends the record would drop it. |
 | One trait for each open set: other flags, variables and remaining files | Used. Each lists names with digests, so a refusal names what differs and shows no secret. A pod of 0.4.0 keeps such traits, and ignores them. |
 
-The first upgraded pod adds the three traits to a stored record, under the same id. A pod's own note of what its engine loaded is read again too, if the files are still older
+The first upgraded pod adds the three traits to a stored record, under the same id. It takes flags and variables from a URL [only if that says that they are all](bugs/bug-upgrade-takes-a-short-list-of-flags-for-all.md). A pod's own note of what its engine loaded is read again too, if the files are still older
 than the engine. A later release that changes the lists must rename those traits, or it would refuse the engines that it finds running.
 
 The chart used to keep a digest of the deciding flags in an annotation. A wider list would have changed that digest, and refused the upgrade. It now compares with the
@@ -28,6 +28,6 @@ They must repeat the logprob after an image if the model takes images. It depend
 idle, and `trust=1` skips it. The tokens that an image becomes do not depend on rounding, and are always compared. A template may print the date, so a reply is compared only
 with one to the same prompt.
 
-**The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree. A stray file in one copy of a model gets its engine refused.
+**The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree.
 
 **A wrong guess.** I also had them repeat a forced tool call. That settled vLLM's grammar backend, which I took for a small cost. [It made replies break their schemas](bugs/bug-probe-makes-schemas-be-ignored.md).

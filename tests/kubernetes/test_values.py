@@ -8,7 +8,7 @@ import pytest
 import yaml
 
 from lanternfall.config.engines import flags_in
-from lanternfall.engine.vllm.launch import flags_among
+from lanternfall.engine.vllm.launch import flags_among, flags_listed
 from lanternfall.providers.kubernetes_api import Place
 from tests.deploy.manifests import DEPLOY
 from tests.kubernetes.control_plane import control_plane
@@ -134,5 +134,35 @@ def test_an_agent_is_told_its_engines_variables_by_their_digests():
         (url,) = [
             each for each in template["template"]["spec"]["containers"][0]["args"] if "--engine=" in each
         ]
-        assert flags_among(flags_in(url)) == seen != flags_among(["--dtype=half"])
+        assert flags_listed(flags_in(url)) == seen != flags_among(["--dtype=half"])
         assert "secret" not in url and "KEY" not in url
+
+
+def test_pools_that_differ_in_a_flag_may_agree_on_that_of_any_running_engine(tmp_path):
+    def running(name: str, *args: str) -> dict:
+        model = VALUES["models"][0]
+        engine = {"name": "engine", "image": "vllm", "args": [f"--model=/models/{model['folder']}", *args]}
+        return {
+            "apiVersion": "v1",
+            "kind": "Pod",
+            "metadata": {"name": name, "annotations": {"lanternfall/model": model["name"]}},
+            "spec": {"initContainers": [engine], "containers": [{"name": "agent", "image": "agent"}]},
+        }
+
+    def refusal(*args: str) -> str:
+        command = ("install", "test", str(DEPLOY / "helm"), "--values=-", "--dry-run=server")
+        return plane.run("helm", *command, stdin=VALUES | {"engine": {"args": args}}).stderr
+
+    flag, ready = (
+        "--load-format=runai_streamer",
+        {"status": {"conditions": [{"type": "Ready", "status": "True"}]}},
+    )
+    with control_plane(tmp_path) as plane:
+        plane.run("kubectl", "create", "serviceaccount", "default")
+        for name, args in {"one": [flag], "other": []}.items():
+            made = plane.run("kubectl", "create", "--filename=-", stdin=running(name, *args))
+            assert not made.returncode, made.stderr
+            patch = ("--subresource=status", f"--patch={json.dumps(ready)}")
+            assert not plane.run("kubectl", "patch", "pod", name, *patch).returncode
+        assert "a new name" in refusal("--max-logprobs=5")
+        assert "a new name" not in refusal(flag) + refusal()

@@ -22,28 +22,31 @@
 {{- sortAlpha $found | join "\n" }}
 {{- end }}
 
-{{- /* Engines with other such settings, or other files, would be refused, so a rollout would end those that serve and replace none. */}}
+{{- /* Engines with other such settings, or other files, would be refused, so a rollout would end those that serve and replace none.
+Pools that an earlier chart let differ may come to agree on the settings of any one of them. */}}
 {{- define "checkFlags" }}
+{{- $flags := list }}{{ $variables := list }}{{ $change := "" }}
 {{- range (lookup "v1" "Pod" .namespace "").items }}
-  {{- $own := .metadata.annotations | default dict }}
-  {{- if eq (get $own "lanternfall/model") $.model }}
-    {{- $change := "" }}
+  {{- if and (eq (get (.metadata.annotations | default dict) "lanternfall/model") $.model) (include "isReady" .) }}
     {{- range .spec.initContainers }}
     {{- if eq .name "engine" }}
       {{- $env := dict }}
       {{- range .env }}{{ $_ := set $env .name (.value | default "") }}{{ end }}
-      {{- if ne (include "decidingFlags" .args) (include "decidingFlags" $.engine.args) }}
-        {{- $change = "`engine.args` changes a flag that can change the replies of %s, such as a parser" }}
-      {{- else if ne (include "decidingVariables" $env) (include "decidingVariables" $.engine.env) }}
-        {{- $change = "`engine.env` changes a variable that can change the replies of %s" }}
-      {{- else if not (has (printf "--model=/models/%s" $.folder) .args) }}
+      {{- $flags = append $flags (include "decidingFlags" .args) }}
+      {{- $variables = append $variables (include "decidingVariables" $env) }}
+      {{- if not (has (printf "--model=/models/%s" $.folder) .args) }}
         {{- $change = "`folder` names other files for %s" }}
       {{- end }}
     {{- end }}
     {{- end }}
-    {{- if and $change (include "isReady" .) }}
-      {{- fail (print (printf $change $.model) ". List the new engines as a model with a new name, and move an alias to it") }}
-    {{- end }}
   {{- end }}
+{{- end }}
+{{- if and $flags (not (has (include "decidingFlags" .engine.args) $flags)) }}
+  {{- $change = "`engine.args` changes a flag that can change the replies of %s, such as a parser" }}
+{{- else if and $variables (not (has (include "decidingVariables" .engine.env) $variables)) }}
+  {{- $change = "`engine.env` changes a variable that can change the replies of %s" }}
+{{- end }}
+{{- if $change }}
+  {{- fail (print (printf $change .model) ". List the new engines as a model with a new name, and move an alias to it") }}
 {{- end }}
 {{- end }}

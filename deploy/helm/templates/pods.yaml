@@ -107,7 +107,7 @@ template:
           - decode
           - --name=$(POD_NAME)
           - --rented
-          - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay&flag={{ range concat (splitList " " $variables | compact) $engine.args }}&flag={{ urlquery . }}{{ end }}
+          - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay&flag=all{{ range concat (splitList " " $variables | compact) $engine.args }}&flag={{ urlquery . }}{{ end }}
         {{- include "node" $ | indent 8 }}
         # Ready means that the engine works and has the model's identity, and that the pod is not draining.
         readinessProbe: { httpGet: { path: /health, port: http, scheme: {{ include "scheme" $ }} }, periodSeconds: 2, timeoutSeconds: 2 }

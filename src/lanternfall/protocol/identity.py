@@ -22,6 +22,9 @@ class EngineAbility(IntFlag):
     CONTINUES = 1  # It takes delivered tokens as a reply's own output: see `restoring`.
     SHELF = 2  # Its KV cache can cross regions: see `engine.remote.shelf_files`.
     DOOR = 4  # Its pod's calls cost less, and its streams begin with their cache hit.
+    RESAMPLES = (
+        8  # In place of `CONTINUES`: it takes them, but may then make another reply than it would have.
+    )
 
 
 MIXED_BLOCKS = -1  # A scheduler's `block_tokens` for a model whose engines cache in different ways.
@@ -52,6 +55,10 @@ class ServedModel(Struct, frozen=True, array_like=True, gc=False):
     @property
     def ability_names(self) -> tuple[str, ...]:
         return tuple([str(each.name).lower() for each in EngineAbility if each & self.abilities])
+
+    def restores(self, *, may_differ: bool) -> bool:
+        """Whether it can restore a reply. One that may not differ must come out as if it were undisturbed."""
+        return bool(self.abilities & (EngineAbility.CONTINUES | EngineAbility.RESAMPLES * may_differ))
 
     def id_with(self, adapter: str) -> int:
         """Returns the identity of replies that are made with that adapter, or with none. 0 if it is unknown."""

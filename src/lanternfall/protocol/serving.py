@@ -123,6 +123,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     leaves_room: bool = False  # Its tenant may not have the last part of the pod.
     restore_seed: int | None = None  # With this, an engine that is able may restore it: see `restoring`.
     image_chat: bytes = b""  # As in `Request`.
+    may_differ: bool = False  # If it is restored, it need not be the undisturbed reply.
 
     @property
     def is_restored(self) -> bool:

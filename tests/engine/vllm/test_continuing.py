@@ -426,6 +426,29 @@ def test_a_sampled_reply_is_continued_though_its_seed_would_be_out_of_step():
     run(story, follows_seeds=False)
 
 
+@pytest.mark.parametrize("body", [PENALTY, PENALTY | GREEDY | CONTINUE], ids=["sampled", "greedy, by choice"])
+@pytest.mark.parametrize(
+    "habit", [{"follows_seeds": False}, {"is_float32": None}], ids=["seeds", "precision"]
+)
+def test_a_reply_that_may_differ_is_continued_on_repeating_engines_that_lack_proof(body, habit):
+    async def story(world):
+        await check_restored(world, await cut(world, body))
+
+    run(story, repeats=True, **habit)
+
+
+def test_a_seeded_reply_is_made_again_by_an_engine_that_lacks_proof_though_another_had_it():
+    async def story(world):
+        reader = await cut(world, SEEDED)
+        assert reader.error is None and reader.reply["token_ids"] == world.engines[0].replies[0]
+        assert not any("delivered" in call for _, call in replies_asked(world))
+
+    world = World(1, fleet_of_engines(Profile(decode_d_ms=1000 * TOKEN_S), hands_off=False), repeats=True)
+    for number, engine in enumerate(world.engines):
+        vars(engine).update(token_s=TOKEN_S, has_plugin=True, follows_seeds=not number)
+    world.run(story)
+
+
 @pytest.mark.parametrize("sureness", [0, 0.5, 0.8, 0.95, 1])
 @pytest.mark.parametrize("follows_seeds", [False, True])
 async def test_no_trial_of_seeds_passes_by_luck_however_sure_the_model_is(sureness, follows_seeds):

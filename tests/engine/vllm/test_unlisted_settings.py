@@ -72,12 +72,13 @@ def test_the_chart_takes_the_same_settings_for_harmless():
     assert {f"VLLM_{name}" for name in variables.split()} == harmless.VARIABLES
 
 
-FILES = {"preprocessor_config.json": 1, "of_the_future.xyz": 1, "additional_chat_templates/tools.jinja": 1}
+FILES = {"preprocessor_config.json": 1, "merges.txt": 1, "additional_chat_templates/tools.jinja": 1}
 FILES |= {"README.md": 0, ".gitattributes": 0, "vllm.log": 0, "pytorch_model.bin": 0}
+FILES |= {"eval.json": 0, "eval_config.json": 0, "notes.txt": 0, "run.py": 0, "scores.csv": 0}
 
 
 @pytest.mark.parametrize(("name", "refusals"), FILES.items(), ids=FILES)
-async def test_every_file_counts_but_those_that_no_engine_reads(rig, tmp_path, name, refusals):
+async def test_a_file_counts_only_if_an_engine_reads_it(rig, tmp_path, name, refusals):
     for number, engine in enumerate(rig.engines):
         source = write_model(tmp_path / str(number))
         Path(source, name).parent.mkdir(exist_ok=True)
@@ -85,6 +86,15 @@ async def test_every_file_counts_but_those_that_no_engine_reads(rig, tmp_path, n
         vars(engine).update(model_source=source, started_s=time.time())
     await rig.start()
     assert [Path(name).name in each for each in await refusals_in(rig)] == [True] * refusals
+
+
+@pytest.mark.parametrize("has_code", [False, True])
+async def test_a_module_is_a_change_only_to_a_model_with_code_of_its_own(tmp_path, has_code):
+    folder = Path(write_model(tmp_path / "model"))
+    (folder / "tokenizer_config.json").write_text('{"auto_map": {}}' if has_code else "{}")
+    before = await model_files.ModelFiles().digests(folder)
+    (folder / "layers.py").write_text("")
+    assert (await model_files.ModelFiles().digests(folder) != before) == has_code
 
 
 @pytest.mark.parametrize(
@@ -163,8 +173,31 @@ async def test_a_stock_engine_is_not_taken_to_repeat_itself_if_its_flags_make_it
     assert [pod.engine.model().repeats_itself for pod in rig.pods] == [repeats] * 2
 
 
+@pytest.mark.parametrize(("first_word", "refusals"), [("", 0), ("all", 1)])
+async def test_only_a_url_that_says_so_is_taken_to_list_all_settings(
+    rig, later, monkeypatch, first_word, refusals
+):
+    rig.url_query = f"?flag={first_word}&flag=--tool-call-parser=hermes"
+    await rig.start()
+    assert await refusals_in(rig) == []
+    flags = launch.flags_among(
+        ["VLLM_BATCH_INVARIANT=1", "--tool-call-parser=hermes", "--enable-auto-tool-choice"]
+    )
+    monkeypatch.setattr(launch, "of_server_at", lambda *_: Launch(flags=flags))
+    assert len(await refusals_in(await later({}))) == refusals
+
+
+def test_an_engine_that_lists_only_some_settings_may_round_differently_but_not_see_differently():
+    def engine(logprob: float, reply: str) -> Evidence:
+        probes = {"image": ExactProbe("prompt", reply)}
+        return Evidence(source="m", is_proven=True, exact_logprobs=(logprob,), exact_probes=probes)
+
+    assert not engine(-2, "other").difference_from(engine(-1, "one"))
+    assert engine(-1, "other").difference_from(engine(-1, "one"))
+
+
 async def test_a_flag_for_adapters_counts_only_against_adapters(rig, later, monkeypatch):
-    rig.url_query = "?flag="
+    rig.url_query = "?flag=all"
     await rig.start(adapters=("adapter",))
     await eventually(lambda: all(pod.engine.model().adapters for pod in rig.pods))
     flags = launch.flags_among(["--lora-dtype=bfloat16"])

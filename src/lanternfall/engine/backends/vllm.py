@@ -52,7 +52,7 @@ class VllmBackend(Backend):
         if is_local(self._url):
             seen = await asyncio.to_thread(launch.of_server_at, self._url, dtype)
         given = flags_in(self._url)
-        flags = seen.flags if seen.flags or given is None else launch.flags_among(given, dtype)
+        flags = seen.flags if seen.flags or given is None else launch.flags_listed(given, dtype)
         return Launch(seen.began_s, flags, bool(flags and launch.is_coarse(flags)))
 
     async def ready_s(self) -> float | None:

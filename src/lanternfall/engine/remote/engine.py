@@ -48,7 +48,7 @@ from lanternfall.engine.remote.sequence import (
 from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.engine.remote.shelf import RemoteShelf
 from lanternfall.engine.remote.silence import SilenceWatch
-from lanternfall.protocol.identity import EngineAbility, ServedModel
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.restoring import with_the_reply
@@ -267,7 +267,7 @@ class RemoteEngine(Engine[RemoteSequence]):
     def restored(self, offer: Offer) -> Offer:
         reply, served = offer.reply, self._identity.served
         assert reply and reply.restore_seed is not None
-        if not (served and served.abilities & EngineAbility.CONTINUES and self._client.can_restore(reply)):
+        if not (served and served.restores(may_differ=reply.may_differ) and self._client.can_restore(reply)):
             return offer
         # Drafts use up an unknown count of a seed's numbers, and none may be drawn twice.
         seed = reply.restore_seed if self._client.trial.follows_seeds else self._io.rng.getrandbits(56)

@@ -10,6 +10,7 @@ LEAST_NOISE = 1e-4
 MOST_NOISE = 0.075
 _NOISES_ALLOWED = 4
 NONE = "none"
+OTHER_FLAGS = "set of other flags"  # Only an engine whose settings are all known has this trait.
 OTHER_BITS = (
     "it repeats its own answers to the last bit but not the fleet's, and its files and flags are not known to be "
     "the fleet's. If only its hardware, parallelism or release differs, add `trust=1` to its URL"
@@ -88,11 +89,13 @@ class Evidence(Struct, frozen=True, kw_only=True):
                 return f"its {name} is {value}, and not {wanted.traits[name]}"
         # Other hardware rounds differently, which does no harm once the files and flags are known to be the same.
         are_proven = self.is_proven and wanted.is_proven
+        if _known_to_differ(self.exact_logprobs, wanted.exact_logprobs):
+            return "" if are_proven else OTHER_BITS
+        if are_proven and OTHER_FLAGS in self.traits and OTHER_FLAGS in wanted.traits:
+            return ""
         probes = [(own, wanted.exact_probes.get(name, own)) for name, own in self.exact_probes.items()]
-        has_other_bits = _known_to_differ(self.exact_logprobs, wanted.exact_logprobs) or any(
-            one.prompt == other.prompt and one.reply != other.reply for one, other in probes
-        )
-        return OTHER_BITS if has_other_bits and not are_proven else ""
+        differs = any(one.prompt == other.prompt and one.reply != other.reply for one, other in probes)
+        return OTHER_BITS if differs else ""
 
     def completed_by(self, shown: "Evidence") -> "Evidence":
         """Adds what only the other shows. Or two engines that differ there would both match a record."""

@@ -280,7 +280,7 @@ class IdentityCheck:
         repeats_itself = is_exact and not may_draft and self._client.keeps_seeds
         mark = self._start.started_s or self._start.mark  # As in earlier releases, which may share a server.
         server = crc32(f"{self._client.url} {mark}".encode()) if mark else 0
-        # Where engines repeat themselves, a continuation must be the undisturbed reply, and that needs proof.
+        # Where engines repeat themselves, a continuation may have to be the undisturbed reply. That needs proof.
         continues = trial.continues and (not repeats_itself or bool(trial.follows_seeds and trial.is_float32))
         self.served = ServedModel(
             self._spec.name,
@@ -293,6 +293,7 @@ class IdentityCheck:
             self._added_tokens,
             self._backend.parses_every_chat(evidence),
             EngineAbility.CONTINUES.value * continues
+            | EngineAbility.RESAMPLES.value * (trial.continues and not continues)
             | EngineAbility.SHELF.value * bool(trial.shelf)
             | EngineAbility.DOOR.value * trial.has_door,
             trial.ignores_other_fields,

@@ -5,7 +5,6 @@ work it out: `LC_ALL=C sh -c 'sha256sum *.safetensors | sha256sum'`.
 """
 
 import asyncio
-import re
 import time
 from hashlib import sha256
 from itertools import chain
@@ -28,15 +27,33 @@ _OTHER_FILES = (
     "tokenizer_config.json",
     "tekken.json",
 )
-REST = "its remaining files"  # All but these, which no engine reads:
-_HARMLESS_NAME = re.compile(
-    r"\..*|(readme|licen[cs]e|notice|copying|citation|use_policy|sha256sums|checksums?)\b.*|train(er_state|ing_args)\..*"
-    r"|.*_results\.json|events\.out\..*"
-    r"|.*\.(md|pdf|png|jpe?g|gif|svg|webp|mp4|ipynb|html|log|out|pid|lock|sh|toml|chk|md5|sha256)"
-    r"|.*\.(bin|pt|pth|gguf|h5|msgpack|ot|onnx|onnx_data|tflite)(\.index\.json)?",  # Other forms of the weights.
-    re.IGNORECASE,
+# These are digested together. An engine opens files by fixed names, so any other in its folder is not read.
+REST = "its remaining files"
+_REMAINING_FILES = (
+    "*processor_config.json",
+    "*tokenizer*.json",
+    "*.jinja",
+    "*.model",
+    "*.model.v*",
+    "*.safetensors.index.json",
+    "*.spm",
+    "*.tiktoken",
+    "added_tokens.json",
+    "additional_chat_templates/*",
+    "bpe.codes",
+    "config_sentence_transformers.json",
+    "merges.txt",
+    "modules.json",
+    "normalizer.json",
+    "sentence_*_config.json",
+    "special_tokens_map.json",
+    "vocab.*",
 )
-_TEMPLATES_FOLDER = "additional_chat_templates"
+# A model whose files name code of its own may import any module beside them.
+_NAMERS_OF_CODE, _NAMES_CODE = (
+    ("config.json", "tokenizer_config.json", "*processor_config.json"),
+    b'"auto_map"',
+)
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf")  # The first that a folder has counts.
 _READ_BYTES = 2**24
 _FILES_AT_ONCE = 4
@@ -121,8 +138,10 @@ def _listed(folder: Path) -> tuple[list[list[_File]], float]:
     kinds = ([path for path in paths if path.suffix == suffix] for suffix in _WEIGHT_SUFFIXES)
     weights = next(filter(None, kinds), [])
     others = [path for path in paths if any(map(path.match, _OTHER_FILES)) and path.is_file()]
-    unlisted = {*paths, *folder.glob(f"{_TEMPLATES_FOLDER}/*")}.difference(config, weights, others)
-    rest = [path for path in sorted(unlisted) if path.is_file() and not _HARMLESS_NAME.fullmatch(path.name)]
+    settings = [path for path in paths if any(map(path.match, _NAMERS_OF_CODE)) and path.is_file()]
+    code = ("*.py",) if any(_NAMES_CODE in path.read_bytes() for path in settings) else ()
+    remaining = {path for pattern in (*_REMAINING_FILES, *code) for path in folder.glob(pattern)}
+    rest = [path for path in sorted(remaining.difference(config, weights, others)) if path.is_file()]
     groups = (config, weights, others, rest if weights and not _is_adapter(folder) else [])
     files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in chain(*groups)}
     links = [path for path in (*files, folder, *folder.parents) if path.is_symlink()]

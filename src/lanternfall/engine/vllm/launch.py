@@ -14,7 +14,7 @@ import msgspec
 import psutil
 
 from lanternfall.engine.remote.backend import OF_ADAPTERS, Launch
-from lanternfall.engine.remote.evidence import NONE, listing
+from lanternfall.engine.remote.evidence import NONE, OTHER_FLAGS, listing
 from lanternfall.engine.remote.loaded_files import START_MARGIN_S
 from lanternfall.engine.vllm import deciding, harmless
 
@@ -48,7 +48,8 @@ _RECORDED_APART = frozenset((*deciding.NAMED_FLAGS, *deciding.FILE_FLAGS, _DTYPE
 KNOWN_FLAGS = _RECORDED_APART.union(
     deciding.SWITCHES, deciding.OTHER_FLAGS, ["--" + each for each in harmless.FLAGS]
 )
-OTHER_FLAGS, VARIABLES = "set of other flags", "set of variables"
+VARIABLES = "set of variables"
+_ALL = "all"  # The word with which a URL says that it leaves out only harmless settings.
 _DIGESTED = "sha256:"  # A URL may give a variable's value in this form.
 _UNSET = ("auto", "{}")  # Stored identities depend on these.
 _OFF = "\0"  # The value of `--no-name`. No command line can hold it.
@@ -141,6 +142,14 @@ def flags_among(
         {name: others.pop(name) for name in deciding.ADAPTER_FLAGS if name in others}
     )
     return flags | {OTHER_FLAGS: listing(others), VARIABLES: _variables({**environment, **assigned})}
+
+
+def flags_listed(words: list[str], model_dtype: str = NONE) -> dict[str, str] | None:
+    """The same for the words in a URL. Unless they begin with `_ALL`, they say nothing of the open sets."""
+    flags = flags_among(words, model_dtype)
+    if flags is None or words[:1] == [_ALL]:
+        return flags
+    return {name: each for name, each in flags.items() if name not in (OTHER_FLAGS, VARIABLES, OF_ADAPTERS)}
 
 
 def _other_flags(given: dict[tuple[str, str], list[str]]) -> dict[str, str]:

@@ -7,7 +7,7 @@ first and the last, no client may have a later token, since the new tokens will 
 
 from enum import Enum, auto
 
-from lanternfall.protocol.identity import EngineAbility, ServedModel
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.scheduler.streams.stream import Stream
 
 # For under a second, a reply waits for an engine that can restore it. After that, any engine may try to repeat it.
@@ -18,6 +18,7 @@ _PATIENT_WAITS, _PATIENT_WAITS_IF_DIVERGED = 6, 60
 class Way(Enum):
     AS_PROMPT = auto()  # The tokens end a new prompt. Any engine can do that, if they are all of its state.
     RESTORED = auto()  # See `protocol.restoring`.
+    RESAMPLED = auto()  # The same, for a reply that may differ from the undisturbed one.
 
 
 def way_to_continue(stream: Stream, model: ServedModel, *, has_diverged: bool) -> Way | None:
@@ -32,10 +33,13 @@ def way_to_continue(stream: Stream, model: ServedModel, *, has_diverged: bool) -
     has_no_state = sampling.is_plain(defaults) if takes_any_sample else sampling.is_plainly_greedy(defaults)
     if may_differ and has_no_state and not has_one_sample:
         return Way.AS_PROMPT
+    keeps_to_a_seed = repeats and request.names_a_sample and sampling.is_random(defaults)
+    if may_differ and not (has_one_sample or keeps_to_a_seed):
+        return Way.RESAMPLED if model.restores(may_differ=True) else None
     # A restored attempt lacks the logprobs of its first tokens, for which a resume might come to it.
-    if not model.abilities & EngineAbility.CONTINUES or (has_one_sample and sampling.may_have_logprobs):
+    if not model.restores(may_differ=False) or (has_one_sample and sampling.may_have_logprobs):
         return None
-    return Way.RESTORED if may_differ or repeats else None
+    return Way.RESTORED if repeats else None
 
 
 def _has_furthest(stream: Stream) -> bool:
@@ -49,22 +53,22 @@ def _has_furthest(stream: Stream) -> bool:
     )
 
 
-def can_be_restored(stream: Stream) -> bool:
+def can_be_restored(stream: Stream, way: Way) -> bool:
     """Whether some pod that takes work has the ability just now."""
     return any(
-        pod.usable and pod.load.decodes and _restores(pod.load.model)
+        pod.usable and pod.load.decodes and _restores(pod.load.model, way)
         for pod in stream.pool.cluster_state.pods.values()
     )
 
 
-def pods_that_cannot_restore(stream: Stream) -> set[str]:
+def pods_that_cannot_restore(stream: Stream, way: Way) -> set[str]:
     """Those to keep a reply from. One that is moving loses nothing by staying where it is."""
     most_waits = _PATIENT_WAITS_IF_DIVERGED if stream.running.has_diverged else _PATIENT_WAITS
-    if not stream.is_moving and (stream.waits > most_waits or not can_be_restored(stream)):
+    if not stream.is_moving and (stream.waits > most_waits or not can_be_restored(stream, way)):
         return set()
     pods = stream.pool.cluster_state.pods
-    return {name for name, pod in pods.items() if pod.load.decodes and not _restores(pod.load.model)}
+    return {name for name, pod in pods.items() if pod.load.decodes and not _restores(pod.load.model, way)}
 
 
-def _restores(model: ServedModel | None) -> bool:
-    return bool(model and model.abilities & EngineAbility.CONTINUES)
+def _restores(model: ServedModel | None, way: Way) -> bool:
+    return bool(model and model.restores(may_differ=way is Way.RESAMPLED))

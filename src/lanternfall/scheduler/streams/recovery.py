@@ -114,13 +114,15 @@ class RegenerateRules(RecoveryRules):
             if way is Way.AS_PROMPT:
                 return replace(reply, continues=True, sampling=replace(sampling, seed=seed))
             keeps_seed = reply.names_a_sample or self.engines_repeat_themselves()
-            return replace(reply, restore_seed=sampling.seed if keeps_seed else seed)
+            restore_seed = sampling.seed if keeps_seed else seed
+            return replace(reply, restore_seed=restore_seed, may_differ=way is Way.RESAMPLED)
         if (resume := stream.request.resume) and stream.silent_until:
             return replace(reply, resumed=(*resume.furthest, resume.digest_key))
         return replace(reply, moved_tokens=self.given_tokens(stream, position))
 
     def pods_to_avoid(self, stream: Stream) -> set[str]:
-        return pods_that_cannot_restore(stream) if self._way(stream) is Way.RESTORED else set()
+        way = self._way(stream)
+        return pods_that_cannot_restore(stream, way) if way and way is not Way.AS_PROMPT else set()
 
     def _next_way(self, stream: Stream, position: int) -> Way | None:
         """A resume that is silent has not yet checked the tokens against its client's."""
@@ -148,8 +150,8 @@ class RegenerateRules(RecoveryRules):
 
     def may_continue(self, stream: Stream) -> bool:
         way = self._way(stream, has_diverged=True)
-        if way is Way.RESTORED:
-            return stream.engine_failures <= _MAX_FAILED_RESTORES and can_be_restored(stream)
+        if way and way is not Way.AS_PROMPT:
+            return stream.engine_failures <= _MAX_FAILED_RESTORES and can_be_restored(stream, way)
         return way is Way.AS_PROMPT
 
     def continues_at_once(self, stream: Stream) -> bool:
