@@ -10,6 +10,6 @@
 
 **Fix.** [Everything about an engine is its identity, unless it is known to be harmless](../everything-but-the-harmless.md).
 
-**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_every_file_counts_but_those_that_no_engine_reads` and its neighbours.
+**Test.** `tests/engine/vllm/test_unlisted_settings.py::test_a_file_counts_only_if_an_engine_reads_it` and its neighbours.
 
 **Cost.** Engines that differ in a setting or a file that nobody has judged are refused, even if it does no harm.

@@ -157,12 +157,11 @@ def test_pools_that_differ_in_a_flag_may_agree_on_that_of_any_running_engine(tmp
         "--load-format=runai_streamer",
         {"status": {"conditions": [{"type": "Ready", "status": "True"}]}},
     )
-    with control_plane(tmp_path) as plane:
-        plane.run("kubectl", "create", "serviceaccount", "default")
+    with control_plane(PROGRAMS, tmp_path, "us") as plane:
+        plane.kubectl("create", "namespace", "us")
+        plane.kubectl("create", "serviceaccount", "default")
         for name, args in {"one": [flag], "other": []}.items():
-            made = plane.run("kubectl", "create", "--filename=-", stdin=running(name, *args))
-            assert not made.returncode, made.stderr
-            patch = ("--subresource=status", f"--patch={json.dumps(ready)}")
-            assert not plane.run("kubectl", "patch", "pod", name, *patch).returncode
+            plane.kubectl("create", "--filename=-", stdin=running(name, *args))
+            plane.kubectl("patch", "pod", name, "--subresource=status", f"--patch={json.dumps(ready)}")
         assert "a new name" in refusal("--max-logprobs=5")
-        assert "a new name" not in refusal(flag) + refusal()
+        assert refusal(flag) == refusal() == ""
