@@ -26,6 +26,8 @@ One loop applies entries and decides. It never waits for the store, only for new
 - A call that is retried might land in a store that has been restored meanwhile. So after any failure a save first reads the checkpoint again.
 - Reading beyond the backlog lets totals lead the checkpoint by any distance, which restores and 0.4.0 do not expect. We left it out. A settler that is slower than its load therefore still counts a final answer late.
 
+[The measurements](where-a-settlers-time-goes.md) say what this reaches.
+
 ## A silent trio
 
 On engines that do not repeat themselves, any trio may have saved a resume, so one silent trio stopped every bill.

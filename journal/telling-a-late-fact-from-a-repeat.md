@@ -31,4 +31,5 @@ Traces are stored as marks that say nothing, on pages of their own. So 0.4.0 rea
 - We traced only when nothing else held the oldest entry. But a page was carried at most once a minute by the marks' time, and with full disks the marks stand still. 9 of 120 seeds never drained.
 - We thought that a settler whose rival was no further on could trust its own pages. The rival may have carried them.
 - We stored the lower bound that traces give with an open page. It outlived the traces, and one seed in about 400 billed twice.
+- A page's traces are read after its verdicts, and a rival may release them in between. We looked only at what the first read said was dropped, and one seed in about 1,000 billed twice.
 - We first planned margins for how horizons are thinned, and for rivals that thin them differently. The one stored bound made all of them needless.

@@ -13,6 +13,8 @@
 
 The second fix also removes a scan of all such claims for each keyed receipt, which took 50 µs with 5,000 of them.
 
+**What failed.** Two settlers could rank unfinished tries differently, and one campaign seed in about 900 billed both. The try with most tokens now waits for the verdicts of earlier ones.
+
 **What we rejected.** A claim in the checkpoint can still be saved after its verdict was sent. An allowance for each call with no common cap would sell several samples for the price of one, without limit.
 
 **Test.** `tests/records/test_bills.py`. Both campaigns now check that a call with no completion has one bill.

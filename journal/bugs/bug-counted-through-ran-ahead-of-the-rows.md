@@ -8,7 +8,7 @@
 
 **Cause.** It was the time of the newest mark that the settler had read. Verdicts count only once they are read back, and the newest mark says nothing of other trios.
 
-**Fix.** It is the earliest of the slowest trio's marks, the start of a gap that is in no hole yet, and a second before the oldest completion that is not counted. The campaign also showed that a restore's hole ended too early if marks were behind, so it now lasts until the nodes started again.
+**Fix.** It is the earliest of the slowest trio's marks, the start of a gap that is in no hole yet, and a second before the oldest completion that is not counted. The campaign also showed that a restore's hole ended too early if marks were behind, so it now lasts until the nodes started again. A request that is waived because lost entries may have billed it leaves a hole too.
 
 **Test.** `tests/records/test_expiry.py`. The campaign checks an export every half minute or so.
 

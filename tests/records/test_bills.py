@@ -13,7 +13,8 @@ from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
-from lanternfall.records.verdicts import AWAIT_RECEIPT_MS
+from lanternfall.records.outcome import outcome
+from lanternfall.records.verdicts import AWAIT_RECEIPT_MS, append_verdicts, verdict_of
 from lanternfall.records.waivers import (
     BILLED_PER_WAIVED,
     FIRST_CREDIT_TOKENS,
@@ -299,6 +300,23 @@ async def test_of_tries_that_are_all_hung_up_on_the_one_with_most_tokens_is_bill
         await rig.mark(at_ms)
         await rig.settle(runner)
     assert await billed(rig) == [(1, 100, 9, 2)]
+
+
+async def test_a_try_with_more_tokens_is_waived_if_a_settler_that_lacked_it_has_billed_an_earlier_one(rig):
+    first = unfinished("cancelled", "client_disconnected", 1, call=CALL)
+    await rig.ship(first, unfinished("cancelled", "client_disconnected", 9, NEXT, call=CALL))
+    await rig.settle(runner := rig.runner())
+    await rig.mark(DEADLINE_MS)
+    append = rig.log.append
+
+    async def append_after_the_rival(*entry):
+        del rig.log.append
+        await append_verdicts(rig.log, 0, [pack(verdict_of(outcome([first])))])
+        return await append(*entry)
+
+    rig.log.append = append_after_the_rival
+    await rig.settle(runner)
+    assert await billed(rig) == [(1, 100, 1, 1)]
 
 
 async def test_a_try_that_is_hung_up_on_after_another_was_billed_is_waived(rig):

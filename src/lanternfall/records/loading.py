@@ -113,7 +113,9 @@ class Loader:
         if (
             dropped_through and settler.retention.has_traces
         ):  # They are read last and to the end, since they move on.
-            entries += (await call(partial(self._log.read_page, Kind.TRACES, page))).entries
+            traces = await call(partial(self._log.read_page, Kind.TRACES, page))
+            entries += traces.entries
+            dropped_through = max(dropped_through, traces.dropped_through)
         await self._saver.account_for_drop(settler, dropped_through)
         for last in settler.undated_gaps(history):
             settler.date_gap(last, (await call(partial(self._log.read, partition_of(page), last))).entries)

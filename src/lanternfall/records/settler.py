@@ -811,6 +811,9 @@ class Settler:
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
             may_be_repeat = is_news or self._unread_pages or self._waivers.may_be_claimed(found.call)
+            may_be_repeat = may_be_repeat or self._waivers.tries.outranks_an_earlier(
+                found.deciding.request.id, found.call
+            )
             self.has_put_off |= bool(is_news) and covered_ms <= self.covered_ms
             if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
                 pending.covered_ms = covered_ms

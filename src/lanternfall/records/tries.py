@@ -49,6 +49,14 @@ class Tries:
     def has_completed(self, call: bytes) -> bool:
         return _COMPLETED in self._by_call.get(call, ())
 
+    def outranks_an_earlier(self, request_id: str, call: bytes) -> bool:
+        """Another settler that has yet to read of this try may have billed that one, so its verdict goes first."""
+        ranks = self._by_call.get(call, {})
+        own = ranks.get(request_id, NO_BILL)
+        carries_no_bill = own == NO_BILL or self.has_completed(call) or self.is_outranked(request_id, call)
+        others = (rank for name, rank in ranks.items() if name != request_id and rank != NO_BILL)
+        return not carries_no_bill and any(arrived_ms <= own[1] for _, arrived_ms in others)
+
     def is_outranked(self, request_id: str, call: bytes) -> bool:
         ranks = self._by_call.get(call, {})
         return request_id in ranks and request_id != max(ranks, key=lambda name: (ranks[name], name))

@@ -1,0 +1,44 @@
+# Where a settler's time goes
+
+These runs are of [settling in stages](settling-in-stages.md). **None is the whole target.** At 22,000 requests/s from 540 schedulers the played writers and recorders alone take 18 cores. We had about ten, on a machine whose load average was over 100. So each run has one partition's full load, or a smaller fleet. Nothing ran at 50,000/s.
+
+## One partition of the target, in a model
+
+The settler and its store client are real, and its CPU time passes on its clock. NATS and the recorders are modelled. There are 540 schedulers, 5,500 requests/s and four million remembered calls. Round trips take about 1 s, and the store stalls for 6 s about every 75 s. The settler is killed at 240 s. Each cell gives two runs, in steps of 30 s, and both ended exact.
+
+| Phase | Lasts | Usage is behind by | Computing | Otherwise it waits for |
+|---|---|---|---|---|
+| Steady | | 25 to 50 s, and 31 to 41 s | 42 to 72% | Its next read |
+| No settler | 15 s | | | The membership |
+| Its successor reads its calls and the recent log | About 30 s, and about 50 s | Up to 95 s | 57%, and about half | The calls' 512 chunks |
+| It loads the older pages that entries need | About 50 s, and hardly any | Up to 144 s | 11 to 41% | Seven round trips a page |
+| It catches up | About 180 s, and about 120 s | At worst 187 s, and 138 s | 100% | Nothing |
+| Within 60 s again | 300 s, and 210 s after the kill | | | |
+
+Release 0.4.0 was 208 to 242 s behind in that model after ten minutes, before any kill, and computed for 28% of the time.
+
+**The limit** is about 3 µs of CPU and two commits in a row for a bill, which here is 4 s. We are at 90 to 100 µs on these crowded cores, and about 35 s. So a settler that is behind is now bound by its CPU, and that stands in the way of 50,000/s: a partition would need 80 µs or less just to keep up. The last bills to come are hang-ups, which wait for their deadlines. In the catch-up, verdicts count only once the backlog before them has been read.
+
+## Live
+
+`python -m lanternfall_lab.studies.settling_afar`, with real recorders, settlers and five store nodes in six emulated regions, all on disk. Steal was at most 5%.
+
+| Options | Result |
+|---|---|
+| `--rate 5500 --partition 0 --schedulers 12 --kill --settler-delay 1` | At worst 129 s behind, within 60 s again 195 s after the kill, then 46 to 57 s. Exact. The settler took 0.5 to 0.9 cores and 1.1 GB |
+| `--rate 2000 --schedulers 4 --outage 300` | 346 s behind at the thaw, and 173 s after another 75 s of load. Exact |
+| The first, with `--schedulers 36`, before the fix below | **Failed.** 236 s behind and growing when we stopped it at 300 s |
+
+The failed run was starved of CPU, and its recorders' backlog grew to 950 MB, for a reason that we did not trace. Receipts then came long after their completions. The settler judged each such try again in every round, which took nine tenths of its time. It now judges them when they are due. We did not repeat that run.
+
+## What a new format would save
+
+`python -m lanternfall_lab.studies.entry_shapes` appends one partition's facts to a real store of three nodes, three times in each shape.
+
+| Entries | Bytes a request | Appends a request | The store's CPU a request | Requests/s |
+|---|--:|--:|--:|--:|
+| One for each page, as today | 580 | 0.098 | 69 to 128 µs | 10,400 to 17,300 |
+| One for each trio | 657 | 0.008 | 41 to 48 µs | 24,800 to 36,600 |
+| The same, with only receipts | 189 | 0.008 | 13 to 21 µs | 68,100 to 77,600 |
+
+Many pages in an entry halve the store's work, but compress worse, which we had not expected. They save the settler nothing. The larger gain is to ship less for each request. Both need another way for a look-up to find its page, and so a new format. We built neither, since [traces](telling-a-late-fact-from-a-repeat.md) made bills exact without one.
