@@ -21,11 +21,12 @@ Release 0.4.0 was 208 to 242 s behind in that model after ten minutes, before an
 
 ## Live
 
-`python -m lanternfall_lab.studies.settling_afar`, with real recorders, settlers and five store nodes in six emulated regions, all on disk. Steal was at most 5%.
+`python -m lanternfall_lab.studies.settling_afar`, with real recorders, settlers and five store nodes in six emulated regions, all on disk. Steal was at most 5%, but for 23% in the last minute of the second run.
 
 | Options | Result |
 |---|---|
 | `--rate 5500 --partition 0 --schedulers 12 --kill --settler-delay 1` | At worst 129 s behind, within 60 s again 195 s after the kill, then 46 to 57 s. Exact. The settler took 0.5 to 0.9 cores and 1.1 GB |
+| The same, with another seed | At worst 101 s behind, within 60 s again 135 s after the kill, then 11 to 29 s. Exact |
 | `--rate 2000 --schedulers 4 --outage 300` | 346 s behind at the thaw, and 173 s after another 75 s of load. Exact |
 | The first, with `--schedulers 36`, before the fix below | **Failed.** 236 s behind and growing when we stopped it at 300 s |
 
