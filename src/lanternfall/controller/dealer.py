@@ -21,7 +21,15 @@ from lanternfall.controller.needs import BRIEF_S, Owed
 from lanternfall.controller.policy import BoundWork
 from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.controller.telemetry import Telemetry
-from lanternfall.controller.turns import Candidates, Claims, left_out, pooled, unpooled, with_room_inside
+from lanternfall.controller.turns import (
+    Candidates,
+    Claims,
+    claims_s,
+    left_out,
+    pooled,
+    unpooled,
+    with_room_inside,
+)
 from lanternfall.protocol.needs import WANTED_S, Need, may_run
 from lanternfall.protocol.sizing import PodRole
 
@@ -235,6 +243,9 @@ class Dealer:
         needs = dict.fromkeys(map(Need, self._models), (0.0, 0.0)) | telemetry.bound_rates.needs(self._now_s)
         rows = {model: row for row, model in enumerate(self._models)}
         in_turn = {(each.row, *each.inside.tolist()) for each in self._later.bounds}
+        of_models = np.where(self._candidates.must_have > 0, np.inf, claims_s(self._candidates))
+        claims = dict(zip(self._rows.tolist(), of_models.tolist(), strict=True))
+        waits_s = {(each.row, *each.inside.tolist()): each.waited_s for each in self._wanted.bounds}
         for need, (age_s, stalled_pods) in needs.items():
             if (row := rows.get(need.model)) is None:
                 continue
@@ -249,7 +260,8 @@ class Dealer:
             has_turn = self._later.fewest[row] == self._wanted.fewest[row]
             has_turn &= not need.regions or row >= self._listed or (row, *inside.tolist()) in in_turn
             load_pods = float(forecast.recent_demand_pods @ inside)
-            table += [Owed(need, pods, kept, bool(has_turn), stalled_pods, load_pods)] * (kept > 0)
+            claim_s = max(claims.get(row, np.inf), waits_s.get((row, *inside.tolist()), 0.0))
+            table += [Owed(need, pods, kept, bool(has_turn), stalled_pods, load_pods, claim_s)] * (kept > 0)
         return table
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:

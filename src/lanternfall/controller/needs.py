@@ -30,6 +30,7 @@ class Owed:
     is_in_turn: bool = True
     stalled_pods: float = 0.0  # The work of its open streams that find no room.
     load_pods: float = 0.0  # The work that its model has in its regions.
+    claim_s: float = math.inf  # If there is not room for every need, the highest is rented for first.
 
 
 class _State(Enum):

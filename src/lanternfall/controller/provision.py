@@ -44,8 +44,10 @@ class Provisioner:
             if owed.need.model not in mistaken
             and all(each.region.name in self._sizes for each in cover.sources_of(owed))
         ]
+        # Otherwise the place that a model has given up for another's turn could be rented for it again.
+        is_short = sum([cover.lacks(owed, 1) for owed in table]) > self._room()
         for most in (1, math.inf):
-            for owed in table:
+            for owed in sorted(table, key=lambda owed: -owed.claim_s) if is_short else table:
                 while cover.lacks(owed, most) and self._rent(owed):
                     pass
         lacking = [owed for owed in table if cover.may_claim(owed)]
@@ -53,6 +55,15 @@ class Provisioner:
             if owed.need in lacked_before and cover.may_claim(owed):
                 self._take(owed, set())
         return {owed.need for owed in lacking}
+
+    def _room(self) -> int:
+        """How many pods could be ordered now, in the pools that some need can use."""
+        sources = {each.key: each for owed in self._cover.table for each in self._cover.sources_of(owed)}
+        rooms: Counter[str] = Counter()
+        for each in sources.values():
+            rooms[each.region.name] += each.room * (not each.pool.is_reserved)
+        reserved = sum([each.room for each in sources.values() if each.pool.is_reserved])
+        return reserved + sum([min(rooms[name], seen.room_pods) for name, seen in self._seen.items()])
 
     def _rent(self, owed: Owed) -> bool:
         """Among sound pools the sizer's choice comes first. One that has failed waits until the others have too."""

@@ -57,7 +57,7 @@ def left_out(models: Candidates, pods: float, lanes: int) -> list[int]:
     needs = demand + _SPARE_PODS / lanes + _SWINGS * np.sqrt(demand / lanes)
     spare = pods - np.maximum(needs, models.must_have).clip(min=1)[~is_rare].sum()
     least = min(max(_LEAST_SHARE * pods, _LEAST_PODS), pods - one_each[~is_rare].sum())
-    ranked = [row for row in np.argsort(-_claims_s(models), kind="stable").tolist() if is_rare[row]]
+    ranked = [row for row in np.argsort(-claims_s(models), kind="stable").tolist() if is_rare[row]]
     return ranked[max(int(spare), int(least), 0) :][::-1]
 
 
@@ -66,7 +66,7 @@ def with_room_inside(bounds: Sequence[Bound], claimants: Claims, pods: Vector) -
     places = {tuple(each.inside.tolist()): each.inside for each in bounds}
     guests: dict[tuple[float, ...], set[int]] = {place: set() for place in places}
     kept = []
-    for index in np.argsort(-_claims_s(claimants), kind="stable").tolist():
+    for index in np.argsort(-claims_s(claimants), kind="stable").tolist():
         bound = bounds[index]
         around = [place for place, inside in places.items() if (bound.inside <= inside).all()]
         if all(len(guests[place] | {bound.row}) <= max(float(pods @ places[place]), 1) for place in around):
@@ -92,11 +92,11 @@ def unpooled(dealt: Vector, movable: Vector, rows: list[int]) -> Vector:
     return apart
 
 
-def _claims_s(models: Claims) -> Vector:
+def claims_s(models: Claims) -> Vector:
     """A model takes another's pod once its requests have waited for as long as the other's then would.
 
     Waiting only adds up, so even the rarest gets its turn. One that is twice as busy need not wait at all.
     """
     would_wait_s = models.offered_per_s * _AWAY_S**2 / 2 + models.running_requests * _AWAY_S
-    claims_s = np.where(models.has_pod, would_wait_s, np.maximum(models.waited_s, would_wait_s / 2))
-    return np.where(models.is_its_turn, np.inf, claims_s)
+    own_s = np.where(models.has_pod, would_wait_s, np.maximum(models.waited_s, would_wait_s / 2))
+    return np.where(models.is_its_turn, np.inf, own_s)
