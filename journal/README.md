@@ -85,6 +85,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Links
 
+- [trunks](trunks.md): one connection between paired cells, raced against fewer direct ones.
 - [far-traffic-on-36-machines](far-traffic-on-36-machines.md): what trunks do to the packets on real links, and where the time then goes.
 - [two-nodes-of-one-name](two-nodes-of-one-name.md): which of them stops, and how a share holds until it has, and while counts change.
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
@@ -119,6 +120,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Serving
 
+- [where-a-settlers-time-goes](where-a-settlers-time-goes.md): one partition at its full rate, on a slow store.
 - [settling-in-stages](settling-in-stages.md): reading, appending and saving apart, so that being behind slows no settler.
 - [telling-a-late-fact-from-a-repeat](telling-a-late-fact-from-a-repeat.md): what the archive may drop, so that a backlog is billed once.
 - [continuing-only-on-proof](continuing-only-on-proof.md): when a greedy or seeded reply may go on at another engine.
