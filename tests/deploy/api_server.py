@@ -124,7 +124,7 @@ class ApiServer(kmock.KubernetesEmulator):
                 kubernetes_validate.validate(request.data, OLDEST_KUBERNETES, strict=True)
             case "patch", _:
                 stored = self.objects[key]["metadata"]["resourceVersion"]
-                if request.data["metadata"].get("resourceVersion", stored) != stored:
+                if request.data.setdefault("metadata", {}).get("resourceVersion", stored) != stored:
                     return _failure(409, "the object has been modified")
         if verb in ("create", "patch"):
             request.data["metadata"]["resourceVersion"] = str(next(_versions))
