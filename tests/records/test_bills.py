@@ -319,11 +319,35 @@ async def test_a_try_with_more_tokens_is_waived_if_a_settler_that_lacked_it_has_
     assert await billed(rig) == [(1, 100, 1, 1)]
 
 
-async def test_a_try_that_is_hung_up_on_after_another_was_billed_is_waived(rig):
-    await rig.ship(unfinished("cancelled", "client_disconnected", 1, call=CALL))
-    await billed(rig)
-    await rig.ship(unfinished("cancelled", "client_disconnected", 9, NEXT, call=CALL))
-    assert await billed(rig) == [(1, 100, 1, 1)]
+async def test_a_try_that_comes_after_another_was_billed_is_waived_unless_it_is_longer(rig):
+    for number, position in enumerate((5, 4, 5, 9, 7)):
+        await rig.ship(unfinished("cancelled", "client_disconnected", position, request(number), call=CALL))
+        await billed(rig)
+    assert [waived_tries(rig)[request(n).id] for n in range(5)] == [False, True, True, False, True]
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["running", "resumed"])
+@pytest.mark.parametrize(
+    ("ending", "position", "tokens"), [("cancelled", 900, 900), ("cancelled", 3, 5), ("completed", 3, 3)]
+)
+async def test_a_try_waits_for_another_that_goes_on_past_its_deadline(
+    rig, restarts, is_resumed, ending, position, tokens
+):
+    runner, later = None if restarts else rig.runner(), request(1, page=4, allowed_ms=900_000)
+    start = (
+        ended(later, ending="cancelled", position=2, call=CALL) if is_resumed else opened(later, call=CALL)
+    )
+    end = ended(later, ending=ending, position=position, call=CALL, at_ms=DEADLINE_MS + 60_000)
+    await rig.ship(unfinished("cancelled", "client_disconnected", 5, call=CALL), start)
+    for at_ms in NOON_MS + 5000, DEADLINE_MS, DEADLINE_MS + 50_000:
+        await rig.mark(at_ms)
+        await rig.settle(runner)
+    await rig.ship(replace(end, leg=7, rank=1, opened_ms=end.at_ms) if is_resumed else end)
+    for at_ms in end.at_ms + 5000, later.deadline_ms:
+        await rig.mark(at_ms)
+        await rig.settle(runner)
+    assert await billed(rig, later.deadline_ms) == [(1, 100, tokens, 1)]
 
 
 async def test_a_try_that_waits_for_longer_than_calls_are_remembered_is_still_waived(rig):
@@ -425,7 +449,7 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
     rig, restarts, marks_ms, is_withdrawn
 ):
     runner, later = None if restarts else rig.runner(), request(1, page=4, allowed_ms=10**7)
-    unsent = ended(later, call=CALL, at_ms=DEADLINE_MS - 1000, is_unsent=True)
+    unsent = ended(later, Resumes.NEVER, call=CALL, at_ms=DEADLINE_MS - 1000, is_unsent=True)
     await rig.ship(ended(REF, Resumes.NEVER, "cancelled", call=CALL), unsent)
     await restart(rig, DEADLINE_MS)
     await rig.settle(runner)

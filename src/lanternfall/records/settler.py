@@ -696,6 +696,8 @@ class Settler:
                 page.admitted_ms = begun_ms
             pending = page.pending[request.id] = Pending(call=fact.call, arrived_ms=request.arrived_ms)
             pending.may_be_counted = begun_ms <= page.doubted_until_ms or begun_ms <= self._doubted_until_ms
+            if fact.call:
+                self._waivers.tries.begin(request.id, fact.call, request.deadline_ms)
             if fact.leg:
                 page.agenda[0][request.id] = pending
             else:  # Nothing can come of an open first leg before its deadline.
@@ -744,6 +746,7 @@ class Settler:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
                 self._waivers.expect_no_claim(verdict.id)
+                self._waivers.tries.forget(verdict.id)
                 if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
@@ -807,7 +810,8 @@ class Settler:
         covered_ms, pending.latest_ms = due_of(found)
         if found.status != "completed":
             pending.ended_ms = FOREVER_MS
-        is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found)
+        due_ms = covered_ms if covered_ms > self.covered_ms else 0
+        is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found, due_ms)
         if found.call and found.status != "completed":
             self._waivers.expect_no_claim(found.deciding.request.id)
             may_be_repeat = is_news or self._unread_pages or self._waivers.may_be_claimed(found.call)
@@ -815,9 +819,13 @@ class Settler:
                 found.deciding.request.id, found.call
             )
             self.has_put_off |= bool(is_news) and covered_ms <= self.covered_ms
-            if may_be_repeat and covered_ms <= self.covered_ms and not self._is_past(pending.latest_ms):
-                pending.covered_ms = covered_ms
-                return None
+            if not due_ms and not self._is_past(pending.latest_ms):
+                if may_be_repeat:
+                    pending.covered_ms = covered_ms
+                    return None
+                if until_ms := self._waivers.may_be_outranked_until_ms(found):
+                    pending.covered_ms = min(until_ms, self.covered_ms + _MIN_RETRY_MS)
+                    return None
         arrived_ms = found.deciding.request.arrived_ms
         is_sure = covered_ms == 0 or (
             found.ends_sent_by_ms is not None and self._covers(arrived_ms, covered_ms)

@@ -14,12 +14,14 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.contests import CallClaim, Contests
-from lanternfall.records.facts import decode_facts
+from lanternfall.records.facts import Resumes, decode_facts
+from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.outcome import Bill, Outcome
-from lanternfall.records.tries import DECIDED, NO_BILL, Tries
+from lanternfall.records.tries import NO_BILL, Rank, Tries
 from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
+_COUNT_BYTES = 4
 CHUNK_BYTES = 8192 * KEY_BYTES
 MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of 22,000 requests/s.
 FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
@@ -61,6 +63,17 @@ class Calls:
             self._close_chunk()
         return True
 
+    def add_unfinished(self, call: bytes, tokens: int) -> None:
+        """Takes two keys. The second has the tokens, and ends as the first does, so it follows it in its bucket."""
+        if tokens > self.unfinished_tokens(call):
+            self.add_all(key := _unfinished(call))
+            self.add_all(tokens.to_bytes(_COUNT_BYTES) + key[_COUNT_BYTES:])
+
+    def unfinished_tokens(self, call: bytes) -> int:
+        """Returns the most tokens that the bill of an unfinished try of that call stands for, or `NO_BILL`."""
+        _, found, after = self._bucket(key := _unfinished(call)).rpartition(key)
+        return int.from_bytes(after[:_COUNT_BYTES]) if found else NO_BILL
+
     def _close_chunk(self) -> None:
         self.chunks.append(bytes(self.tail))
         self.tail.clear()
@@ -70,7 +83,7 @@ class Calls:
                 del self._bucket(forgotten)[:KEY_BYTES]
 
     def add_all(self, keys: bytes) -> None:
-        """Takes a stored chunk, or the tail that follows the last."""
+        """Takes a stored chunk, the tail that follows the last, or one key."""
         for key in _keys_in(keys):
             self._bucket(key).extend(key)
         self.tail += keys
@@ -161,14 +174,29 @@ class Waivers:
             self.repeats.add(repeat.request_id)
             self._note_waived(claim.call)
 
-    def note_waiting(self, found: Outcome) -> bool:
-        """Takes a try that has not claimed its call. Returns whether others that came with it should be heard."""
+    def note_waiting(self, found: Outcome, due_ms: int) -> bool:
+        """Takes a try that has not claimed its call. Returns whether others that came with it should be heard.
+
+        `due_ms` is 0 if it is due already.
+        """
         request, may_carry_bill = found.deciding.request, _is_unfinished_usage(found)
-        rank = (found.completion_tokens, request.arrived_ms) if may_carry_bill else NO_BILL
+        may_grow = found.deciding.resumes is not Resumes.NEVER or not found.deciding.ending
+        tokens = found.completion_tokens if may_carry_bill else NO_BILL
+        rank = Rank(tokens, request.arrived_ms, due_ms if may_grow else 0)
         is_new = self.tries.note(request.id, found.call, rank)
         if found.call in self._calls:
             self.tries.note_completed(found.call)
         return is_new and may_carry_bill
+
+    def may_be_outranked_until_ms(self, found: Outcome) -> int:
+        """Returns 0, unless the try would carry its call's bill now, and another may yet be written more."""
+        if not _is_unfinished_usage(found) or self.is_claimed(found.call) or self._is_outranked(found):
+            return 0
+        return self.tries.others_grow_until_ms(found.deciding.request.id, found.call)
+
+    def _is_outranked(self, found: Outcome) -> bool:
+        has_longer_bill = found.completion_tokens <= self._calls.unfinished_tokens(found.call)
+        return has_longer_bill or self.tries.is_outranked(found.deciding.request.id, found.call)
 
     def is_granted(self, request_id: str, has_claimed: bool) -> bool:
         """Returns what `grant` would for a completion with a receipt, to which it promises nothing new."""
@@ -181,9 +209,9 @@ class Waivers:
             return self.is_granted(request_id, has_claimed)
         is_repeat = bool(call) and self.is_claimed(call)
         if call and not is_repeat and _is_unfinished_usage(found):
-            is_repeat = _unfinished(call) in self._calls or self.tries.is_outranked(request_id, call)
+            is_repeat = self._is_outranked(found)
             if not is_repeat:
-                self.tries.note(request_id, call, DECIDED)
+                self.tries.note(request_id, call, Rank(found.completion_tokens, FOREVER_MS))
         if not (found.bill is Bill.FROM_CREDIT or (found.bill is Bill.USAGE and is_repeat)):
             return False
         tokens = found.deciding.prompt_tokens + found.completion_tokens
@@ -210,14 +238,16 @@ class Waivers:
                 self._note_bill_without_receipt(verdict)
         elif not verdict.is_free:
             self.credits.spend(tenant, tokens)
-        self.tries.forget(verdict.id)
 
     def _note_bill_without_receipt(self, verdict: Verdict) -> None:
         """Release 0.4.0 bills a completion without having claimed its call."""
         legs = decode_facts(verdict.legs)
         is_completed = any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs)
         for call in filter(None, (leg.call for leg in legs)):
-            self._calls.add(call if is_completed else _unfinished(call))
+            if is_completed:
+                self._calls.add(call)
+            else:  # A settler that had yet to read of a longer try may have written it. One bill must then do.
+                self._calls.add_unfinished(call, max(verdict.completion_tokens, self.tries.most_tokens(call)))
 
     def _room_tokens(self, tenant: str, repeated_call: bytes) -> int:
         may_overdraw = (

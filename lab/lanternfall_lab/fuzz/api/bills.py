@@ -146,8 +146,10 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     unfinished = [final["id"] for final in tries if not final.get("waived") and final not in completed]
     if not completed and len(unfinished) > 1:
         yield f"no try of a call completed, and these are billed: {unfinished}"
-    if not (has_earned_waivers or unfinished) and any(each["usage"]["completion_tokens"] for each in tries):
-        yield "a try has tokens, and none of its call is billed"
+    tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
+    if not has_earned_waivers and any(tokens.values()):
+        if max(map(tokens.__getitem__, unfinished), default=0) < max(tokens.values()):
+            yield f"no billed try completed, and the longest is waived: {unfinished} are billed of {tokens}"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
 
