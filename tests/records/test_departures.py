@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lanternfall.records.holes import holes_in
 from lanternfall.records.log import Kind
-from lanternfall.records.marks import decode_mark
+from lanternfall.records.marks import FOREVER_MS, decode_mark
 from lanternfall.records.roster import listed_trios
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreAway
@@ -133,6 +133,28 @@ def test_gates_that_were_stopped_are_waited_for_only_while_the_fleet_file_has_th
         assert is_covered_since(rig, since_ms)
         rig.wait(70.0)
         assert holes_in(rig.coverage()) == []
+
+
+def test_schedulers_with_an_older_fleet_file_do_not_retire_a_new_trio_that_is_stopped():
+    with running() as rig:
+        rig.fleet = WITH_GATES
+        for name in (added := planned_trios(WITH_GATES)[0]).recorders:
+            rig.start(name)
+        rig.wait(10.0)
+        stop(rig, *added.recorders)
+        rig.wait(20.0)
+        assert added.name in rig.coverage().open_trios()
+
+
+def test_a_region_that_is_dropped_without_notice_leaves_a_hole_since_it_could_serve_again():
+    with running() as rig:
+        stop(rig, *(gone := planned_trios(LAPTOP)[-1]).recorders)
+        rig.fleet = replace(LAPTOP, regions=LAPTOP.regions[:-1], controllers=1)
+        stop(rig, FIRST)
+        rig.start(FIRST)
+        rig.wait(20.0)
+        assert gone.name not in rig.coverage().open_trios()
+        assert [until_ms for _, until_ms in holes_in(rig.coverage())] == [FOREVER_MS]
 
 
 def test_such_a_retirement_reaches_every_partition_though_an_append_fails(monkeypatch):

@@ -48,21 +48,25 @@ def retirement(trio: str, at_ms: int, *, has_stopped: bool = False) -> Mark:
     return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, has_stopped=has_stopped)
 
 
-def retirements_of_stopped(coverage: Coverage, fleet: Fleet) -> list[Mark]:
+def retirements_of_stopped(coverage: Coverage, fleet: Fleet, read_ms: int) -> list[Mark]:
     """Returns those of the trios whose recorders have all left, or have stopped in order and are no longer planned.
 
     They have shipped all, so no gap is left. They could start again on an old fleet file, and so are not closed.
+    The fleet file was read at `read_ms`, and says nothing of a trio that has started since. A whole region could
+    serve again while it is cut off, so only the operator can say that one has stopped.
     """
-    marks = []
+    marks, regions = [], {region.name for region in fleet.regions}
     for trio in coverage.open_trios():
         by_name = {each.recorder: each for each in sorted(coverage.marks_of(trio), key=lambda each: each.key)}
         last = [by_name.get(name) for name in recorders_of(trio)]
         if all(each and (each.has_stopped or each.has_left) for each in last):
             awaited = {each.recorder for each in last if each and not each.has_left}
-            if awaited and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
+            is_older = awaited and max(by_name[name].started_ms for name in awaited) < read_ms
+            if is_older and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
                 started_ms = max(each.started_ms for each in by_name.values())
                 at_ms = max(coverage.whole_through_ms(trio), started_ms + 1)
-                marks.append(retirement(trio, at_ms, has_stopped=True))
+                has_region = any(name.rsplit("-", 2)[0] in regions for name in recorders_of(trio))
+                marks.append(retirement(trio, at_ms, has_stopped=has_region))
     return marks
 
 

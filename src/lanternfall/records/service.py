@@ -62,6 +62,7 @@ class Records:
         self.is_store_writable = False  # Only a scheduler keeps this up to date, and the next.
         self.retired: tuple[int, ...] = ()  # As in `Fact`.
         self._retiring: list[Mark] = []
+        self._read_fleet_s = node.io.now_s()
         self._store_answered_s = 0.0
         self._newest_mark = 0, 0.0  # Its time, and when this node first knew of it.
         self._relieved_disk: Disk | None = None
@@ -241,7 +242,9 @@ class Records:
         coverage = await self.marks.coverage(0)
         newest_ms, self.retired = coverage.newest_ms, retired_tags(coverage, self._reach.nearest_trio)
         self.writer.unshipped.compare_with(coverage)
-        self._retiring = self._retiring or retirements_of_stopped(coverage, self._node.config.fleet)
+        if self.clock.is_settled and not self._retiring:
+            read_ms = self.clock.now_ms() - round(1000 * (self._node.io.now_s() - self._read_fleet_s))
+            self._retiring = retirements_of_stopped(coverage, self._node.config.fleet, read_ms)
         while self._retiring:  # An append that fails may have reached this partition, and not the others.
             await self._shipper.mark(self._retiring[-1])
             self._retiring.pop()
