@@ -231,6 +231,25 @@ async def test_a_trio_that_is_cut_off_holds_counted_through_back_before_it_is_a_
     assert (await export_usage(rig.table, Query())).counted_through == "2027-01-08T12:00:00Z"
 
 
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["no receipt", "a resume with no end"])
+async def test_a_completion_that_waits_for_a_lost_scheduler_is_in_a_hole_until_it_is_counted(is_resumed):
+    async def export_after(minutes):
+        holes = await holes_after(rig, minutes)
+        return holes, (await export_usage(rig.table, Query())).counted_through
+
+    rig, ref = Rig(), request(arrived_ms=NOON_MS + 30_500)
+    await rig.ship(ended(ref, Resumes.ANY_REPLY, is_unsent=not is_resumed))
+    await rig.ship(*[opened(ref, Resumes.ANY_REPLY, leg=7, rank=1)] * is_resumed)
+    assert await export_after(1) == ([], "2027-01-08T12:00:30Z")
+    for minutes in 2, 30:
+        hole = Hole("2027-01-08T12:00:30Z", "2027-01-08T12:00:31Z")
+        assert await export_after(minutes) == ([hole], f"2027-01-08T12:{minutes:02}:00Z")
+    assert await rig.usage() == []
+    await rig.start("scheduler-0", NOON_MS + 30 * 60_000)
+    assert await export_after(31) == ([], "2027-01-08T12:31:00Z")
+    assert [row.requests for row in await rig.usage()] == [1]
+
+
 WITHDRAWALS = {
     "a whole reply": (0, [(-1, -100, 0, -10)]),
     "a stream": (7, [(0, 0, 0, -3)]),

@@ -1,6 +1,7 @@
 """The stored state of a settler, from which its successor reads on. Add fields at the end, with defaults."""
 
 import zlib
+from typing import NamedTuple
 
 import msgspec
 from isal import isal_zlib
@@ -13,6 +14,14 @@ from lanternfall.records.horizons import NOTHING_COUNTED, Horizon, Lull, Schedul
 from lanternfall.records.log import Table
 from lanternfall.records.marks import FOREVER_MS, CoverageState
 from lanternfall.records.tries import TriesState
+
+
+class HeldUp(NamedTuple):
+    """A page's completions that may wait long for word from a scheduler: those with no receipt, or with a resume."""
+
+    ended_ms: int  # Of the first.
+    first_arrival_ms: int
+    last_arrival_ms: int
 
 
 class OpenPage(Struct, array_like=True, gc=False):
@@ -32,13 +41,15 @@ class OpenPage(Struct, array_like=True, gc=False):
     exact_ms: tuple[int, int] | None = None
     lulls: tuple[Lull, ...] = ()  # As in `Page`.
     oldest_ms: int = FOREVER_MS  # No request began earlier, of those that it has admitted and not carried.
-    # When the first of its pending requests arrived, and the first completed. Both are 0 until they are known.
+    # When the first of its pending requests arrived, and the first completed that is not `held_up`.
+    # Both are 0 until they are known.
     arrived_ms: int = 0
     ended_ms: int = 0
     named: tuple[
         int, ...
     ] = ()  # As in `Page`. Look again, too, when all other trios' marks cover the next time.
     without_named_ms: int = 0
+    held_up: HeldUp | None = None
 
     def admits_since_ms(self, since_ms: int, dropped_through: int) -> int:
         """Takes what `whole_since_ms` would be if the page were not open, and returns what it now is."""

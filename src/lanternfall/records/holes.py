@@ -6,6 +6,8 @@ totals. A hole goes only if marks show that a recorder has come back and filled 
 
 A gap may also have had the end of a request that arrived earlier. So its hole reaches back to the oldest pending
 request, and a verdict that had to do without the gap's facts leaves a lasting hole.
+
+A completion that has long waited for a lost scheduler is in a hole too, until its verdict is counted.
 """
 
 from collections.abc import Iterable, Iterator

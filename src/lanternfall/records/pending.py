@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
+from lanternfall.records.checkpoint import HeldUp
 from lanternfall.records.contests import CallClaim
 from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
 from lanternfall.records.horizons import Lull
@@ -129,10 +130,22 @@ class Page:
         for name, each in self.take_from_agenda(None).items():
             self.agenda[each.covered_ms // 1000][name] = each
 
-    def first_times_ms(self) -> tuple[int, int]:
-        """Returns the first arrival and the first completion of the requests that have no verdict yet."""
+    def first_times(self) -> tuple[int, int, HeldUp | None]:
+        """Returns those of `OpenPage`, for the requests that have no verdict yet."""
         requests = [*self.pending.values(), *self.decided.values()]
-        return min(each.arrived_ms for each in requests), min(each.ended_ms for each in requests)
+        ended_ms, held_up = FOREVER_MS, list[Pending]()
+        for each in requests:
+            if each.ended_ms < FOREVER_MS and (each.order is None or not each.completed_ms):
+                held_up.append(each)
+            elif each.ended_ms < ended_ms:
+                ended_ms = each.ended_ms
+        arrivals_ms = sorted(each.arrived_ms for each in held_up)
+        span = (
+            HeldUp(min(each.ended_ms for each in held_up), arrivals_ms[0], arrivals_ms[-1])
+            if held_up
+            else None
+        )
+        return min(each.arrived_ms for each in requests), ended_ms, span
 
     def knows(self, requests: Iterable[RequestRef | Verdict]) -> bool:
         """Whether it can tell which of them are settled."""

@@ -164,11 +164,11 @@ class Saver:
             settler.needed_from,
             settler.uncounted.copy(),
         )
-        holes = holes_in(settler.coverage, settler.oldest_pending_ms)
+        counted_ms, holes = settler.counted(holes_in(settler.coverage, settler.oldest_pending_ms))
         expired = settler.retention.unsaved_holes.copy()
         doubted = [verdict for _, verdict in verdicts if verdict.is_in_doubt]
         lasting_holes, withdrawn = holes_of(doubted, settler.coverage), settler.withdrawn_late.copy()
-        settled, now_ms = Settled(settler.counted_ms(holes), checkpoint.horizons), settler.now_ms
+        settled, now_ms = Settled(counted_ms, checkpoint.horizons), settler.now_ms
         is_new = stored.through < checkpoint.through or (stored.through == checkpoint.through and is_working)
         unsaved = max(self._saved_chunks, stored.call_chunks[1])
         chunks = [

@@ -50,6 +50,7 @@ _FACT_SIZE = 3
 _IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 1000
+_HELD_UP_MS = 40_000  # Longer than a completion waits for a receipt or a rival, when nothing is wrong.
 _FEW_REQUESTS = 8  # Looking at so many takes less than keeping to an agenda.
 _YOUNG_MS = MAX_DOUBT_MS // 2
 _DATING_MARKS = 6  # Any one may be of a recorder that is behind.
@@ -152,15 +153,25 @@ class Settler:
     def _first_open_sequence(self) -> int:
         return min([self.through + 1, *(page.first_sequence for page in self.open_pages.values())])
 
-    def counted_ms(self, holes: list[Gap]) -> int:
-        """Each request that had completed by then has a verdict up to the last checkpoint, or is in a hole."""
+    def counted(self, holes: list[Gap]) -> tuple[int, list[Gap]]:
+        """Returns a time, and those holes with more for completions that would hold it back for long.
+
+        Each request that had completed by then has a verdict up to the last checkpoint, or is in a hole.
+        """
         unreported_ms = (
             after_ms
             for after_ms, through_ms in self.coverage.gaps()
             if after_ms and not any(each[0] <= after_ms and through_ms <= each[1] for each in holes)
         )
         ended_ms = (max(page.ended_ms - _CLOCK_ERROR_MS, 0) for page in self.open_pages.values())
-        return min([self._slowest_ms(self.coverage.reached_ms), *unreported_ms, *ended_ms])
+        counted_ms = min([self._slowest_ms(self.coverage.reached_ms), *unreported_ms, *ended_ms])
+        overdue_ms, holes = counted_ms - _HELD_UP_MS, holes.copy()
+        for held_up in filter(None, (page.held_up for page in self.open_pages.values())):
+            if held_up.ended_ms < overdue_ms:
+                holes.append((held_up.first_arrival_ms - 1, held_up.last_arrival_ms))
+            else:
+                counted_ms = min(counted_ms, max(held_up.ended_ms - _CLOCK_ERROR_MS, 0))
+        return counted_ms, holes
 
     def lagging_trios(self) -> list[str]:
         coverage, expected_ms = self.coverage, self.now_ms - _MARKS_LAG_MS
@@ -590,7 +601,7 @@ class Settler:
 
     def _note_first_end(self, number: int, page: Page) -> None:
         if (opened := self.open_pages.get(number)) and not opened.ended_ms:
-            opened.arrived_ms, opened.ended_ms = page.first_times_ms()
+            opened.arrived_ms, opened.ended_ms, opened.held_up = page.first_times()
 
     def _is_asleep(self, number: int) -> bool:
         shipped_ms, covered_ms = self._asleep.get(number, (0, 0))
