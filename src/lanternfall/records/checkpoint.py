@@ -17,7 +17,7 @@ from lanternfall.records.tries import TriesState
 
 
 class HeldUp(NamedTuple):
-    """A page's completions that may wait long for word from a scheduler: those with no receipt, or with a resume."""
+    """A page's completions with no receipt, or with a resume. They may wait long for word from a scheduler."""
 
     ended_ms: int  # Of the first.
     first_arrival_ms: int

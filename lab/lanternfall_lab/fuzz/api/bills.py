@@ -147,9 +147,9 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     if not completed and len(unfinished) > 1:
         yield f"no try of a call completed, and these are billed: {unfinished}"
     tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
-    if not has_earned_waivers and any(tokens.values()):
-        if max(map(tokens.__getitem__, unfinished), default=0) < max(tokens.values()):
-            yield f"no billed try completed, and the longest is waived: {unfinished} are billed of {tokens}"
+    longest_billed = max((tokens[name] for name in unfinished), default=0)
+    if not has_earned_waivers and longest_billed < max(tokens.values(), default=0):
+        yield f"no billed try completed, and the longest is waived: {unfinished} are billed of {tokens}"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
 
