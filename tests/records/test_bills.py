@@ -408,6 +408,16 @@ async def test_our_own_failures_use_up_no_credit(rig, reason):
     assert await billed(rig) == [(1, 100, 10, 4)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A missed deadline is always taken as our failure."
+)
+async def test_deadlines_that_cannot_be_met_buy_no_more_prefill_than_the_credit(rig):
+    refs, size = [request(n, allowed_ms=50) for n in range(40)], {"prompt_tokens": FIRST_CREDIT_TOKENS}
+    await rig.ship(*(unfinished("failed", "deadline_exceeded", ref=ref, **size) for ref in refs))
+    [(_, _, _, waived)] = await billed(rig)
+    assert waived * FIRST_CREDIT_TOKENS <= FIRST_CREDIT_TOKENS + OVERDRAFT_TOKENS
+
+
 async def test_a_settler_that_wakes_does_not_count_what_its_successor_did(rig):
     paused, successor = rig.runner(), rig.runner()
     await rig.settle(paused)

@@ -10,15 +10,18 @@ from msgspec.structs import replace
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.usage import usage_body
 from lanternfall.config.errors import InputError
+from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.facts import Resumes
 from lanternfall.records.holes import holes_in
 from lanternfall.records.log import PARTITIONS, Kind
-from lanternfall.records.marks import Coverage, Mark
+from lanternfall.records.marks import FOREVER_MS, Coverage, Mark
 from lanternfall.records.reading import MarkReader
 from lanternfall.records.roster import retire, retirement
+from lanternfall.records.settler import Settler
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.usage import Correction, Hole, Query, Row, add_usage, export_usage, read_time_s
 from lanternfall.records.verdicts import Verdict
+from lanternfall.records.waivers import Calls
 from tests.records.rig import NOON_MS, Rig, ended, opened, request
 
 HOUR_MS = 3600_000
@@ -214,6 +217,15 @@ async def test_a_hole_reaches_back_to_the_arrival_of_a_request_whose_end_it_may_
             Hole("2027-01-08T11:59:55Z", "2027-01-08T12:01:41Z")
         ]
     assert bool(rig.verdicts()) == is_restarted
+
+
+def test_a_hole_does_not_reach_back_to_1970_for_a_page_that_an_earlier_release_left_open():
+    marks = [Mark("a+b+c", name, 0, 0, 0, NOON_MS + HOUR_MS) for name in "abc"]
+    marks += [Mark("x+y+z", name, 0, 0, 0, NOON_MS) for name in "xyz"]
+    start = Checkpoint(through=9, coverage=Coverage(marks).state(), open_pages={0: OpenPage(1, 0)})
+    settler = Settler(start, Calls())
+    holes = holes_in(settler.coverage, settler.oldest_pending_ms)
+    assert settler.counted(holes) == (0, [(NOON_MS, FOREVER_MS)])
 
 
 def test_a_backup_from_just_after_a_trios_first_marks_leaves_a_hole():

@@ -133,8 +133,8 @@ class Settler:
 
     @property
     def oldest_pending_ms(self) -> int:
-        """No pending request arrived earlier."""
-        return min((page.arrived_ms for page in self.open_pages.values()), default=FOREVER_MS)
+        """No pending request arrived earlier. A page that does not say holds `counted` at 0 instead."""
+        return min(filter(None, (page.arrived_ms for page in self.open_pages.values())), default=FOREVER_MS)
 
     @property
     def marks_lag_ms(self) -> int:
