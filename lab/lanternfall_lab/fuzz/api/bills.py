@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Collection, Iterator
 from datetime import datetime
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from lanternfall_lab.fuzz.api.pipes import Exchange
@@ -144,7 +145,8 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
     has_earned_waivers = billed or (purchase.may_branch and "completed" in steps)
     unfinished = [final["id"] for final in tries if not final.get("waived") and final not in completed]
-    if not completed and len(unfinished) > 1:
+    in_order = sorted((final for final in tries if final["id"] in unfinished), key=_arrived_s)
+    if not completed and not all(_outdoes_a_closed_try(*pair) for pair in pairwise(in_order)):
         yield f"no try of a call completed, and these are billed: {unfinished}"
     tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
     longest_billed = max((tokens[name] for name in unfinished), default=0)
@@ -152,6 +154,16 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
         yield f"no billed try completed, and the longest is waived: {unfinished} are billed of {tokens}"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
+
+
+def _arrived_s(final: Answer) -> float:
+    return float(final["timeline"][0]["at"])
+
+
+def _outdoes_a_closed_try(earlier: Answer, later: Answer) -> bool:
+    """A verdict cannot wait for a try that has not begun by its deadline, and the longest must be billed."""
+    is_longer = later["usage"]["completion_tokens"] > earlier["usage"]["completion_tokens"]
+    return bool(is_longer and earlier["deadline"] and _arrived_s(later) > earlier["deadline"])
 
 
 def _bill(purchase: Purchase, final: Answer, *, is_lost: bool, may_be_unsent: bool) -> Iterator[str]:
