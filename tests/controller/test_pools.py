@@ -12,7 +12,10 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Region, Sizing
 from lanternfall.config.loader import checked
 from lanternfall.config.pools import Pool
+from lanternfall.controller.bounds import BoundRates
 from lanternfall.dashboard import snapshot
+from lanternfall.protocol.needs import Need
+from lanternfall.protocol.tokens import memory_blocks
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.studies.sizing.pools import REGIONS, fleet_with
 from tests.controller.rig import Rig
@@ -96,6 +99,17 @@ def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
     rig = rig_of(OWNED, LARGE, SMALL)
     roll_to(rig, pools=(OWNED, replace(LARGE, max_pods=0), SMALL))
     assert pods(rig).keys() == {"owned", "small"} and rig.worst_good_share(600) > 0.99
+
+
+@pytest.mark.parametrize("successor_bytes", [10**12, 10**13])
+def test_a_pool_with_no_quota_is_emptied_though_long_prompts_need_its_pod(successor_bytes, monkeypatch):
+    need = Need("lanternfall", (), memory_blocks(Profile()))
+    monkeypatch.setattr(BoundRates, "needs", lambda *_: {need: (0.0, 0.0)})
+    rig = rig_of(LARGE, demand_pods=0.1)
+    successor = Profile(memory_bytes=successor_bytes)
+    rig.fleet = replace(rig.fleet, profiles=rig.fleet.profiles | {"third": successor})
+    roll_to(rig, pools=(replace(LARGE, max_pods=0), SMALL))
+    assert pods(rig).keys() == {"small"} and rig.worst_good_share(600) > 0.99
 
 
 def test_pods_from_before_the_pools_are_kept_until_the_reserved_ones_serve():

@@ -112,6 +112,11 @@ class Cover:
         is_coming = self._state_of(pod) is _State.COMING
         return [o for o in self._served_by(pod) if is_coming and self._count(o) <= self._kept(o)]
 
+    def can_be_succeeded(self, pod: Rented) -> bool:
+        """Whether some need that relies on it could be given a pod of another pool instead."""
+        own = pod.order.region, pod.pool.name
+        return any(each.key != own for owed in self.relying_on(pod) for each in self.sources_of(owed))
+
     def awaits_spare(self, owed: Owed) -> bool:
         return self._count(owed) > self._kept(owed)
 

@@ -67,6 +67,9 @@ class _Stock:
         kinds = [kind for kind in self.kinds if kind.role == role and kind.sureness >= sureness]
         return sum([len(self.kinds[kind]) for kind in kinds if pool in (None, kind.pool)])
 
+    def of_pool(self, pool: Pool) -> int:
+        return sum([len(pods) for kind, pods in self.kinds.items() if kind.pool == pool])
+
     def excess(self, role: PodRole, shares: Mapping[str, int]) -> dict[str, float]:
         """Returns how many pods of that role each model has beyond its share, which is stated in decode pods."""
         pods: Counter[str] = Counter()
@@ -182,7 +185,8 @@ class Reconciler:
             floors = minimums.copy()
             floors["decode"] = max(minimums["decode"], len(pods) > 1, decode_pods)
             role: PodRole = "decode" if pods.count("decode") > usual else "prefill"
-            self._retire(pods, pool, role, floors, shares, must=must)
+            is_over = pool is not None and pods.of_pool(pool) > region.quota_of(pool)
+            self._retire(pods, pool, role, floors, shares, must=must, is_over_quota=is_over)
 
         def launch(pool: Pool | None, role: PodRole) -> None:
             nonlocal room
@@ -238,10 +242,12 @@ class Reconciler:
         shares: Mapping[str, int],
         *,
         must: bool = False,
+        is_over_quota: bool = False,
     ) -> None:
         """Retires a pod that does not serve, or else the emptiest of the richest model.
 
-        With no `pool`, it is one of any rented pool.
+        With no `pool`, it is one of any rented pool. A pool over its quota keeps a pod for a need only if
+        another pool could take its place.
         """
         # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
         spare = {(r, n) for r in floors for n in range(_SUREST + 1) if pods.count(r, sureness=n) > floors[r]}
@@ -250,17 +256,17 @@ class Reconciler:
         def reluctance(kind: _Kind) -> tuple[float, ...]:
             rank = self.ranks.get(pods.kinds[kind][-1].order.name, math.inf)
             richness = excess[kind.role].get(kind.model, math.inf)
-            in_pool = sum(pods.count(each, pool=kind.pool) for each in floors) if must else 0
+            in_pool = pods.of_pool(kind.pool) if must else 0
             fits = in_pool <= kind.pool.quota_pods(len(pods))
             return fits, kind.takes_work, kind.role != role, -richness, rank
 
         kinds = [kind for kind, each in pods.kinds.items() if each and kind.may_end]
         kinds = [kind for kind in kinds if (kind.pool == pool if pool else not kind.pool.is_reserved)]
         kinds = [kind for kind in kinds if (kind.role, kind.sureness) in spare]
-        if (
-            kinds := [kind for kind in kinds if not self._cover.relying_on(pods.kinds[kind][-1])]
-            or kinds * must
-        ):
+        free = [kind for kind in kinds if not self._cover.relying_on(pods.kinds[kind][-1])]
+        if is_over_quota and not free:
+            free = [kind for kind in kinds if not self._cover.can_be_succeeded(pods.kinds[kind][-1])]
+        if kinds := free or kinds * must:
             self.retire(pods.kinds[min(kinds, key=reluctance)].pop())
 
     def _turn(self, region: Region, pods: list[Rented], traffic: Traffic) -> None:
