@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import aclosing, nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,9 @@ from msgspec.structs import replace
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
+from lanternfall.config.models import Model
 from lanternfall.config.settings import SettingsStatus
-from lanternfall.dashboard.drain import check_drain
+from lanternfall.dashboard.drain import check_drain, narrow_needs
 from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.live import RecordsStatus
@@ -82,6 +84,31 @@ async def test_the_last_node_that_a_bound_tenant_can_use_is_not_drained(node, ge
     async with poller_hearing({}, geos) as poller:
         with pytest.raises(InputError, match="last of its kind") if geos else nullcontext():
             await check_drain(poller, node, force=False)
+
+
+@pytest.mark.parametrize("is_in_file", [True, False])
+@pytest.mark.parametrize(
+    ("names", "needed"),
+    [(None, "abc"), (("b",), "b"), (("lora",), "a"), (("alias",), "ab"), (("c", "b"), "b"), (("a",), "a")],
+)
+async def test_a_bound_tenant_needs_only_the_models_that_it_may_name(names, needed, is_in_file):
+    async def call(*_):
+        return SimpleNamespace(needs=[], bindings=set() if is_in_file else {(("us-east",), names)})
+
+    async with poller_hearing({}, ("us-east",) if is_in_file else None) as poller:
+        snapshot, fleet = await poller.snapshot(), poller.manifest.fleet
+        fleet = replace(
+            fleet,
+            models=(Model(name="a", adapters=("lora",)), Model(name="b"), Model(name="c")),
+            aliases={"alias": {"a": 1, "b": 1, "c": 0}, "c": {"b": 1}},
+            tenants=(replace(fleet.tenants[0], models=names),),
+        )
+        poller.manifest, poller.admin.call = replace(poller.manifest, fleet=fleet), call
+        needs = await narrow_needs(poller, snapshot, poller.manifest.nodes[:1])
+    assert set(needs) == {
+        "a scheduler in us-east",
+        *[f"a decode pod of {each} in us-east" for each in needed],
+    }
 
 
 def poller_hearing(heard: dict[str, set[str]], geos: tuple[str, ...] | None = None) -> aclosing[Poller]:

@@ -132,7 +132,7 @@ async def narrow_needs(
 ) -> dict[str, set[str]]:
     """What bound tenants and recent requests need, in words, each with the only nodes that can meet it."""
     fleet, needs = poller.manifest.fleet, set[Need]()
-    bindings = {tenant.geos for tenant in fleet.tenants if tenant.geos}
+    bindings = {(tenant.geos, tenant.models) for tenant in fleet.tenants if tenant.geos}
 
     async def ask(node: NodeEntry) -> None:
         with suppress(Unreachable, msgspec.DecodeError):
@@ -140,7 +140,7 @@ async def narrow_needs(
                 node.url, "glance", StatsQuery([], with_needs=True), StatsSnapshot
             )
             needs.update(stats.needs)
-            bindings.update(stats.tenant_geos)
+            bindings.update(stats.bindings)
 
     await asyncio.gather(*map(ask, schedulers[:_MAX_SCHEDULERS]))
     pods = [
@@ -150,9 +150,9 @@ async def narrow_needs(
         if pod.role == "decode" and pod.model is not None
     ]
     able, default = {}, fleet.default_model.name
-    for geos in bindings:
+    for geos, names in bindings:
         if regions := tuple(sorted([each.name for each in fleet.regions if each.geo in geos])):
-            needs |= {Need(model, regions) for model in fleet.model_named}
+            needs |= {Need(model, regions) for model in _models_behind(fleet, names)}
             inside = [n for n in poller.manifest.nodes if n.role == "scheduler" and n.region in regions]
             able[f"a scheduler in {' or '.join(regions)}"] = {node.name for node in inside}
     for need in sorted(needs):
@@ -162,6 +162,14 @@ async def narrow_needs(
             pod.name for r, pod in pods if can_serve(fleet, need, pod.model or default, r, pod.name)
         }
     return able
+
+
+def _models_behind(fleet: Fleet, names: tuple[str, ...] | None) -> list[str]:
+    """The models that a tenant with those `models` can call."""
+    meant = {
+        each for name in names or () for each, weight in fleet.aliases.get(name, {name: 1}).items() if weight
+    }
+    return [name for name, spec in fleet.model_named.items() if not names or meant & {name, *spec.adapters}]
 
 
 def _heirs_needed(node: NodeEntry, others: list[str], heard: dict[str, list[PodStats]]) -> list[list[str]]:

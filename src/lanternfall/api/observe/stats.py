@@ -100,7 +100,9 @@ class StatsSnapshot(Struct, frozen=True):
     unreached: list[str] = []  # The probed pods that have yet to answer.
     models: dict[str, dict[str, float]] = {}  # Each one's part of some of `counts`.
     needs: list[Need] = []  # Those of recent requests that not every pod of their model could serve.
-    tenant_geos: set[tuple[str, ...]] = set()  # Each set of geographies to which some tenant is bound.
+    bindings: set[tuple[tuple[str, ...], tuple[str, ...] | None]] = (
+        set()
+    )  # Bound tenants' `geos` and `models`.
     unserved: dict[str, int] = {}  # By model: the requests that wait for it to get a pod.
 
 
@@ -110,6 +112,7 @@ def stats(
     counters, fleet_state = scheduler.counters, scheduler.fleet_state
     is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
     totals = metrics.of_all_models()
+    tenants = scheduler.tenants.in_force.values() if ask.with_needs else ()
     counts: dict[str, float] = {
         "offered": counters.offered,
         "refused": counters.refused,
@@ -153,7 +156,7 @@ def stats(
             if name in metrics.of_model
         },
         list(scheduler.demand.needed_s) if ask.with_needs else [],
-        {each.geos for each in scheduler.tenants.in_force.values() if each.geos} if ask.with_needs else set(),
+        {(each.geos, each.models) for each in tenants if each.geos},
         {name: len(pool.unserved) for name, pool in scheduler.pools.items() if pool.unserved},
     )
 
