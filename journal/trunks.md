@@ -65,7 +65,7 @@ With 16 schedulers, 48 far servers and 20 requests/s, the load opened no connect
 
 - **That a pod should forget a path after 6 s of silence.** On a link of 100 kb/s, pods then dialled their schedulers, and 230 more connections were open afterwards. Now a pod keeps a path for 15 s, by when it has stopped those streams. A scheduler still dials one pod every 10 s, to see whether the direct path does better. That link also has about 25 dials a second, which we take to be the schedulers' own connections timing out.
 - **That every message could wait 20 ms.** An overloaded fleet of three regions forwards two thirds of its requests, and was 0.9 points less good, over six draws. With no spacing it lost 0.1. Telling the planner of the 20 ms gained nothing, since a search for room takes several offers in turn. So offers and declines wait 5 ms. That has not been shown to help much: three of those draws were then 0.8 points behind, where they had been 1.5, and all of that gain came from one.
-- **That a broken connection to a relay is always reason to move.** With both far relays dead, a scheduler swung between them. It now moves at once only from a path that has answered.
+- **That a broken connection to a relay is always reason to move.** With both far relays dead, a scheduler swung between them. It then moved at once only from a path that had answered, which [left it on a dead trunk](bugs/bug-a-scheduler-stayed-on-a-dead-trunk.md). It now remembers which relays are down.
 
 ## Not tried
 

@@ -14,7 +14,7 @@ from lanternfall.config.settings import KNOWS_GEOS, KNOWS_POOLS
 from lanternfall.link.trunk.relay import DIRECT
 from lanternfall.protocol.node import ClusterConfig, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.serving import Cancel, Declined, DeclineReason, Replay
+from lanternfall.protocol.serving import Attach, Cancel, Declined, DeclineReason, Replay
 from lanternfall.protocol.trunks import FromRelay, ToRelay, TrunkBatch
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
@@ -171,6 +171,87 @@ def test_streams_go_directly_if_both_far_relays_die():
     assert path_of(stage) == DIRECT and stall_s(client) < 2 and stage.sent["TrunkBatch"] - batches < 100
 
 
+@pytest.mark.parametrize("rtt_ms", [80, 255])
+@pytest.mark.parametrize("relays", [(NEAR, STANDBY[0]), (FAR, STANDBY[1]), (FAR, STANDBY[0])])
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_the_loss_of_both_trunks_soon_after_a_links_stall_is_a_short_pause(fault, relays, rtt_ms):
+    stage = stage_of(fleet_of(rtt_ms=rtt_ms))
+    stage.cluster.store.down = set(stage.cluster.store.regions)  # So that they stay listed.
+    ask(stage, 600)
+    stage.run_for(1)
+    stage.network.cut |= {("a", "b"), ("b", "a")}
+    stage.run_for(1.2)
+    stage.network.cut.clear()
+    stage.run_for(3)
+    client = ask(stage)
+    stage.run_for(1.5)
+    if fault == "freeze":
+        stage.faults.pause(list(relays), 30)
+    else:
+        for name in relays:
+            stage.cluster.kill(name)
+    finish(stage)
+    assert client.outcome == "length" and stall_s(client) < 2
+
+
+@pytest.mark.parametrize(
+    ("survivor", "others"),
+    [
+        *((n, []) for n in range(3)),
+        pytest.param(
+            2,
+            ["a-scheduler-0"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No node that it asks answers."
+            ),
+        ),
+    ],
+)
+def test_a_pod_that_freezes_with_both_far_relays_does_not_hide_the_direct_path(survivor, others):
+    cluster, received = bare_cluster(fleet_of(pods=3, rtt_ms=80))
+    clock, hosts = cluster.clock, cluster.hosts
+    for name in FAR, STANDBY[1], *others, *(f"a-pod-{n}" for n in range(3) if n != survivor):
+        hosts[name].pause()
+    for n in range(3):
+        hosts[CALLER].send(f"a-pod-{n}", Cancel(n))
+    clock.run_until(5)
+    assert received == [Cancel(survivor)]
+
+
+@pytest.mark.parametrize(
+    ("fault", "relays"),
+    [
+        ("kill", [FAR]),
+        ("freeze", [FAR]),
+        ("kill", [FAR, STANDBY[1]]),
+        pytest.param(
+            "freeze",
+            [FAR, STANDBY[1]],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="The direct path is found after a claim's wait."
+            ),
+        ),
+    ],
+)
+def test_a_claim_comes_once_and_at_once_though_relays_of_an_idle_trunk_have_failed(fault, relays):
+    cluster, received = bare_cluster(fleet_of(rtt_ms=80))
+    for name in relays:
+        cluster.kill(name) if fault == "kill" else cluster.hosts[name].pause()
+    cluster.hosts[CALLER].send("a-pod-0", claim := Attach(1, "request", 0, claim=True))
+    for until_s in 3.25, 10:
+        cluster.clock.run_until(until_s)
+        assert received == [claim]
+
+
+def test_a_scheduler_goes_back_to_a_trunk_whose_dead_relay_answers_again():
+    stage = stage_of()
+    for name in FAR, STANDBY[1]:
+        stage.cluster.hosts[CALLER].trunk_end.on_peer_down(name)
+    assert path_of(stage) == DIRECT
+    stage.run_for(12)
+    assert path_of(stage) == (NEAR, FAR)
+
+
 def test_a_scheduler_dials_a_pod_that_its_relay_has_lost_and_so_finds_it_dead():
     stage = stage_of()
     client, downs = ask(stage), []
@@ -229,7 +310,8 @@ def bare_cluster(fleet):
 
     def build(io, config):
         node = Node(io, config)
-        node.handlers = dict.fromkeys((Cancel, Declined, Replay), lambda _, message: received.append(message))
+        kinds = Attach, Cancel, Declined, Replay
+        node.handlers = dict.fromkeys(kinds, lambda _, message: received.append(message))
         return node
 
     for region in fleet.regions:
@@ -252,6 +334,20 @@ def test_each_message_comes_once_and_in_order_though_a_relay_wakes_with_copies(r
     clock.call_at(4 + frozen_s, hosts[relay].wake)
     clock.run_until(40)
     assert [each.attempt for each in received] == list(range(60))
+
+
+def test_a_relay_that_wakes_keeps_its_own_messages():
+    cluster, received = bare_cluster(fleet_of())
+    clock, hosts = cluster.clock, cluster.hosts
+    hosts[NEAR].send("a-pod-0", Cancel(0))
+    clock.run_until(3.5)
+    hosts["a-pod-0"].send(NEAR, Cancel(1))
+    hosts[NEAR].send("a-pod-0", Cancel(2))
+    hosts[NEAR].pause()
+    clock.call_at(7.5, hosts[NEAR].wake)
+    clock.call_at(7.51, hosts[NEAR].send, "a-pod-0", Cancel(3))
+    clock.run_until(7.7)
+    assert sorted(each.attempt for each in received) == [0, 1, 2, 3]
 
 
 def test_a_decline_does_not_wait_for_the_trunks_next_regular_write():

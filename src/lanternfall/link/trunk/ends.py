@@ -130,10 +130,11 @@ class TrunkEnd:
         self._number += 1
         return Envelope(self._io.me.name, to, _encode(message), self._io.me.incarnation, self._number)
 
-    def _send(self, peer: _Peer, message: Message, now_s: float) -> None:
+    def _send(self, peer: _Peer, message: Message, now_s: float) -> Envelope:
         peer.used_s = now_s
         peer.sent.append((now_s, envelope := self._numbered(peer.name, message)))
         self._post(peer.pacer, self._path_to(peer), envelope, is_urgent=type(message) in _URGENT)
+        return envelope
 
     def _send_again(self, peer: _Peer, missed_s: float) -> None:
         since_s = self._io.now_s() - missed_s
@@ -253,7 +254,10 @@ class SchedulerEnd(TrunkEnd):
         if not chooser.path or (peer := self._peer(to, region)).is_direct:
             return False
         chooser.note_sent(now_s)
-        self._send(peer, message, now_s)
+        envelope = self._send(peer, message, now_s)
+        if isinstance(message, serving.Attach) and message.claim:  # The scheduler that failed may be a relay.
+            for path in chooser.other_trunks():
+                self._post(peer.pacer, path, envelope)
         return True
 
     def on_peer_down(self, name: str) -> None:
@@ -298,8 +302,14 @@ class SchedulerEnd(TrunkEnd):
         probe, members = TrunkProbe(self._io.now_s()), self._node.members
         if path:
             self._signal(region, path, path[1], probe)
-        elif peers := [each for each in self._peers_in(region) if each.name in members]:
+            return
+        if peers := [each for each in self._peers_in(region) if each.name in members or each.seen]:
             self._signal(region, path, max(peers, key=lambda peer: peer.used_s).name, probe)
+        # That pod may have failed with the relays. To ask more pods would add dials to a link that may be full.
+        able = [each.name for each in self._schedulers if each.region == region and not each.ignores_trunks]
+        others = [name for name in able if not self.choosers[region].is_relay(name)]
+        for name in dict.fromkeys(others[:1] + others[-1:]):
+            self._signal(region, path, name, probe)
 
     def _peers_in(self, region: str) -> list[_Peer]:
         return [peer for peer in self._peers.values() if peer.region == region and not peer.is_direct]
@@ -337,9 +347,9 @@ class SchedulerEnd(TrunkEnd):
         elif isinstance(message, TrunkEcho):
             if not (self._is_own_relay and path and path[0] != self._io.me.name):
                 chooser.on_echo(path, message.asked_s, now_s)
-        elif isinstance(message, Unreached) and path == chooser.path:
+        elif isinstance(message, Unreached):
             chooser.on_unreached(message.name, now_s)
-            if (pod := self._peers.get(message.name)) and not pod.is_direct:
+            if path == chooser.path and (pod := self._peers.get(message.name)) and not pod.is_direct:
                 self._on_unreached_pod(pod)
 
 

@@ -2,7 +2,8 @@
 
 There are three: a trunk, a standby with two other relays, and the direct one. A scheduler leaves a silent path only
 for one that has answered a later probe. So a link that is cut or full, where no path does better, keeps its
-trunks, and a relay that has frozen costs about 0.4 s and two round trips.
+trunks, and a relay that has frozen costs about 0.4 s and two round trips. A death is sure news, which no
+full link gives, so a scheduler never stays on a trunk with a relay that it knows to be down.
 """
 
 from collections.abc import Callable, Collection
@@ -19,7 +20,7 @@ _QUIET_S = 0.25  # A pod's frames come every 0.2 s.
 _PROBE_EVERY_S = 0.5
 _HEAD_START_S, _TRUNKS_HEAD_START_S = 0.15, 0.4  # Of the present path's probe, and of both trunks'.
 _FLOWING_S = 0.7  # Until a path has been quiet for this long, streams may be waiting.
-_KEEP_OPEN_S, _SEEK_S = 15.0, 1.0  # Between probes of all trunks: on the first, and on any other path.
+_KEEP_OPEN_S, _SEEK_S = 15.0, 1.0  # Between probes of all trunks: while all is well, and otherwise.
 _STAY_S = 10.0  # Before it goes back to a path that has failed.
 _SLACK_S = 0.3
 
@@ -47,6 +48,7 @@ class PathChooser:
         self, rtt_s: float, probe: Callable[[Path], None], on_change: Callable[[float], None]
     ) -> None:
         """`on_change` is told for how long the old path may have been losing messages."""
+        self._down_s: dict[str, float] = {}  # By relay, until it answers a later probe.
         self.path = DIRECT
         self._trunks: list[Path] = []
         self._rtt_s, self._probe, self._on_change = rtt_s, probe, on_change
@@ -57,12 +59,17 @@ class PathChooser:
     def set_trunks(self, trunks: list[Path], now_s: float) -> None:
         if trunks != self._trunks:
             self._trunks, self._probed_all_s = trunks, -inf
+            self._down_s = {name: at_s for name, at_s in self._down_s.items() if self.is_relay(name)}
             if self.path and not trunks:
                 self._change(DIRECT, now_s, has_failed=False)
 
     def replace_near_relay(self, name: str, now_s: float) -> None:
         if self.path and self.path[0] != name:
             self._change((name, self.path[1]), now_s, has_failed=False)
+
+    def other_trunks(self) -> list[Path]:
+        """Returns those with no relay that is known to be down."""
+        return [path for path in self._trunks if path != self.path and self._down_s.keys().isdisjoint(path)]
 
     def note_sent(self, now_s: float) -> None:
         if now_s - self._used_s > IN_USE_S:
@@ -75,24 +82,30 @@ class PathChooser:
         self._unanswered_s = inf
 
     def on_echo(self, path: Path, asked_s: float, now_s: float) -> None:
+        if any(asked_s <= self._down_s.get(relay, -inf) for relay in path):
+            return
+        for relay in path:
+            self._down_s.pop(relay, None)
+        is_timely = now_s - asked_s < self._rtt_s + _SLACK_S
         if path == self.path:
             self._heard_s, self._unanswered_s = now_s, inf
+            if is_timely:
+                self._dialled_s = -inf  # The link is well, so the next silence is a new one.
         elif asked_s >= self._unanswered_s + _HEAD_START_S:
             self._change(path, now_s, has_failed=True)
-        elif self._rank(path) < self._rank(self.path) and now_s > self._failed_s + _STAY_S:
-            is_timely = now_s - asked_s < self._rtt_s + _SLACK_S
-            if is_timely:
-                self._change(path, now_s, has_failed=False)
+        elif is_timely and self._rank(path) < self._rank(self.path) and now_s > self._failed_s + _STAY_S:
+            self._change(path, now_s, has_failed=False)
 
     def on_unreached(self, relay: str, now_s: float) -> None:
-        """If this path has not answered since the last one failed, probes must find another."""
-        if relay in self.path and self._heard_s > self._failed_s:
-            others = [path for path in self._trunks if relay not in path]
-            self._change(others[0] if others else DIRECT, now_s, has_failed=True)
+        if self.is_relay(relay):
+            self._down_s[relay] = now_s
+        if relay in self.path:
+            self._change(next(iter(self.other_trunks()), DIRECT), now_s, has_failed=True)
 
     def tick(self, now_s: float) -> None:
         is_settled = self._rank(self.path) == 0 or now_s < self._failed_s + _STAY_S
-        if now_s - self._probed_all_s > (_KEEP_OPEN_S if is_settled else _SEEK_S):
+        is_in_doubt = self._down_s or (self.path and now_s - self._dialled_s < _STAY_S)
+        if now_s - self._probed_all_s > (_KEEP_OPEN_S if is_settled and not is_in_doubt else _SEEK_S):
             self._probed_all_s = now_s
             for path in self._trunks:
                 self._probe(path)
@@ -116,6 +129,9 @@ class PathChooser:
         if waited_s > self._rtt_s + _TRUNKS_HEAD_START_S and now_s - self._dialled_s > _STAY_S:
             self._dialled_s = now_s
             self._probe(DIRECT)
+
+    def is_relay(self, name: str) -> bool:
+        return any(name in path for path in (self.path, *self._trunks))
 
     def _rank(self, path: Path) -> int:
         return self._trunks.index(path) if path in self._trunks else len(self._trunks)

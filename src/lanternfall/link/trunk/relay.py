@@ -26,7 +26,8 @@ _URGENT_SPACING_S = 0.005
 _SLACK_S = 0.004
 _FRESH_S = 0.1
 _MAX_CATCH_UP_S = 0.5
-_FROZEN_S = 3.0  # After such a stall, what has waited is dropped. Its senders have sent it by another path.
+# After such a stall, other nodes' envelopes that have waited are dropped, since they went again by another path.
+_FROZEN_S = 3.0
 _BATCH_BYTES = 64_000
 _ENVELOPE_BYTES = 32  # Beside its names and its body.
 _USED_FOR_S = 6.0
@@ -73,7 +74,7 @@ class Relay:
     def on_to_relay(self, sender: str, message: ToRelay) -> None:
         now_s, envelope, me = self._io.now_s(), message.envelope, self._io.me
         self.note_time(now_s)
-        if now_s < self._frozen_until_s:
+        if now_s < self._frozen_until_s and sender != me.name:
             return
         if (trunk := self._trunks.get(message.via)) is None:
             if (region := self._node.region_of(message.via)) in ("", me.region):
@@ -114,15 +115,16 @@ class Relay:
             self._io.send(partner, batch)
         elif late_s < _FROZEN_S:
             trunk.pacer.call(size_bytes, self._io.send, partner, batch)
+        elif own := [each for each in batch.envelopes if each.sender == self._io.me.name]:
+            trunk.pacer.call(sum(map(size_of, own)), self._io.send, partner, TrunkBatch(own))
 
     def on_batch(self, partner: str, batch: TrunkBatch) -> None:
         now_s, me, members = self._io.now_s(), self._io.me, self._node.members
         self.note_time(now_s)
-        if now_s < self._frozen_until_s:
-            return
         by_recipient: dict[str, list[Envelope]] = defaultdict(list)
         for envelope in batch.envelopes:
-            by_recipient[envelope.to].append(envelope)
+            if now_s >= self._frozen_until_s or envelope.to == me.name:
+                by_recipient[envelope.to].append(envelope)
         for to, envelopes in by_recipient.items():
             member = members.get(to)
             if member is None or member.region != me.region or member.ignores_trunks:
