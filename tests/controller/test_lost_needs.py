@@ -12,14 +12,11 @@ from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
 from tests.controller.test_bound_demand import bind
 from tests.controller.test_dealer import SERVERS, dealt
+from tests.known_issues import failing, known_issue
 from tests.scheduler.rig import memory_of, text
 
 LARGE = Pool(name="large", market="spot", pods=1, max_pods=3)
 SMALL = Pool(name="small", market="spot", profile="small", max_pods=3)
-
-
-def known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def fleet_of(*pools):
@@ -39,9 +36,7 @@ def knows_of_a_need_for_memory(stage):
     return any(need.memory_blocks for need in rates.needs(stage.cluster.clock.now_s))
 
 
-@pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=known_issue("Only the controller's memory has past needs."))]
-)
+@pytest.mark.parametrize("restarts", [False, failing(True)])
 def test_a_recent_need_is_known_to_a_controller_that_has_restarted(restarts):
     stage = Stage(fleet_of(LARGE, SMALL), Cores(), 0)
     ask_for_a_large_pod(stage)
@@ -52,9 +47,7 @@ def test_a_recent_need_is_known_to_a_controller_that_has_restarted(restarts):
     assert knows_of_a_need_for_memory(stage)
 
 
-@pytest.mark.parametrize(
-    "is_added", [False, pytest.param(True, marks=known_issue("Schedulers read pools' sizes only at start."))]
-)
+@pytest.mark.parametrize("is_added", [False, failing(True)])
 def test_a_long_prompt_is_a_need_once_a_smaller_pool_has_been_added(is_added):
     stage = Stage(fleet_of(LARGE) if is_added else fleet_of(LARGE, SMALL), Cores(), 0)
     for name in ("us-scheduler-0", "controller-0"):
@@ -63,7 +56,7 @@ def test_a_long_prompt_is_a_need_once_a_smaller_pool_has_been_added(is_added):
     assert knows_of_a_need_for_memory(stage)
 
 
-@known_issue("Schedulers are told only of pods that change model in place.")
+@known_issue
 def test_schedulers_expect_a_pod_while_a_regions_only_one_is_replaced(monkeypatch):
     sizes = {"prefill_pods": 0, "min_prefill_pods": 0, "min_decode_pods": 0}
     home = replace(SERVERS.regions[0], **sizes, decode_pods=2, max_pods=2)
