@@ -15,3 +15,5 @@
 **Cost.** One more decoding of the last call's arguments, only for a reply that a stop sequence ends.
 
 **Test:** the cases "in plain JSON" of `tests/engine/vllm/test_dialects.py`.
+
+**What is left.** A second model found three more forms. Words after a fence, and a number among the later members, are mended. A call whose model writes `arguments` as a JSON string is still reported as cut.

@@ -21,3 +21,8 @@
 - A gateway's own `geos` went on binding its tenants after they were lifted, unless it called for itself again. An answer for a tenant outside them now ends that. It does not unbind the gateway's own calls, since its scheduler may only lag.
 
 The tests are in `tests/api/test_bindings.py`. The header grew by up to 11 bytes.
+
+**A second model tested those repairs,** and found two more leaks, each in 2 of 2 runs.
+
+- A refused `X-Tenant` was answered with the gateway's own revision. If that answer was not the `403`, such as a `413`, it read as a key that had moved, and unbound the tenant. Such an answer now states no binding. The test is in `tests/api/test_gateways.py`.
+- If a gateway's geos and its tenant's had nothing in common, the later won, and the tenant's prompts went outside. Now no place is inside, so the call asks with no body first. That costs such a call one more round trip.

@@ -49,3 +49,11 @@ def test_a_gateways_geos_bind_its_tenants_until_it_is_served_for_one_outside_the
     assert bindings.of(callers_in(FIRST)) == {"eu"}  # That scheduler may only have lagged.
     tell(bindings, FIRST, b"eu", b"0.1.11")
     assert bindings.of(callers_in(other)) == {"eu"}
+
+
+def test_no_place_is_inside_if_a_gateway_and_its_tenant_have_no_geo_in_common():
+    bindings, named = Bindings(), FIRST | {b"x-tenant": b"a"}
+    tell(bindings, named, b"eu", b"0.1.22")
+    tell(bindings, FIRST, b"us", b"0.2.11")
+    assert bindings.of(callers_in(named)) == frozenset()
+    assert tell(bindings, named, b"us", b"0.3.22") == {"us"}

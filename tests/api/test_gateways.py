@@ -122,6 +122,14 @@ async def test_no_caller_is_told_a_name_outside_its_models(rig, inside):
     assert unknown.status_code == 404 and "other" not in unknown.text
 
 
+async def test_a_refused_name_is_told_no_binding_that_could_pass_for_its_own(rig, inside):
+    answer = await rig.http.get(
+        f"{inside.url}/v1/models", headers={"x-api-key": "eu-gateway", "x-tenant": "bob"}
+    )
+    assert answer.status_code == 403
+    assert not {"x-geos", "x-geos-revision"} & answer.headers.keys()
+
+
 async def test_health_states_the_binding_of_the_tenant_that_is_named(rig, inside):
     for key, name, geos in [("gateway", "eve", "eu"), ("eu-gateway", "bob", None)]:
         answer = await rig.http.get(f"{inside.url}/health", headers={"x-api-key": key, "x-tenant": name})

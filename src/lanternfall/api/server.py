@@ -389,8 +389,8 @@ class ApiServer:
         http.window_tokens = self._models.largest_window_tokens if account else 0
         http.takes_images = self._models.takes_images and account is not None and path != COMPLETIONS.path
         origins = () if route and route.access is Access.OPERATOR else self._cors_origins
-        about = account if impostor else named
-        binding = partial(self._geographies.headers_for, about.name) if about else bytes
+        # A gateway's own binding would be taken for that of the tenant which it may not name.
+        binding = partial(self._geographies.headers_for, named.name) if named else bytes
         spelling = (route.style if route else PLAIN_STYLE).errors
         http.style = ResponseStyle(spelling, headers + headers_to_return(http, origins), None, binding)
         if route is None:

@@ -46,7 +46,7 @@ class Bindings:
         return len(self._known)
 
     def of(self, callers: list[Caller]) -> Geos:
-        """A key's own `geos` also bind every tenant that it names. Of two that contradict, the later holds.
+        """A key's own `geos` also bind every tenant that it names. If those contradict, no place is inside.
 
         If two keys have no geo in common, the one that schedulers take decides.
         """
@@ -60,7 +60,7 @@ class Bindings:
         if not common and len(callers) > 1:
             is_passed_over = (first := self._known.get(callers[0])) and first.is_passed_over
             return self.of([callers[-1 if is_passed_over else 0]]) or self.of(callers[1:])
-        return common or max(known, key=lambda each: each.learnt_s).geos
+        return common
 
     def note(self, callers: list[Caller], headers: Headers, asked_s: float) -> None:
         """Takes an answer's headers. One that states no geos and no revision, as a proxy's, lifts nothing."""

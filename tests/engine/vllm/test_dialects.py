@@ -375,6 +375,9 @@ CLOSED_OR_CUT = {
             ("spells a number otherwise", '{"arguments": {"city": 1.50}}', '{"city":1.5}', True),
             ("has its name last", '{"arguments": {"city": 1}, "name": "weather"}', '{"city":1}', True),
             ("is in a fence", '```json\n[{"arguments": {"city": 1}}]\n```', '{"city":1}', True),
+            ("has words after its fence", '```\n{"arguments": {"city": 1}}\n``` There.', '{"city":1}', True),
+            ("has a number last", '{"arguments": {"city": 1}, "id": 1}', '{"city":1}', True),
+            ("is cut in a number", '{"arguments": {"city": 1}, "id": 1', '{"city":1}', False),
             ("is cut in its name", '{"arguments": {"city": 1}, "name": "weather', '{"city":1}', False),
             ("is cut after an empty value", '{"arguments": {"city": {}', "{}", False),
             (
@@ -394,7 +397,17 @@ CLOSED_OR_CUT = {
 @pytest.mark.parametrize("stream", [False, True])
 @pytest.mark.parametrize(
     ("text", "stop", "arguments", "is_run"),
-    [pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()],
+    [
+        *(pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()),
+        pytest.param(
+            '{"arguments": "{\\"city\\": 1}"} Done',
+            "Done",
+            '{"city":1}',
+            True,
+            id="in plain JSON, its arguments are a string",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only an object is read."),
+        ),
+    ],
 )
 async def test_after_a_stop_sequence_a_call_is_run_if_the_model_closed_it(
     rig, monkeypatch, path, stream, text, stop, arguments, is_run

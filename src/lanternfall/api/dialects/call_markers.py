@@ -30,7 +30,7 @@ _QUOTED = (
 _TAG = re.compile("|".join([*map(re.escape, [*_MARKERS, *_MARKERS.values()]), _VALUE_TAG]))
 _TAG_OR_QUOTED = re.compile(f"{_TAG.pattern}|{_QUOTED}")
 _KEY_OF_ARGUMENTS = re.compile(r'"(arguments|parameters)"\s*:\s*\Z')
-_REST_OF_A_CALL = re.compile(r'(\s*,\s*"\w+"\s*:\s*"[^"]*")*[\s}\]`]*')
+_REST_OF_A_CALL = re.compile(r'(\s*,\s*"\w+"\s*:\s*("[^"]*"|[\w.+-]+(?=\s*[,}])))*[\s}\]]*(```[^\[]*)?')
 
 
 def is_last_call_closed(text: str, stop: str) -> bool | None:
