@@ -1036,33 +1036,47 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
 - [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
 - [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)
+- [A sound store node that was far behind was called damaged](bugs/bug-a-long-absent-node-is-called-damaged.md)
 - [A long hole was forgotten](bugs/bug-a-long-hole-was-forgotten.md)
+- [A lost scheduler stopped `counted_through`](bugs/bug-a-lost-scheduler-stopped-counted-through.md)
 - [A missed batch waited for a holder that lacked it](bugs/bug-a-missed-batch-waited-for-a-holder-that-lacked-it.md)
+- [A new region was retired with no hole](bugs/bug-a-new-region-was-retired-with-no-hole.md)
 - [A new settler stood still on a slow store](bugs/bug-a-new-settler-stood-still-on-a-slow-store.md)
 - [A stream that was made during a cold start kept a store node out for ever](bugs/bug-a-new-stream-keeps-a-node-out.md)
 - [A pod under notice drained until it was too late to exit](bugs/bug-a-pod-drains-until-too-late-to-exit.md)
+- [A pool with `max_pods = 0` kept its pod while a need relied on it](bugs/bug-a-pool-with-no-quota-kept-a-needed-pod.md)
 - [A recount left out long requests, and read the whole log](bugs/bug-a-recount-drops-long-requests.md)
+- [A recount tried every file in cold storage](bugs/bug-a-recount-tries-all-of-cold-storage.md)
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
+- [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)
 - [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
+- [A restore that had lost a file of keys exited with 0](bugs/bug-a-restore-without-its-keys-succeeds.md)
 - [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
 - [A retired trio's later requests were in no hole](bugs/bug-a-retired-trios-requests-were-in-no-hole.md)
 - [A scheduler forgot what only lost disks had](bugs/bug-a-scheduler-forgot-what-only-lost-disks-had.md)
+- [A scheduler stayed on a dead trunk](bugs/bug-a-scheduler-stayed-on-a-dead-trunk.md)
 - [Requests in a slow backlog were never billed](bugs/bug-a-slow-backlog-was-never-billed.md)
 - [A store leader with a slow disk kept its lead](bugs/bug-a-slow-leader-keeps-its-lead.md)
 - [A slow follower kept a new disk out](bugs/bug-a-slow-peer-keeps-a-new-disk-out.md)
 - [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md) (**open**)
 - [A timer outranked a withdrawal that was on its way](bugs/bug-a-timer-outranked-a-withdrawal.md)
+- [The place that a model gave up for another's turn was rented for it again](bugs/bug-a-turn-was-rented-back-to-the-old-model.md)
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
+- [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
+- [An upgrade could leave a hole from 1969](bugs/bug-an-upgrade-could-leave-a-hole-from-1969.md)
 - [The example for Azure's prices could print that of Windows](bugs/bug-azure-price-is-that-of-windows.md)
 - [A bound request never got a pod](bugs/bug-bound-request-got-no-pod.md)
 - [A bound tenant used one scheduler](bugs/bug-bound-tenant-uses-one-scheduler.md)
 - [A broken watch listed every Node and Pod each second](bugs/bug-broken-watch-listed-everything-each-second.md)
+- [The chart had no upgrade for a pool with a flag of its own](bugs/bug-chart-has-no-upgrade-for-a-pools-flag.md)
+- [Claims were lost on a dead trunk](bugs/bug-claims-were-lost-on-a-dead-trunk.md)
 - [A client with no scheduler inside sent every prompt abroad](bugs/bug-client-with-no-scheduler-inside-sends-every-prompt.md)
 - [A continued completion's offsets started again at 0](bugs/bug-continued-logprobs-restart-their-offsets.md)
 - [A continued reply repeated its thinking budget's closing words](bugs/bug-continued-reply-repeats-its-closing-words.md)
 - [`counted_through` ran ahead of the rows](bugs/bug-counted-through-ran-ahead-of-the-rows.md)
 - [With vLLM's default flags, no cache hit was credited](bugs/bug-default-flags-credit-no-cache-hit.md) (**partly fixed**)
+- [`drain` and `roll` refused for a bound tenant that could not call the pod's model](bugs/bug-drain-refused-for-a-model-that-the-tenant-lacks.md)
 - [`drain` and `roll` took the last node of a geography](bugs/bug-drain-took-a-geographys-last-node.md)
 - [`echo` garbled characters that span tokens, and `token_strs` were not vLLM's](bugs/bug-echo-garbled-characters-that-span-tokens.md)
 - [An edit after a restore unbound a tenant](bugs/bug-edit-after-a-restore-unbinds-a-tenant.md)
@@ -1070,7 +1084,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Engines with other variables passed as one model](bugs/bug-engines-with-other-variables.md)
 - [Every stand-in took every partition while the log was full](bugs/bug-every-stand-in-settled-at-once.md)
 - [Facts took the room that their verdicts needed](bugs/bug-facts-took-the-room-of-their-verdicts.md)
+- [A failed trial of seeds stopped all continuing](bugs/bug-failed-seed-trial-stops-all-continuing.md)
 - [A cloud whose starts failed got every order](bugs/bug-failing-cloud-kept-every-order.md)
+- [Far traffic grew with streams, and filled the links with packets](bugs/bug-far-traffic-grew-with-streams.md)
+- [A first token from abroad waited for two dials](bugs/bug-first-token-abroad-waited-for-two-dials.md)
 - [Five options were ignored](bugs/bug-five-options-were-ignored.md)
 - [An engine in bfloat16 passed for exact if its head was in float32](bugs/bug-float32-head-hides-bfloat16.md)
 - [Floors were missed](bugs/bug-floors-were-only-priced.md)
@@ -1100,6 +1117,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Four faults of a large fleet's settlers](bugs/bug-settlers-outgrew-their-bounds.md)
 - [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
 - [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
+- [A stray file beside the weights got every engine refused](bugs/bug-stray-file-refuses-an-engine.md)
+- [The longest try of a call was waived](bugs/bug-the-longest-try-of-a-call-was-waived.md)
 - [The pacer ended routes that it had itself stopped reading](bugs/bug-the-pacer-ends-a-route-that-it-does-not-read.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)
 - [The trial of seeds passed by luck](bugs/bug-trial-of-seeds-passes-by-luck.md)
@@ -1107,5 +1126,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Two different replies shared one branch](bugs/bug-two-replies-shared-one-branch.md)
 - [Unlike servers refused or failed what one of them could serve](bugs/bug-unlike-servers-refused-what-they-could-serve.md)
 - [`up --engine` refused images for a model that takes them](bugs/bug-up-says-a-vision-model-takes-only-text.md)
+- [An upgrade took a URL's short list of flags for all of them](bugs/bug-upgrade-takes-a-short-list-of-flags-for-all.md)
 - [A waiting call got a 421 with the old geos](bugs/bug-waiting-call-gets-a-421-with-old-geos.md)
 - [A waiting request kept its old `models` and `regions`](bugs/bug-waiting-request-keeps-old-models-and-regions.md)

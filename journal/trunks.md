@@ -71,3 +71,15 @@ With 16 schedulers, 48 far servers and 20 requests/s, the load opened no connect
 
 - A real network. One connection carries a cell's streams, so a lost packet delays all of them, and a long prompt must wait for TCP's window to grow. The emulator ends TCP locally, and shows neither.
 - Moving off a relay that is slow but answers within 0.4 s, or around a relay that is silently cut off from one pod.
+
+## `make bench` against 0.4.0
+
+These are three alternating runs of `71c253b0` and `4b9c37f6`, on 32 cores that ran nothing else. They time all the fixes up to that commit together, and not the trunks alone. No reply was wrong or lost. The host was busy during the third pair.
+
+| | `71c253b0` | `4b9c37f6` | Ratio of the medians |
+|---|---|---|--:|
+| The cluster's cores | 8.37, 8.21, 9.17 | 8.54, 8.27, 10.34 | 1.02 |
+| A scheduler's CPU a request, ms | 5.18, 5.08, 5.68 | 5.45, 5.28, 6.60 | 1.05 |
+| The median first token, ms | 202, 203, 212 | 212, 209, 226 | 1.04 |
+| The p99 gap, ms | 212, 214, 231 | 223, 222, 235 | 1.04 |
+| Good | 100, 100, 99.8% | 100, 100, 100% | |

@@ -1,6 +1,6 @@
 # Far traffic grew with streams, and filled the links with packets
 
-**Status:** fixed in simulation and on one machine
+**Status:** fixed, and shown [on 36 machines](../far-traffic-on-36-machines.md), but not at full size
 
 **Found by:** [the drill of 8,640 servers](../the-target-for-ten-minutes.md), and a model's study of it in simulation
 
