@@ -732,3 +732,14 @@ A model that had written none of them read every removed or changed line of the 
 | The three frozen states of `09c286b` were made again with a retention of 50 years, since their 48 hours had passed | As strict. No assertion changed, and each has as many keys, requests and answers of each status as before. A new test of every archive's retention fails on the three old ones. They are no longer quite what that release writes, so **nothing tests opening a log that still has its limit of 48 hours.** The changelog warns of that limit |
 | The stand-in for vLLM skips a null text beside an image | As strict. No assertion changed |
 | A reclaim in a fleet of two regions is a new expected failure | It loosens no test. The new test for three regions passed on 60 seeds, where it runs 6 |
+
+## Since 0.4.0
+
+Models that wrote none of the changes read most of the changed tests. What they found less strict in the tests of restores, of pools' flags and of a call's longest try was tightened again. These remain less strict, or were changed too late for a second reader:
+
+- `test_bills.py`: the bound on free work grew by 164,000 tokens, and hopeless deadlines left it. An expected failure now shows those.
+- `test_settler.py`: the test of pauses checks the formula and not the runner, and ten rounds became 30 s.
+- `test_departures.py` kills a scheduler that it used to stop, since a stopped one now closes its trio. `test_retired_trios.py` forces a precondition that held by luck.
+- `test_usage.py` expects a hole after a retirement. `test_expiry.py` has marks 30 s later. `test_full_log.py` fills the log through the recorders' own limit.
+- `test_excused_cases.py` lost the expected failure of a regrouping, whose seed now passes with no fix.
+- **No second reader:** the campaign through the API allows a second bill for an unfinished try that is longer, and arrived after the first one's deadline. That is an excuse for a known issue. `test_random_faults.py` now expects a restore to fail exactly when it names a gap in `control`.

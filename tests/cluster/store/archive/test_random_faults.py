@@ -23,6 +23,7 @@ from lanternfall.cluster.store.archive.parquet import Unreadable
 from lanternfall.cluster.store.archive.places import open_place
 from lanternfall.cluster.store.backup import back_up
 from lanternfall.cluster.store.seed import Seed
+from lanternfall.config.errors import NotDone
 from lanternfall.runtime.archive import release
 from lanternfall.runtime.store import StoreAway, Table, table_config
 from tests.cluster.store.archive.conftest import make_room
@@ -177,7 +178,11 @@ class Trial:
         """Checks that nothing is made up, and that the output names each loss."""
         shutil.rmtree(disk := self.rig.folder / "restored", ignore_errors=True)
         with redirect_stdout(io.StringIO()) as output, redirect_stderr(io.StringIO()):
-            restore([str(place)], disk)
+            try:
+                restore([str(place)], disk)
+                has_failed = False
+            except NotDone:
+                has_failed = True
         messages = messages_under(disk / "archive")
         keys = {
             key.subject: key for key in msgspec.msgpack.decode((disk / "seed").read_bytes(), type=Seed).keys
@@ -188,6 +193,7 @@ class Trial:
             if subject not in keys or keys[subject].body != value:
                 lost.append((subject.partition(".")[0], revision))
         sections = dict(re.findall(r"^(\w+): (.*(?:\n  .*)*)", output.getvalue(), re.MULTILINE))
+        assert has_failed == ("No source has numbers" in sections["control"])  # That has the tenants' keys.
         for stream, n in lost:
             named = re.findall(r"numbers (\d+) to (\d+)", sections.get(stream, ""))
             assert any(int(first) <= n <= int(last) for first, last in named), (stream, n, output.getvalue())
