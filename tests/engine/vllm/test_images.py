@@ -284,9 +284,10 @@ async def test_a_bad_image_is_refused_with_its_cause_and_reaches_no_engine(rig):
 async def test_a_gif_with_too_many_pixels_is_refused_before_its_canvas_is_filled(rig, monkeypatch):
     size = struct.pack("<HH", 13_000, 13_000)
     file = b"GIF89a%b\0\0\0!\xf9\4\x08\0\0\0\0,\0\0\0\0%b\0\2\2D\1\0;" % (size, size)
+    site = await rig.start(**SEES)  # Its pods draw an image to probe their engines with.
     Image.init()
     monkeypatch.setattr(Image.core, "fill", None)
-    assert (await error_for(await rig.start(**SEES), chat(data_url(file))))["code"] == "image_too_large"
+    assert (await error_for(site, chat(data_url(file))))["code"] == "image_too_large"
 
 
 async def test_a_caller_with_no_key_cannot_have_an_engine_decode_an_image(rig):
