@@ -126,10 +126,12 @@ class StoreLog:
         self._making = [asyncio.Lock() for _ in range(PARTITIONS)]
 
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
+        return await self._append_message(kind, page, isal_zlib.compress(body, 1))
+
+    async def _append_message(self, kind: Kind, page: int, message: bytes) -> int:
         partition = partition_of(page)
         if kind is Kind.MARKS:
             await self._prepare_once(partition)
-        message = isal_zlib.compress(body, 1)
         await self.pace.await_turn(len(message))
         if partition in self._unanswered:
             # That append may still be queued. To add more before it has gone would only lengthen the queue.
