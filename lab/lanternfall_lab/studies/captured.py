@@ -98,17 +98,17 @@ def _capture() -> list[Story]:
 
 
 def _as_written(story: Story) -> Story:
-    """Puts back the facts that a recorder did not ship, since the next said all that they did."""
-    facts = {fact.step: fact for fact in story}
-    for step in reversed(range(story[-1].step)):
-        if is_receipt(later := facts[step + 1]):
-            facts.setdefault(step, replace(later, step=step, is_unsent=True))
-        else:
-            at_ms = later.first_token_ms if step else later.opened_ms
-            going = replace(
-                later, ending=None, reason="", is_unsent=False, position=min(step, later.position)
-            )
-            facts.setdefault(step, replace(going, step=step, at_ms=at_ms or later.opened_ms))
+    """Puts back the facts that a recorder did not ship, since the next said all that they did.
+
+    Any other missing step was a note of the stream's position, which reaches no disk. Notes are not played.
+    """
+    facts, receipt = {fact.step: fact for fact in story}, story[-1]
+    facts.setdefault(receipt.step - 1, replace(receipt, step=receipt.step - 1, is_unsent=True))
+    for step in 1, 0:
+        later = facts[min(each for each in facts if each >= step)]
+        at_ms = later.first_token_ms if step else later.opened_ms
+        going = replace(later, ending=None, reason="", is_unsent=False, position=min(step, later.position))
+        facts.setdefault(step, replace(going, step=step, at_ms=at_ms or later.opened_ms))
     return [facts[step] for step in sorted(facts)]
 
 
