@@ -70,6 +70,7 @@ _SHARES = (0.25, 0.2, 0.2, 0.15, 0.1, 0.1)  # Of the requests, by region.
 _PLAYED = "played-"  # Before a region's name, so that no node of the cluster has a played node's name.
 _REPORT_S, _FAULT_AT_S, _CATCH_UP_S, _MAX_LAG_S = 15.0, 60.0, 300.0, 60.0
 _START_S = 120.0
+_HOST = "127.0.0.2"  # Dials come from 127.0.0.1, so none takes a port before its node listens there.
 _PROGRAMS = {"nats-server": "NATS", "pacer.py": "pacers", "records.apart": "settlers"}
 _NO_STORE: Any = None  # Played nodes have no leases or membership.
 
@@ -130,9 +131,9 @@ class Players:
         names = {name for group in self._groups for name in group}
         with ExitStack() as stack:
             self._members = [
-                Member(*node, 1, f"127.0.0.1:{held.getsockname()[1]}")
+                Member(*node, 1, f"{_HOST}:{held.getsockname()[1]}")
                 for node in starting_nodes(self._fleet)
-                if node[0] in names and (held := stack.enter_context(socket.create_server(("127.0.0.1", 0))))
+                if node[0] in names and (held := stack.enter_context(socket.create_server((_HOST, 0))))
             ]
         count = len(self._groups)
         self.began_s = multiprocessing.Value("d", 0.0)
@@ -163,7 +164,7 @@ class Players:
             for me in members:
                 node = Node(io := SocketIO(me, config, _NO_STORE, self._members), config)
                 nodes[me.name] = live_records(node, connection, self._disks / me.name)
-                await io.open(node, "127.0.0.1")
+                await io.open(node, _HOST)
                 group.create_task(nodes[me.name].run())
             tune_garbage_collector()
             recorders = [each.recorder for each in nodes.values() if each.recorder]
