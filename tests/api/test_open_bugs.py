@@ -87,7 +87,7 @@ async def test_an_unstreamed_call_counts_once_against_its_tenants_tokens(rig, is
 
 
 @pytest.mark.real_time
-@pytest.mark.parametrize("tenants", [10, failing(200)])
+@pytest.mark.parametrize("tenants", [10, 200])
 async def test_tenants_whose_work_is_done_keep_no_thread_each(tenants):
     quotas, pool = Quotas(), TaskPool()
     held, threads = [quotas.of(tenant(f"team-{n}")) for n in range(tenants)], set()

@@ -77,7 +77,11 @@ def waiting_connection(deadline_s):
 
 
 async def test_large_resumes_get_the_thread_by_deadline():
-    worker, quota, order = task_pool._Worker(), SimpleNamespace(cpu=CpuBudget(1.0)), []
+    worker, quota, order = (
+        task_pool._Worker(task_pool.ThreadPoolExecutor(2)),
+        SimpleNamespace(cpu=CpuBudget(1.0)),
+        [],
+    )
     jobs = {
         each: asyncio.create_task(worker.run(waiting_connection(each), quota, partial(order.append, each)))
         for each in (900, None, 600, 200, 50, 400, 100)
@@ -90,7 +94,7 @@ async def test_large_resumes_get_the_thread_by_deadline():
 
 async def test_work_that_was_given_up_still_earns_its_thread_a_rest():
     """Otherwise resumes that time out would keep a tenant's thread busy, with their bodies queued for free."""
-    worker, connection = task_pool._Worker(), waiting_connection(600.0)
+    worker, connection = task_pool._Worker(task_pool.ThreadPoolExecutor(2)), waiting_connection(600.0)
     quota, begun, may_end = SimpleNamespace(cpu=CpuBudget(1e-9)), threading.Event(), threading.Event()
     first = asyncio.create_task(worker.run(connection, quota, lambda: (begun.set(), may_end.wait(20))))
     await eventually(begun.is_set)

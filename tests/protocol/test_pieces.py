@@ -17,7 +17,7 @@ def test_an_offer_whose_context_is_mostly_reply_crosses_a_link_in_pieces():
     rig.run_for(1)
     offer = next(each for each in sent if isinstance(each, Offer))
     offer.reply = msgspec.structs.replace(offer.reply, so_far=bytes(105_000 * TOKEN_BYTES))
-    pieces, assembler = for_a_link(offer), OfferAssembler()
+    pieces, assembler = for_a_link(offer), OfferAssembler(float)
     assert max(len(msgspec.msgpack.encode(each)) for each in pieces) < DEFAULT_CONTEXT_TOKENS * TOKEN_BYTES
     assert [assembler.add("a", each) for each in pieces][-1] == offer
 
@@ -26,7 +26,7 @@ def test_an_offer_whose_context_is_mostly_reply_crosses_a_link_in_pieces():
 def test_images_come_whole_from_pieces_in_any_order_and_twice(size_bytes):
     ask, assembler = (
         Render(1, bytes(300_000), True, image_chat=Random(1).randbytes(size_bytes)),
-        OfferAssembler(),
+        OfferAssembler(float),
     )
     sent = [msgspec.msgpack.encode(each) for each in pieces_of(ask, ask.id)]
     Random(2).shuffle(sent)

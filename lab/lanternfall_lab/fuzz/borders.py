@@ -57,7 +57,7 @@ class Borders:
         )  # Each request's name, with each scheduler that its client chose.
         self.owner_of: Callable[[Offer | Render], Binding | None] = self._by_id
         self._geo_of = {region.name: region.geo for region in fleet.regions}
-        self._pieces = OfferAssembler()
+        self._pieces = OfferAssembler(now_s)
         self._hosts, self._now_s = hosts, now_s
         self._by_attempt: dict[int, Binding] = {}  # Renderings too.
         self._by_block: dict[bytes, Binding] = {}

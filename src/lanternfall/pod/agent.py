@@ -291,7 +291,8 @@ class Pod(PodNode):
         self._leaving = False
         self._next_role: PodRole | None = None
         self._refitting = False
-        self._offer_assembler = OfferAssembler()
+        self._offer_assembler = OfferAssembler(self.io.now_s)
+        self._has_unfinished_offers = False
         self.handlers = self._handlers()
         self._waking_kinds = self.handlers.keys() - {
             Listening,
@@ -396,6 +397,14 @@ class Pod(PodNode):
     def _on_offer_piece(self, scheduler: str, piece: OfferPiece) -> None:
         if whole := self._offer_assembler.add(scheduler, piece):
             self.on_message(scheduler, whole)
+        elif not self._has_unfinished_offers:
+            self._drop_abandoned_offers()
+
+    def _drop_abandoned_offers(self) -> None:
+        next_s = self._offer_assembler.drop_abandoned()
+        self._has_unfinished_offers = next_s is not None
+        if next_s is not None:
+            self.io.call_at(next_s, self._drop_abandoned_offers)
 
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)

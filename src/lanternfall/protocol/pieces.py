@@ -6,7 +6,7 @@ pieces within a region too, so that other messages to their pod pass between the
 since 31 MB would stop a node for 20 ms each time.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from io import BytesIO
 from math import ceil, inf
@@ -25,7 +25,8 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 
 _PIECE_BYTES = 2**18
 _MAX_PIECES, _MAX_IMAGE_BYTES = 64, 2**26
-_MAX_UNFINISHED = 16  # Offers. Beyond that, the oldest is dropped.
+_MAX_UNFINISHED_BYTES = 2**30
+_ABANDONED_S = 20.0  # Since an offer's last piece. No scheduler waits longer for a rendering.
 _QUEUED_S, _FULL_S = 0.5, 1.0  # The most of the link's queue that later pieces fill, and that first ones do.
 _QUOTA_SHARE = 0.8
 # For a sender that `gives_way`: its rate where there is no link, and the queue that it builds anywhere.
@@ -75,16 +76,33 @@ def _with_images(message: Offer | Render, image_chat: bytes) -> Offer | Render:
     return replace(message, reply=message.reply and replace(message.reply, image_chat=image_chat))
 
 
+@dataclass(slots=True)
+class _Unfinished:
+    size_bytes: int  # About what it will take once it is whole.
+    pieces: dict[int, bytes]
+    images: BytesIO
+    heard_s: float = 0.0
+
+
 class OfferAssembler:
-    def __init__(self) -> None:
-        self._unfinished: dict[tuple[str, int], tuple[dict[int, bytes], BytesIO]] = {}
+    """When it is full it drops a newcomer's pieces, and nothing that is under way."""
+
+    def __init__(self, now_s: Callable[[], float]) -> None:
+        self._now_s = now_s
+        self._unfinished: dict[tuple[str, int], _Unfinished] = {}  # The one that was heard last is the last.
+        self._held_bytes = 0
 
     def add(self, sender: str, piece: OfferPiece) -> Offer | Render | None:
         """Returns the offer once all of its pieces have come, in any order."""
-        key = sender, piece.attempt
-        if key not in self._unfinished:  # The zeros take no time or memory until they are written over.
-            self._unfinished[key] = {}, BytesIO(bytes(piece.image_bytes))
-        pieces, images = self._unfinished[key]
+        self.drop_abandoned()
+        key, size_bytes = (sender, piece.attempt), piece.count * _PIECE_BYTES + piece.image_bytes
+        if not (offer := self._unfinished.pop(key, None)):
+            if self._held_bytes + size_bytes > _MAX_UNFINISHED_BYTES:
+                return None
+            self._held_bytes += size_bytes
+            # The zeros take no time or memory until they are written over.
+            offer = _Unfinished(size_bytes, {}, BytesIO(bytes(piece.image_bytes)))
+        pieces, images, offer.heard_s = offer.pieces, offer.images, self._now_s()
         if piece.image_offset is None:
             pieces[piece.index] = piece.content
         else:
@@ -92,15 +110,23 @@ class OfferAssembler:
             images.write(piece.content)
             pieces[_MAX_PIECES + piece.image_offset] = b""
         if len(pieces) < piece.count + ceil(piece.image_bytes / _PIECE_BYTES):
-            if len(self._unfinished) > _MAX_UNFINISHED:
-                del self._unfinished[next(iter(self._unfinished))]
+            self._unfinished[key] = offer
             return None
-        del self._unfinished[key]
+        self._held_bytes -= offer.size_bytes
         try:
             rest = msgpack.decode(b"".join([pieces[index] for index in sorted(pieces)]), type=Offer | Render)
         except ValueError:
             return None
         return _with_images(rest, images.getvalue())
+
+    def drop_abandoned(self) -> float | None:
+        """Returns when the next may be abandoned, if any is left."""
+        while self._unfinished:
+            key, offer = next(iter(self._unfinished.items()))
+            if (until_s := offer.heard_s + _ABANDONED_S) > self._now_s():
+                return until_s
+            self._held_bytes -= self._unfinished.pop(key).size_bytes
+        return None
 
 
 @dataclass(slots=True)

@@ -47,7 +47,7 @@ T = TypeVar("T")
 
 # Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
 INLINE_BODY_BYTES = 256 * 1024
-_MAX_WAIT_FOR_THREAD_S = 20.0
+_MAX_THREADS, _MAX_WAIT_FOR_THREAD_S = 64, 20.0
 _MIN_TASK_BYTES = 8192  # About what a task and its frames take.
 _COSTLY_CPU_SHARE = 0.2
 
@@ -58,13 +58,13 @@ def weigh_body(http: HttpRequest, renderings: int) -> int:
 
 
 class _Worker:
-    """A thread that sleeps after each job for long enough to keep to its quota's share of a core.
+    """Runs one job at a time on a thread, and rests after each to keep to its quota's share of a core.
 
     Resumes go first, by deadline.
     """
 
-    def __init__(self) -> None:
-        self._thread, self._is_taken = ThreadPoolExecutor(1), False
+    def __init__(self, threads: ThreadPoolExecutor) -> None:
+        self._threads, self._is_taken = threads, False
         self._line: Line[asyncio.Event] = Line()
         self._rested_s = 0.0
         self._job: Future[Any] | None = None
@@ -80,12 +80,13 @@ class _Worker:
 
         give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
         async with self._turn(connection.last_call.deadline_s if connection.last_call else None):
-            if self._job:  # It was given up, and is still running.
-                await asyncio.wrap_future(self._thread.submit(int))
+            if abandoned := self._job:  # It is still running.
+                with suppress(Exception):
+                    await asyncio.wrap_future(abandoned)
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
             await asyncio.sleep(self._rested_s - time.monotonic())
-            job = self._thread.submit(timed)
+            job = self._threads.submit(timed)
             self._job = job
             job.add_done_callback(self._forget)  # Its result holds a prompt.
             return await asyncio.wrap_future(job)
@@ -114,12 +115,13 @@ class _Worker:
 class TaskPool:
     """Runs those tasks. Each owes a connection its response, and is charged to a quota until it has sent it.
 
-    Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread
-    one caller's worst case would be everybody's wait. A thread ends when its quota is forgotten.
+    Large bodies go to threads, of which a quota holds one at most. Tokenising cannot be interrupted, so with
+    few threads one caller's worst case would be everybody's wait.
     """
 
     def __init__(self) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
+        self._threads = ThreadPoolExecutor(_MAX_THREADS)
         self._workers = WeakKeyDictionary[Quota, _Worker]()
         self._turns = WeakKeyDictionary[Quota, asyncio.Lock]()
         self._backlogs = WeakKeyDictionary[Quota, asyncio.Lock]()
@@ -158,7 +160,7 @@ class TaskPool:
         """As `read`, for a task that has already started."""
         quota = connection.quota
         if size_bytes > INLINE_BODY_BYTES:
-            return await self._workers.setdefault(quota, _Worker()).run(connection, quota, work)
+            return await self._workers.setdefault(quota, _Worker(self._threads)).run(connection, quota, work)
         if not quota.cpu.is_free(time.monotonic()):
             # The gate saw none of this cost, and may have let a whole queue in. So it goes on one turn at a time.
             async with self._backlogs.setdefault(quota, asyncio.Lock()):
