@@ -8,10 +8,9 @@ from msgspec.structs import replace
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.runtime.node import NodeRuntime
 from tests.cluster.live import small_fleet
-from tests.known_issues import failing
 
 
-@pytest.mark.parametrize("controllers", [2, failing(1)])
+@pytest.mark.parametrize("controllers", [2, 1])
 def test_in_one_region_somebody_drops_silent_members_whichever_node_dies(controllers):
     fleet = replace(small_fleet(1), controllers=controllers)
     config = SimpleNamespace(fleet=fleet)

@@ -19,7 +19,15 @@ from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.members import AskAddress
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role, recording_gates
+from lanternfall.protocol.node import (
+    POD_ROLES,
+    ClusterConfig,
+    Member,
+    Node,
+    Role,
+    recording_gates,
+    scheduler_names,
+)
 from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import in_step, read_if_present, rest_in_step, write_atomically
@@ -226,6 +234,8 @@ class NodeRuntime:
         fleet = self.config.fleet
         if self.site.name in recording_gates(fleet, self.site.region):
             return False
+        if fleet.controllers == len(fleet.regions) == 1 and self.site.role == "scheduler":
+            return self.site.name in scheduler_names(fleet, self.site.region)[:1]  # For when that one dies.
         has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
         return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
 
