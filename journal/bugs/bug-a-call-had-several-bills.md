@@ -19,6 +19,6 @@ The second fix also removes a scan of all such claims for each keyed receipt, wh
 
 **Test.** `tests/records/test_bills.py`. Both campaigns now check that a call with no completion has one bill.
 
-**Cost.** A completion with a call key and no receipt is final one round later. A tenant can overdraw its credit by 16,777,216 tokens in each partition. It can also have prompts cached for nothing, by deadlines that it knows will pass.
+**Cost.** A completion with a call key and no receipt is final one round later. A tenant can overdraw its credit by 16,777,216 tokens in each partition. Free deadlines [caused another bug](bug-short-deadlines-bought-free-prefill.md).
 
-**What is left.** A try that completes after an unfinished one's verdict is billed too, since a reply that was received whole is always on a bill.
+A try that begins after an unfinished one's verdict was [still billed too](../moving-a-calls-bill.md).

@@ -1,6 +1,6 @@
 # Calls with a key were final later than promised
 
-**Status:** given up for the first 15 s of a partition, and otherwise fixed
+**Status:** fixed
 
 **Found by:** the check of clients' records against the promises.
 
@@ -16,14 +16,10 @@ no call. A recorder with few pages ships every 0.25 s. [The decision](../choosin
 **What failed.** At first a recorder that heard no peer overruled two that still marked, and a model that tested the fix had 4 of
 80 calls billed under the later try. Its word now counts only once they have missed a mark.
 
-**What is given up.** A region that has just been cut off may have completed an earlier try. Nothing outside it can tell, so
-either the verdict is late or the wrong try may be billed. We wait for 15 s.
+**A region that has just been cut off** may have completed an earlier try. We first waited 15 s for it. Now that
+[a correction can move the bill](../moving-a-calls-bill.md), a trio is left out once it has been silent for 2.5 s, and a recorder that hears no peer says nothing.
 
-**Test.** `tests/records/test_contests.py`, whose last test is expected to fail.
+**Test.** `tests/records/test_contests.py`.
 
 **Cost.** A trio of a small fleet makes up to four times as many appends. One with 34 pages or more in a shipment, as at full
 size, makes as many as before.
-
-## The exact conditions of the limit
-
-**For the first 15 s that a region is cut off, calls with `X-Call-Key` do not become final anywhere.** That region may have completed an earlier try. Ask again. *Why:* Only the first try to complete may carry the bill.

@@ -1,6 +1,6 @@
 # The later of two completed tries was the one that was billed
 
-**Status:** given up for a region that is cut off for over 15 s, and otherwise fixed
+**Status:** fixed
 
 **Found by:** the check of clients' records against the promises.
 
@@ -13,13 +13,12 @@ took a partition of 8 s, an outage of the store, or only two recorders that ship
 that they have shipped all that they had when it completed. A try that completed earlier takes its place. [The
 decision](../choosing-the-billed-try.md) has the options.
 
-**What is given up.** A region that is cut off looks the same whether or not it has completed an earlier try. Our client gives
-every call a key, so to wait for it would stop nearly all final answers and totals for as long as the partition lasts. The
-call has one bill either way. Nor can tries be ordered that complete closer together than the fleet's clocks agree, or with
-over 10,000 contests open in a partition.
+**A region that is cut off** looks the same whether or not it has completed an earlier try, and to wait for it would stop nearly
+all final answers. So the later try is billed, and [a correction moves the bill](../moving-a-calls-bill.md) once the region is back.
+Tries cannot be ordered that complete closer together than the fleet's clocks agree.
 
 **Test.** `test_the_try_that_completed_first_is_the_one_that_is_billed` and the three after it, in
-`tests/records/test_bills.py`. `test_the_first_try_is_billed_though_its_region_was_cut_off_for_long` is expected to fail.
+`tests/records/test_bills.py`. So does `test_the_first_try_is_billed_though_its_region_was_cut_off_for_long`.
 
-**Cost.** Measured live, a keyed completion is final about 1 s later than another at the median, and up to 15 s later as a
+**Cost.** Measured live, a keyed completion is final about 1 s later than another at the median, and up to 2.5 s later as a
 partition begins. Marks and checkpoints have one more field.

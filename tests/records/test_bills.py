@@ -1,19 +1,21 @@
 """What each request costs its tenant, and how little a tenant can get for nothing."""
 
 import zlib
+from collections import Counter
 from itertools import permutations
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.records import carriers
 from lanternfall.records.checkpoint import read_checkpoint
-from lanternfall.records.contests import SILENT_AFTER_MS
 from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import Kind
 from lanternfall.records.lookups import NotAccepted
 from lanternfall.records.marks import FOREVER_MS, Mark, encode_mark
 from lanternfall.records.outcome import outcome
+from lanternfall.records.usage import Query, export_usage
 from lanternfall.records.verdicts import AWAIT_RECEIPT_MS, append_verdicts, verdict_of
 from lanternfall.records.waivers import (
     BILLED_PER_WAIVED,
@@ -165,6 +167,20 @@ def waived_tries(rig):
     return {name: verdict.is_waived for name, verdict in rig.verdicts().items()}
 
 
+async def corrected_bills(rig):
+    """Returns the reply tokens of each request that is billed, once the corrections are added."""
+    billed = [each for each in rig.verdicts().values() if not each.is_waived]
+    requests, tokens = (
+        Counter(each.id for each in billed),
+        {each.id: each.completion_tokens for each in billed},
+    )
+    for each in (await export_usage(rig.table, Query("acme"))).corrections:
+        requests[each.request_id] += each.requests
+        tokens[each.request_id] = tokens.get(each.request_id, 0) + each.completion_tokens
+    assert all(count == 1 or count == tokens[name] == 0 for name, count in requests.items())
+    return {name: tokens[name] for name in +requests}
+
+
 @pytest.mark.parametrize("is_same_settler", [True, False])
 @pytest.mark.parametrize("outage_ms", [0, 300_000])
 async def test_the_try_that_completed_first_is_the_one_that_is_billed(rig, outage_ms, is_same_settler):
@@ -208,20 +224,65 @@ async def test_a_checkpoint_has_no_claim_whose_try_is_billed_already(rig):
 async def test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig):
     await rig.mark(NOON_MS, FAR, FAR)
     await rig.ship(ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
-    for after_ms in range(0, SILENT_AFTER_MS + 1, 1000):
+    for after_ms in range(0, 5001, 500):
         await rig.mark(NOON_MS + after_ms)
     await rig.settle()
     assert waived_tries(rig) == {NEXT.id: False}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Every call would have to wait for that region."
-)
-async def test_the_first_try_is_billed_though_its_region_was_cut_off_for_long(rig):
+@pytest.mark.parametrize("is_first", [True, False])
+async def test_the_first_try_is_billed_though_its_region_was_cut_off_for_long(rig, is_first):
     await test_a_completed_try_does_not_wait_long_for_a_region_that_is_cut_off(rig)
-    await rig.ship(ended(REF, call=CALL))
+    await rig.ship(ended(REF, call=CALL, position=7, at_ms=NOON_MS + (1000 if is_first else 9000)))
+    assert await billed(rig) == [(1, 100, 10, 1)]
+    assert await corrected_bills(rig) == ({REF.id: 7} if is_first else {NEXT.id: 10})
+
+
+@pytest.mark.parametrize("seed", range(40))
+async def test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of(
+    rig, seed, monkeypatch
+):
+    monkeypatch.setattr(carriers, "IN_A_CHUNK", 3)
+    rng, runners, tries, best = Random(seed), [rig.runner(), rig.runner()], [], {}
+    await rig.mark(NOON_MS - 1700_000, FAR, FAR)
+    await rig.mark(NOON_MS)
+    for call in range(6):
+        ends = [
+            ended(
+                request(4 * call + n, 4 * rng.randrange(3)),
+                Resumes.NEVER,
+                rng.choice(("completed", "cancelled", "cancelled")),
+                call=b"%d" % call,
+                position=position,
+                at_ms=NOON_MS + 1000 + n,
+            )
+            for n, position in enumerate(rng.sample(range(20), 4))
+        ]
+        first = next((each for each in ends if each.ending == "completed"), None)
+        winner = first or max(ends, key=lambda each: each.position)
+        best[winner.request.id] = winner.position
+        tries += ends
+    for at_ms in range(DEADLINE_MS, DEADLINE_MS + 5000, 1000):
+        await rig.mark(at_ms)
+    await rig.mark(DEADLINE_MS, FAR, FAR)
+    for end in rng.sample(tries, len(tries)):
+        await rig.ship(end)
+        for _ in range(rng.randrange(4)):
+            runners[0] = rng.choice((runners[0], rig.runner()))
+            await rng.choice(runners).run_round()
     await rig.settle()
-    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+    await rig.settle()
+    assert await corrected_bills(rig) == best
+
+
+async def test_tries_that_each_outdo_the_last_gain_no_more_than_the_credit(rig):
+    size = FIRST_CREDIT_TOKENS // 2
+    for n in range(1, 15):
+        await rig.ship(
+            unfinished("cancelled", "client_disconnected", n, request(n), call=CALL, prompt_tokens=size)
+        )
+        await billed(rig)
+    assert len(await corrected_bills(rig)) >= 14 - OVERDRAWING_REPEATS
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -302,7 +363,9 @@ async def test_of_tries_that_are_all_hung_up_on_the_one_with_most_tokens_is_bill
     assert await billed(rig) == [(1, 100, 9, 2)]
 
 
-async def test_a_try_with_more_tokens_is_waived_if_a_settler_that_lacked_it_has_billed_an_earlier_one(rig):
+async def test_a_try_with_more_tokens_takes_the_bill_if_a_settler_that_lacked_it_has_billed_an_earlier_one(
+    rig,
+):
     first = unfinished("cancelled", "client_disconnected", 1, call=CALL)
     await rig.ship(first, unfinished("cancelled", "client_disconnected", 9, NEXT, call=CALL))
     await rig.settle(runner := rig.runner())
@@ -317,13 +380,17 @@ async def test_a_try_with_more_tokens_is_waived_if_a_settler_that_lacked_it_has_
     rig.log.append = append_after_the_rival
     await rig.settle(runner)
     assert await billed(rig) == [(1, 100, 1, 1)]
+    assert await corrected_bills(rig) == {NEXT.id: 9}
 
 
-async def test_a_try_that_comes_after_another_was_billed_is_waived_unless_it_is_longer(rig):
-    for number, position in enumerate((5, 4, 5, 9, 7)):
+async def test_a_try_that_comes_after_another_was_billed_takes_its_bill_if_it_is_longer_or_completes(rig):
+    for number, (position, longest) in enumerate(((5, 0), (4, 0), (5, 0), (9, 3), (7, 3))):
         await rig.ship(unfinished("cancelled", "client_disconnected", position, request(number), call=CALL))
-        await billed(rig)
-    assert [waived_tries(rig)[request(n).id] for n in range(5)] == [False, True, True, False, True]
+        assert await billed(rig) == [(1, 100, 5, number)]
+        assert list(await corrected_bills(rig)) == [request(longest).id]
+    await rig.ship(ended(request(5), call=CALL, position=2))
+    await billed(rig)
+    assert await corrected_bills(rig) == {request(5).id: 2}
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["one settler", "a new settler each time"])
@@ -408,14 +475,14 @@ async def test_our_own_failures_use_up_no_credit(rig, reason):
     assert await billed(rig) == [(1, 100, 10, 4)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A missed deadline is always taken as our failure."
-)
 async def test_deadlines_that_cannot_be_met_buy_no_more_prefill_than_the_credit(rig):
-    refs, size = [request(n, allowed_ms=50) for n in range(40)], {"prompt_tokens": FIRST_CREDIT_TOKENS}
+    refs = [request(n, allowed_ms=50) for n in range(40)]
+    size = {"prompt_tokens": FIRST_CREDIT_TOKENS, "is_hurried": True}
     await rig.ship(*(unfinished("failed", "deadline_exceeded", ref=ref, **size) for ref in refs))
     [(_, _, _, waived)] = await billed(rig)
-    assert waived * FIRST_CREDIT_TOKENS <= FIRST_CREDIT_TOKENS + OVERDRAFT_TOKENS
+    assert 1 < waived <= 1 + OVERDRAFT_TOKENS / 2 / FIRST_CREDIT_TOKENS
+    await rig.ship(ended(request(0, 4), call=CALL), ended(request(1, 4), call=CALL))
+    assert (await billed(rig))[0][3] == waived + 1
 
 
 async def test_a_settler_that_wakes_does_not_count_what_its_successor_did(rig):
@@ -476,14 +543,14 @@ async def test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt(
     assert waived_tries(rig) == ({REF.id: False} if is_withdrawn else {REF.id: True, later.id: False})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first may yet be withdrawn.")
 async def test_the_first_try_is_billed_though_its_receipt_was_lost(rig):
     await rig.ship(replace(UNSENT, call=CALL), ended(NEXT, call=CALL, at_ms=NOON_MS + 5000))
     await restart(rig)
     for at_ms in NOON_MS + 6000, DEADLINE_MS:
         await rig.mark(at_ms)
         await rig.settle()
-    assert waived_tries(rig) == {REF.id: False, NEXT.id: True}
+    assert await billed(rig) == [(1, 100, 10, 1)]
+    assert await corrected_bills(rig) == {REF.id: 10}
 
 
 @pytest.mark.parametrize("is_unsent", [False, True])

@@ -4,11 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.usage import Query, export_usage
-from tests.known_issues import failing
 from tests.records.rig import NOON_MS, Rig, ended, request
 
 
-@pytest.mark.parametrize("is_dropped", [False, failing(True)])
+@pytest.mark.parametrize("is_dropped", [False, True])
 async def test_a_withdrawal_is_corrected_though_the_archive_has_dropped_its_verdict(is_dropped):
     rig, unsent = Rig(), ended(request(), is_unsent=True)
     await rig.ship(unsent)

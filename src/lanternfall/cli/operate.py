@@ -100,10 +100,7 @@ def usage(
         span = f"from {hole.since} to {hole.until}" if hole.until else f"since {hole.since}"
         print(f"Requests that arrived {span} may be missing, since their records may be.", file=sys.stderr)
     for each in export.corrections:
-        print(
-            f"Add to its row, since its reply was not sent: {msgspec.json.encode(each).decode()}",
-            file=sys.stderr,
-        )
+        print(f"Add to its row: {msgspec.json.encode(each).decode()}", file=sys.stderr)
     if not (rows := export.data):
         print(f"No usage is on record{f' for {tenant}' if tenant else ''} in that time.", file=sys.stderr)
     if as_json:

@@ -84,6 +84,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     awaited: dict[int, bytes] = {}  # See `Awaited`.
     tries: TriesState = {}
     waived_tries: dict[bytes, int] = {}
+    carrier_chunks: tuple[int, int] = (0, 0)  # These two are like those of calls.
+    carriers: bytes = b""
 
 
 _decode = msgspec.msgpack.Decoder(Checkpoint).decode

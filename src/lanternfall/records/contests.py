@@ -1,9 +1,8 @@
 """Finds the try of a call that completed first, though a later one may reach the log before it.
 
 Recorders ship at different times, so a call's first claim in the log can be *contested* until every trio has
-shipped all that it had taken by then. A try that completed earlier meanwhile takes its place. A trio that has been
-silent for a while is not waited for: that would hold up every call during a partition, only to choose which id
-carries one bill.
+shipped all that it had taken by then. A try that completed earlier meanwhile takes its place. A trio that misses
+its marks is not waited for, since that would hold up every call. If it had an earlier try, see `carriers`.
 
 All of this follows from the log's entries alone, so settlers that overlap choose the same try.
 """
@@ -15,10 +14,10 @@ from msgspec import Struct
 
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark
 
-SILENT_AFTER_MS = 15_000
-_MISSED_AFTER_MS = 2500
+SILENT_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
-_LONGEST_STEP_MS = SILENT_AFTER_MS // 3
+_LONGEST_STEP_MS = 1000
+_MARKS_TRAIL_MS = 15_000  # No try completed so long after the newest mark's time.
 _MAX_CLAIMS = 10_000  # A checkpoint holds them all. This is about two seconds of 22,000 requests/s.
 
 
@@ -43,6 +42,7 @@ class ContestsState(Struct, frozen=True, array_like=True):
     claims: list[CallClaim] = []
     words: dict[str, dict[str, _Word]] = {}  # By trio and recorder.
     marked_ms: int = 0  # A time that passes only while marks reach the log.
+    unheard_until_ms: int = 0  # A try that arrived by then may have won without all its rivals being heard.
 
 
 class Contests:
@@ -51,22 +51,26 @@ class Contests:
         self._claims = OrderedDict((claim.call, claim) for claim in state.claims)
         self._words = {trio: words.copy() for trio, words in state.words.items()}
         self._marked_ms = state.marked_ms
+        self.unheard_until_ms = state.unheard_until_ms
         self.shipped_ms = self._shipped_by_all_ms()
 
     def state(self) -> ContestsState:
         words = {trio: words.copy() for trio, words in self._words.items()}
-        return ContestsState(list(self._claims.values()), words, self._marked_ms)
+        return ContestsState(list(self._claims.values()), words, self._marked_ms, self.unheard_until_ms)
 
     def begin(self, claim: CallClaim) -> None:
         """Takes a call's first claim."""
         if claim.at_ms > self.shipped_ms:
             self._claims[claim.call] = claim
             if len(self._claims) > _MAX_CLAIMS:
-                self._claims.popitem(last=False)
+                _, closed = self._claims.popitem(last=False)
+                self.unheard_until_ms = max(self.unheard_until_ms, closed.at_ms)
 
     def loser(self, claim: CallClaim) -> CallClaim:
         """Takes a further claim on a call, and returns the one that is now known to be a repeat."""
         leader = self._claims.get(claim.call)
+        if not leader and claim.at_ms <= self.shipped_ms < FOREVER_MS:  # Its receipt was held up.
+            self.unheard_until_ms = max(self.unheard_until_ms, self.shipped_ms)
         if not leader or not 0 < claim.at_ms < leader.at_ms:
             return claim
         del self._claims[claim.call]
@@ -77,7 +81,7 @@ class Contests:
         if (claim := self._claims.get(call)) and claim.request_id == request_id:
             del self._claims[call]
 
-    def note_mark(self, mark: Mark, newest_ms: int) -> None:
+    def note_mark(self, mark: Mark, newest_ms: int, open_trios: list[str]) -> None:
         """`newest_ms` is how far the earlier marks had got."""
         self._marked_ms += min(max(mark.through_ms - newest_ms, 0), _LONGEST_STEP_MS)
         if mark.trio != NO_TRIO:
@@ -85,7 +89,7 @@ class Contests:
             last = words.pop(mark.recorder, None)
             shipped_ms = mark.shipped_ms or mark.through_ms
             heard_ms = self._marked_ms - max(newest_ms - shipped_ms, 0)
-            if not mark.is_closing:
+            if not mark.is_closing and shipped_ms < FOREVER_MS:  # Else it hears no peer, and cannot tell.
                 words[mark.recorder] = _Word(shipped_ms, max(heard_ms, last.heard_ms) if last else heard_ms)
         since_ms = self._marked_ms - SILENT_AFTER_MS
         for trio, words in list(self._words.items()):
@@ -93,6 +97,10 @@ class Contests:
                 del words[name]
             if not words:
                 del self._words[trio]
+        if not all(trio in self._words for trio in open_trios):
+            self.unheard_until_ms = max(
+                self.unheard_until_ms, max(newest_ms, mark.through_ms) + _MARKS_TRAIL_MS
+            )
         before_ms, shipped_ms = self.shipped_ms, self._shipped_by_all_ms()
         self.shipped_ms = shipped_ms
         if shipped_ms > before_ms:
@@ -100,10 +108,4 @@ class Contests:
                 del self._claims[claim.call]
 
     def _shipped_by_all_ms(self) -> int:
-        return min(map(self._shipped_by_trio_ms, self._words.values()), default=FOREVER_MS)
-
-    def _shipped_by_trio_ms(self, words: dict[str, _Word]) -> int:
-        """A recorder that hears no peer says `FOREVER_MS`, which counts only once the others have missed a mark."""
-        since_ms = self._marked_ms - _MISSED_AFTER_MS
-        fresh = [each for each in words.values() if each.shipped_ms < FOREVER_MS and each.heard_ms > since_ms]
-        return max(fresh or words.values()).shipped_ms
+        return min((max(words.values()).shipped_ms for words in self._words.values()), default=FOREVER_MS)

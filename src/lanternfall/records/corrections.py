@@ -1,26 +1,27 @@
-"""What to take off a bill when a completion is withdrawn after its verdict.
+"""What to take off a bill, or add to it, when the truth comes after a verdict.
 
+A completion may be withdrawn, or another try of its call may turn out to be the one to bill (see `carriers`).
 A final answer never changes, and a row stays the sum of its final answers. So the difference is kept beside the
 totals, under its request's id, where it can be written only once.
 """
 
 from collections.abc import Iterable
-from functools import partial
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
 
-from lanternfall.records.facts import Fact, RequestRef, decode_facts, pack
+from lanternfall.records.facts import Fact, decode_facts, pack
 from lanternfall.records.log import Kind, Log, Table
 from lanternfall.records.outcome import Bill, outcome
 from lanternfall.records.tasks import map_concurrently
-from lanternfall.records.verdicts import Verdict, decode_verdicts
+from lanternfall.records.verdicts import Verdict
 
 _PREFIX = "corrections."
 
 
 class Overcharge(Struct, frozen=True, tag=1):
-    """It is stored, and its tag is the format's version."""
+    """It is stored, and its tag is the format's version. Its numbers are negative if a waived try is billed."""
 
     request_id: str
     arrived_ms: int
@@ -36,41 +37,49 @@ def is_withdrawal(fact: Fact) -> bool:
     return fact.is_unsent and fact.ending != "completed"
 
 
-def unproven(verdicts: Iterable[Verdict]) -> list[RequestRef]:
-    """Returns the requests billed for a completion with no receipt. Its withdrawal may have passed the verdict."""
-    doubted = (each for each in verdicts if each.is_in_doubt and not each.is_waived)
-    legs = (leg for each in doubted for leg in decode_facts(each.legs))
-    return [leg.request for leg in legs if leg.is_unsent and leg.ending == "completed"]
+async def correct_withdrawals(log: Log, table: Table, verdicts: Iterable[Verdict], late: list[Fact]) -> None:
+    """Takes new verdicts, and the withdrawals of requests that were not pending.
 
+    A verdict that bills a completion with no receipt is copied to the table, since the log may drop it first.
+    """
+    unproven: dict[int, dict[str, Verdict]] = {}  # By page and request.
+    for verdict in (each for each in verdicts if each.is_in_doubt and not each.is_waived):
+        for leg in decode_facts(verdict.legs):
+            if leg.is_unsent and leg.ending == "completed":
+                unproven.setdefault(leg.request.page, {})[verdict.id] = verdict
 
-async def correct(log: Log, table: Table, requests: Iterable[RequestRef]) -> None:
-    """Compares their verdicts with the withdrawals that the log now has."""
-    by_page: dict[int, set[str]] = {}
-    for request in requests:
-        by_page.setdefault(request.page, set()).add(request.id)
+    async def keep(verdict: Verdict) -> None:
+        await table.put(_unproven_key(verdict.id), pack(verdict), revision=0)
 
-    async def save(overcharge: Overcharge) -> None:
-        key = f"{_PREFIX}{overcharge.arrived_ms // 3600_000}.{overcharge.request_id.encode().hex()}"
-        await table.put(key, pack(overcharge), revision=0)
-
-    async def correct_page(page: int) -> None:
-        facts, verdicts = await map_concurrently(
-            partial(log.read_page, page=page), (Kind.FACTS, Kind.VERDICTS)
+    async def passed_withdrawals(page: int) -> list[Fact]:
+        """One may have reached the log while its verdict was on its way."""
+        await map_concurrently(keep, unproven[page].values())
+        facts = (
+            fact
+            for each in (await log.read_page(Kind.FACTS, page)).entries
+            for fact in decode_facts(each.body)
         )
-        late: dict[str, list[Fact]] = {}
-        for fact in (fact for entry in facts.entries for fact in decode_facts(entry.body)):
-            if is_withdrawal(fact) and fact.request.id in by_page[page]:
-                late.setdefault(fact.request.id, []).append(fact)
-        in_order = (verdict for entry in verdicts.entries for verdict in decode_verdicts(entry.body))
-        found = [_overcharge(each, late.pop(each.id)) for each in in_order if each.id in late]
-        await map_concurrently(save, filter(None, found))
+        return [fact for fact in facts if fact.request.id in unproven[page] and is_withdrawal(fact)]
 
-    await map_concurrently(correct_page, by_page, 4)
+    withdrawals: dict[str, list[Fact]] = {}
+    for facts in late, *await map_concurrently(passed_withdrawals, unproven, 4):
+        for fact in facts:
+            withdrawals.setdefault(fact.request.id, []).append(fact)
+
+    async def correct(request_id: str) -> None:
+        if (entry := await table.get(_unproven_key(request_id))).revision:
+            verdict = msgspec.msgpack.decode(entry.value, type=Verdict)
+            if overcharge := _overcharge(verdict, withdrawals[request_id]):
+                await save_overcharge(table, overcharge)
+
+    await map_concurrently(correct, withdrawals)
+
+
+def _unproven_key(request_id: str) -> str:
+    return f"unproven.{request_id.encode().hex()}"
 
 
 def _overcharge(verdict: Verdict, withdrawals: list[Fact]) -> Overcharge | None:
-    if verdict.is_waived or not unproven([verdict]):
-        return None
     truth = outcome([*decode_facts(verdict.legs), *withdrawals], is_overdue=True)
     named = verdict.id, verdict.arrived_ms, verdict.tenant, verdict.model
     if truth.bill is not Bill.USAGE:
@@ -81,8 +90,25 @@ def _overcharge(verdict: Verdict, withdrawals: list[Fact]) -> Overcharge | None:
     return Overcharge(*named, 0, 0, 0, unsent_tokens) if unsent_tokens > 0 else None
 
 
-async def read_overcharges(table: Table, hours: range) -> list[Overcharge]:
+async def save_overcharge(table: Table, each: Overcharge) -> None:
+    """One that takes the whole request off its bill replaces one that took a part."""
+    key = f"{_PREFIX}{each.arrived_ms // 3600_000}.{_tag_of(each.tenant)}.{each.request_id.encode().hex()}"
+    await table.put(
+        f"{key}.{'on' if each.requests < 0 else 'off'}", pack(each), revision=None if each.requests else 0
+    )
+
+
+def _tag_of(tenant: str) -> str:
+    return str(crc32(tenant.encode()))
+
+
+async def read_overcharges(table: Table, hours: range, tenant: str | None) -> list[Overcharge]:
     """Returns those of the requests that arrived in those hours, in order."""
-    keys = [key for key in await table.keys_under(_PREFIX) if int(key.split(".")[1]) in hours]
-    entries = await map_concurrently(table.get, sorted(keys))
-    return [msgspec.msgpack.decode(entry.value, type=Overcharge) for entry in entries]
+
+    def is_wanted(key: str) -> bool:
+        _, hour, tag, *_ = key.split(".")
+        return int(hour) in hours and (tenant is None or tag == _tag_of(tenant))
+
+    entries = await map_concurrently(table.get, sorted(filter(is_wanted, await table.keys_under(_PREFIX))))
+    found = (msgspec.msgpack.decode(entry.value, type=Overcharge) for entry in entries)
+    return [each for each in found if tenant in (None, each.tenant)]

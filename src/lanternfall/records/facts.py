@@ -146,6 +146,7 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     # The trios that may not save its request's resumes (see `retirements`). `None` in facts of earlier releases.
     retired: tuple[int, ...] | None = None
     is_claim: bool = False  # In a settler's copy of a completion with no receipt: it claims its call.
+    is_hurried: bool = False  # It missed a deadline that allowed less time than its reply might need.
 
     @property
     def begun_ms(self) -> int:

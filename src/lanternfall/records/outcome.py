@@ -178,7 +178,7 @@ def _bill(last: Fact, legs: tuple[Fact, ...]) -> Bill:
         return Bill.FROM_CREDIT if last.is_unsent else Bill.USAGE
     # Another prompt of its call was rejected, perhaps after this one had been read.
     is_bystander = last.ending == "cancelled" and last.reason in _REJECTED
-    return Bill.FROM_CREDIT if last.reason == _PROVOKED or is_bystander else Bill.NOTHING
+    return Bill.FROM_CREDIT if last.reason == _PROVOKED or last.is_hurried or is_bystander else Bill.NOTHING
 
 
 def cache_hit(deciding: Fact, legs: tuple[Fact, ...]) -> int | None:

@@ -8,8 +8,9 @@ from typing import Any, TypeVar
 import msgspec
 
 from lanternfall.protocol.node import StoreEntry
+from lanternfall.records.carriers import Carriers
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_key, read_checkpoint, stored_form
-from lanternfall.records.corrections import correct, unproven
+from lanternfall.records.corrections import correct_withdrawals, save_overcharge
 from lanternfall.records.facts import pack
 from lanternfall.records.holes import holes_in, holes_of, keep_holes, save_holes
 from lanternfall.records.horizons import NOTHING_COUNTED, Horizon
@@ -26,6 +27,7 @@ from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
 
 T = TypeVar("T")
+Ring = TypeVar("Ring", Calls, Carriers)
 
 # In entries. Totals are saved just before their checkpoint, and so are never further ahead.
 _TOTALS_LEAD = 100_000
@@ -94,7 +96,8 @@ class Saver:
         self._bare_table = table
         self._table, self._totals = _TableThrough(table, self._call), _Totals(table, self._call)
         self.saved_through = 0
-        self._saved_chunks = self._saves = 0
+        self._saves = 0
+        self._saved_chunks: dict[str, int] = {}  # By the name of their ring.
         self._saved_holes: list[Gap] | None = None
         self._compared_drop = 0
         self._comparing = asyncio.Lock()
@@ -103,37 +106,40 @@ class Saver:
 
     async def restore(self) -> Settler:
         start, _ = await read_checkpoint(self._table, self._partition)
-        self._saved_chunks = start.call_chunks[1]
         jobs = (
-            asyncio.ensure_future(self._read_calls(start)),
+            asyncio.ensure_future(self._read_ring("calls", Calls, start.call_chunks, start.calls)),
+            asyncio.ensure_future(
+                self._read_ring("carriers", Carriers, start.carrier_chunks, start.carriers)
+            ),
             asyncio.ensure_future(self._read_counted(start)),
             asyncio.ensure_future(reread(self._log, self._partition, start, self._reads)),
         )
         try:
-            calls, counted, pages = await asyncio.gather(*jobs)
+            calls, carriers, counted, pages = await asyncio.gather(*jobs)
         finally:
             for job in jobs:
                 job.cancel()
-        settler = Settler(start, calls, counted)
+        settler = Settler(start, calls, counted, carriers)
         for number in list(pages):
             settler.load_from_its_start(number, pages.pop(number).entries())
             await rest(0)
         self.saved_through = start.through
         return settler
 
-    async def _read_calls(self, start: Checkpoint) -> Calls:
-        numbers = range(*start.call_chunks)
-        entries = await map_concurrently(self._table.get, map(self._chunk_key, numbers), MAX_CHUNKS)
-        calls = Calls(numbers.start)
+    async def _read_ring(self, name: str, kind: type[Ring], chunks: tuple[int, int], tail: bytes) -> Ring:
+        numbers, self._saved_chunks[name] = range(*chunks), chunks[1]
+        keys = (self._chunk_key(name, number) for number in numbers)
+        entries = await map_concurrently(self._table.get, keys, MAX_CHUNKS)
+        ring = kind(numbers.start, MAX_CHUNKS)
         for number, entry in zip(numbers, entries, strict=True):
-            stored_number, keys = _decode_chunk(entry.value) if entry.revision else (-1, b"")
+            stored_number, chunk = _decode_chunk(entry.value) if entry.revision else (-1, b"")
             if stored_number == number:
-                calls.add_all(keys)
-            else:  # A settler that got further has replaced the oldest.
-                calls = Calls(number + 1)
+                ring.add_all(chunk)
+            else:  # A settler that got further has replaced it, or a restore has lost it.
+                ring.chunks.append(b"")
             await rest(0)
-        calls.add_all(start.calls)
-        return calls
+        ring.add_all(tail)
+        return ring
 
     async def _read_counted(self, start: Checkpoint) -> Horizon:
         last = start.through + _TOTALS_LEAD
@@ -170,23 +176,31 @@ class Saver:
         lasting_holes, withdrawn = holes_of(doubted, settler.coverage), settler.withdrawn_late.copy()
         settled, now_ms = Settled(counted_ms, checkpoint.horizons), settler.now_ms
         is_new = stored.through < checkpoint.through or (stored.through == checkpoint.through and is_working)
-        unsaved = max(self._saved_chunks, stored.call_chunks[1])
+        overcharges = settler.overcharges.copy()
         chunks = [
-            each for each in enumerate(settler.calls.chunks, settler.calls.first_chunk) if each[0] >= unsaved
+            *self._unsaved_chunks("calls", settler.calls, stored.call_chunks[1]),
+            *self._unsaved_chunks("carriers", settler.carriers, stored.carrier_chunks[1]),
         ]
 
         async def add(begun_ms: int) -> None:
             await keep_holes(self._table, [*lasting_holes, *expired.values()])
             settler.retention.note_saved(expired)
-            if requests := [*withdrawn, *unproven(doubted)]:
-                await self._call(partial(correct, self._log, self._bare_table, requests))
+            if doubted or withdrawn:
+                await self._call(
+                    partial(correct_withdrawals, self._log, self._bare_table, doubted, withdrawn)
+                )
+            await map_concurrently(partial(save_overcharge, self._table), overcharges)
+            del settler.overcharges[: len(overcharges)]
             del settler.withdrawn_late[: len(withdrawn)]
             await add_usage(self._totals, self._partition, verdicts, checkpoint.through, note_added, begun_ms)
             del settler.uncounted[: len(verdicts)]
 
         async def save_chunks() -> None:
-            await map_concurrently(lambda each: self._table.put(self._chunk_key(each[0]), pack(each)), chunks)
-            self._saved_chunks = checkpoint.call_chunks[1]
+            await map_concurrently(lambda each: self._table.put(*each), chunks)
+            self._saved_chunks = {
+                "calls": checkpoint.call_chunks[1],
+                "carriers": checkpoint.carrier_chunks[1],
+            }
 
         await finish_all(add(settler.begun_ms), save_chunks())
         key = checkpoint_key(self._partition)
@@ -235,5 +249,10 @@ class Saver:
                     raise Outdated
                 self._checked_failures = failures
 
-    def _chunk_key(self, number: int) -> str:
-        return f"calls.{self._partition}.{number % MAX_CHUNKS}"
+    def _unsaved_chunks(self, name: str, ring: Calls | Carriers, stored_end: int) -> list[tuple[str, bytes]]:
+        first = max(self._saved_chunks[name], stored_end)
+        numbered = enumerate(ring.chunks, ring.first_chunk)
+        return [(self._chunk_key(name, each[0]), pack(each)) for each in numbered if each[0] >= first]
+
+    def _chunk_key(self, name: str, number: int) -> str:
+        return f"{name}.{self._partition}.{number % MAX_CHUNKS}"

@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from lanternfall.records.awaited import Awaited
+from lanternfall.records.carriers import Carriers
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.contests import CallClaim
 from lanternfall.records.corrections import is_withdrawal
@@ -73,7 +74,13 @@ class _Copies:
 
 
 class Settler:
-    def __init__(self, start: Checkpoint, calls: Calls, counted: Horizon = NOTHING_COUNTED) -> None:
+    def __init__(
+        self,
+        start: Checkpoint,
+        calls: Calls,
+        counted: Horizon = NOTHING_COUNTED,
+        carriers: Carriers | None = None,
+    ) -> None:
         """`counted` says how far the totals are ahead of `start`, if entries there may be lost."""
         self._counted = counted
         self.through = start.through
@@ -93,7 +100,7 @@ class Settler:
         self.claims: dict[str, Fact] = {}  # By request: those that must be appended.
         self.has_put_off = False  # This round has left a verdict for the next.
         self.contradicted: list[str] = []  # The requests that completed, though their verdicts say otherwise.
-        self.withdrawn_late: list[RequestRef] = []  # After their verdicts (see `corrections`).
+        self.withdrawn_late: list[Fact] = []  # After their verdicts (see `corrections`).
         self._doubted_until_ms = start.doubted_until_ms
         self._awaited = Awaited(start.awaited)
         self._schedulers = start.schedulers.copy() if start.through else SchedulerHorizons(0)
@@ -107,7 +114,8 @@ class Settler:
         )
         self._carrying: dict[int, _Copies] = {}  # By page.
         self._reached_ms = 0  # No trio has been silent since before this time.
-        self._waivers = Waivers(calls, start)
+        self._waivers = Waivers(calls, start, carriers)
+        self.carriers, self.overcharges = self._waivers.carriers, self._waivers.overcharges
         self._pages: OrderedDict[int, Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._unheld_until_ms = (
@@ -194,6 +202,8 @@ class Settler:
             repeats=self._waivers.repeats.copy(),
             call_chunks=(self.calls.first_chunk, self.calls.end_chunk),
             calls=bytes(self.calls.tail),
+            carrier_chunks=(self.carriers.first_chunk, self.carriers.end_chunk),
+            carriers=self.carriers.tail,
             skipped=self._skipped.copy(),
             horizons=self._horizons,
             contests=self._waivers.contests.state(),
@@ -337,7 +347,7 @@ class Settler:
                 self._unheld_until_ms = mark.through_ms + _UNSEEN_LEAD_MS
             if self._schedulers.floor_ms == FOREVER_MS and mark.through_ms > self.now_ms:
                 self._schedulers.floor_ms = max(self.begun_ms, mark.through_ms + _UNSEEN_LEAD_MS)
-            self._waivers.contests.note_mark(mark, self.now_ms)
+            self._waivers.contests.note_mark(mark, self.now_ms, self.coverage.open_trios())
             self.now_ms = max(self.now_ms, mark.through_ms)
         elif entry.kind is Kind.TRACES:
             self.retention.traced_ms = max(self.retention.traced_ms, decode_traces(entry.body).begun_ms)
@@ -349,7 +359,6 @@ class Settler:
             else:
                 for verdict in self._file_verdicts(page, entry, is_news=True):
                     self.uncounted.append((entry.sequence, verdict))
-                    self._waivers.count(verdict)
                     if verdict.is_free and verdict.completion_tokens:  # Lost entries may have billed it.
                         self.retention.note_hole(verdict.arrived_ms, verdict.arrived_ms)
             self._schedulers.note(entry.page, page.accepted_ms, page.heard_ms, self.through, self.now_ms)
@@ -685,8 +694,8 @@ class Settler:
             if request.id in page.unfinished and is_receipt(fact):
                 page.unfinished.remove(request.id)
                 self.contradicted.append(request.id)
-            elif is_withdrawal(fact) and request.id not in page.unfinished and not page.is_loading:
-                self.withdrawn_late.append(request)
+            elif request.id not in page.unfinished:
+                self._note_if_withdrawn(page, fact)
             return None
         if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
             if claim := page.decided[request.id].note(fact):
@@ -697,8 +706,10 @@ class Settler:
                 pending.order = None
                 pending.keep(pending.decoded_facts())
         elif page.traced and trace_of(request.id) in page.traced:
+            self._note_if_withdrawn(page, fact)
             return None
         elif not self._is_new(page, begun_ms):
+            self._note_if_withdrawn(page, fact)
             if not page.is_loading:
                 self._expire(fact)
             return None
@@ -720,6 +731,10 @@ class Settler:
             pending.has_first_leg = True
         page.heard_ms.append((request.arrived_ms, begun_ms))
         return pending
+
+    def _note_if_withdrawn(self, page: Page, fact: Fact) -> None:
+        if is_withdrawal(fact) and not page.is_loading:
+            self.withdrawn_late += decode_facts(pack([fact]))
 
     def _expire(self, fact: Fact) -> None:
         """It is surely a repeat if every trio has vouched for its time, since its request was then in the log."""
@@ -757,7 +772,6 @@ class Settler:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
                 self._waivers.expect_no_claim(verdict.id)
-                self._waivers.tries.forget(verdict.id)
                 if pending := page.decided.pop(verdict.id, None):
                     freed += 1
                 elif pending := page.pending.pop(verdict.id, None):
@@ -768,6 +782,12 @@ class Settler:
                     self.begun_ms = max(self.begun_ms, verdict.arrived_ms)
                 if pending and pending.completed_ms > contests.shipped_ms:
                     contests.close(verdict.id, pending.call)
+                if not is_news:
+                    self._waivers.tries.forget(verdict.id)
+                elif pending:
+                    self._waivers.count(verdict, pending.call, pending.completed_ms)
+                else:
+                    self._waivers.count(verdict)
                 if not (pending and pending.has_first_leg):
                     page.accepted_ms = self.begun_ms
                     page.heard_ms.append((verdict.arrived_ms, self.begun_ms))

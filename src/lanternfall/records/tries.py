@@ -74,8 +74,8 @@ class Tries:
         others = (rank for name, rank in ranks.items() if name != request_id and rank.tokens > NO_BILL)
         return any(rank.arrived_ms <= own.arrived_ms for rank in others)
 
-    def most_tokens(self, call: bytes) -> int:
-        return max((rank.tokens for rank in self._by_call.get(call, {}).values()), default=NO_BILL)
+    def __contains__(self, call: bytes) -> bool:
+        return call in self._by_call
 
     def is_outranked(self, request_id: str, call: bytes) -> bool:
         ranks = self._by_call.get(call, {})

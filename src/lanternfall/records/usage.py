@@ -67,7 +67,7 @@ class Hole(Struct, frozen=True):
 
 
 class Correction(Struct, frozen=True):
-    """What to add to a row, since a request's reply turned out not to have been sent. No number is positive."""
+    """What to add to a row, since a reply was not sent after all, or its call's bill has moved to another try."""
 
     request_id: str
     hour: str
@@ -274,14 +274,14 @@ async def export_usage(table: Table, query: Query) -> Export:
         if after_ms // _HOUR_MS < hours.stop and hours.start <= through_ms // _HOUR_MS
     ]
     rows, next_hour = await _read_page(table, hours, query.tenant)
-    overcharges = await read_overcharges(table, range(hours.start, next_hour or hours.stop))
+    overcharges = await read_overcharges(table, range(hours.start, next_hour or hours.stop), query.tenant)
     return Export(
         data=rows,
         has_more=bool(next_hour),
         next_from=_written(3600 * next_hour) if next_hour else None,
         counted_through=counted_through,
         holes=holes,
-        corrections=[_correction(each) for each in overcharges if query.tenant in (None, each.tenant)],
+        corrections=list(map(_correction, overcharges)),
     )
 
 

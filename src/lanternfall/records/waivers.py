@@ -2,7 +2,8 @@
 
 All tries of a call are in one partition. Each whose receipt is in the log claims the call, and all but the first
 (see `contests`) are waived. A settler claims for a completion that will get no receipt, by appending it again. So
-claims depend on the log alone, and settlers that overlap bill the same try. If no try completes, see `tries`.
+claims depend on the log alone, and settlers that overlap bill the same try. If no try completes, see `tries`, and
+if a better one comes too late, `carriers`.
 
 Waivers are paid from a tenant's credit, which grows with what it is billed. Otherwise one call key would buy any
 number of samples. A call's first few repeats may overdraw it, so one that has spent it takes nothing from others.
@@ -11,9 +12,13 @@ The same credit pays for prompts that got no token for a reason that a tenant ca
 
 from collections import Counter, OrderedDict, defaultdict, deque
 
+from msgspec.structs import replace
+
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.records.carriers import Carrier, Carriers
 from lanternfall.records.checkpoint import Checkpoint
 from lanternfall.records.contests import CallClaim, Contests
+from lanternfall.records.corrections import Overcharge
 from lanternfall.records.facts import Resumes, decode_facts
 from lanternfall.records.marks import FOREVER_MS
 from lanternfall.records.outcome import Bill, Outcome
@@ -21,7 +26,6 @@ from lanternfall.records.tries import NO_BILL, Rank, Tries
 from lanternfall.records.verdicts import Verdict
 
 KEY_BYTES = 8
-_COUNT_BYTES = 4
 CHUNK_BYTES = 8192 * KEY_BYTES
 MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of 22,000 requests/s.
 FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
@@ -29,6 +33,7 @@ MAX_CREDIT_TOKENS = 100_000_000
 BILLED_PER_WAIVED = 10
 OVERDRAWING_REPEATS = 8  # Of each call.
 OVERDRAFT_TOKENS = 16 * FIRST_CREDIT_TOKENS
+_CORRECTION_TOKENS = 1000  # The least credit that one takes, since it is kept for good.
 _MAX_REPEATED_CALLS = 5000  # A checkpoint holds them all.
 _FIRST_SHARE, _MAX_SHARE = FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED
 MAX_CREDITS = 50_000  # Tenants in each partition. A checkpoint holds them all, and must fit in one message.
@@ -63,17 +68,6 @@ class Calls:
             self._close_chunk()
         return True
 
-    def add_unfinished(self, call: bytes, tokens: int) -> None:
-        """Takes two keys. The second has the tokens, and ends as the first does, so it follows it in its bucket."""
-        if tokens > self.unfinished_tokens(call):
-            self.add_all(key := _unfinished(call))
-            self.add_all(tokens.to_bytes(_COUNT_BYTES) + key[_COUNT_BYTES:])
-
-    def unfinished_tokens(self, call: bytes) -> int:
-        """Returns the most tokens that the bill of an unfinished try of that call stands for, or `NO_BILL`."""
-        _, found, after = self._bucket(key := _unfinished(call)).rpartition(key)
-        return int.from_bytes(after[:_COUNT_BYTES]) if found else NO_BILL
-
     def _close_chunk(self) -> None:
         self.chunks.append(bytes(self.tail))
         self.tail.clear()
@@ -83,7 +77,7 @@ class Calls:
                 del self._bucket(forgotten)[:KEY_BYTES]
 
     def add_all(self, keys: bytes) -> None:
-        """Takes a stored chunk, the tail that follows the last, or one key."""
+        """Takes a stored chunk, or the tail that follows the last."""
         for key in _keys_in(keys):
             self._bucket(key).extend(key)
         self.tail += keys
@@ -96,11 +90,6 @@ class Calls:
 
 def _key_of(call: bytes) -> bytes:
     return call[-KEY_BYTES:].rjust(KEY_BYTES, b"\0")
-
-
-def _unfinished(call: bytes) -> bytes:
-    """Returns the key under which `Calls` remembers that an unfinished try was billed."""
-    return bytes(byte ^ 0xFF for byte in _key_of(call))
 
 
 def _keys_in(keys: bytes) -> list[bytes]:
@@ -131,7 +120,9 @@ class Credits:
 class Waivers:
     """Decides which of one partition's requests are paid for from credit."""
 
-    def __init__(self, calls: Calls, start: Checkpoint) -> None:
+    def __init__(self, calls: Calls, start: Checkpoint, carriers: Carriers | None = None) -> None:
+        self.carriers = carriers or Carriers(0, MAX_CHUNKS)
+        self.overcharges: list[Overcharge] = []  # They have yet to be saved.
         self.contests = Contests(start.contests)
         self.credits = Credits(start.credits)
         self.repeats = start.repeats.copy()  # The pending requests whose completions are to be waived.
@@ -195,8 +186,8 @@ class Waivers:
         return self.tries.others_grow_until_ms(found.deciding.request.id, found.call)
 
     def _is_outranked(self, found: Outcome) -> bool:
-        has_longer_bill = found.completion_tokens <= self._calls.unfinished_tokens(found.call)
-        return has_longer_bill or self.tries.is_outranked(found.deciding.request.id, found.call)
+        is_billed = (carrier := self.carriers.get(_key_of(found.call))) and carrier.is_billed
+        return is_billed or self.tries.is_outranked(found.deciding.request.id, found.call)
 
     def is_granted(self, request_id: str, has_claimed: bool) -> bool:
         """Returns what `grant` would for a completion with a receipt, to which it promises nothing new."""
@@ -215,7 +206,12 @@ class Waivers:
         if not (found.bill is Bill.FROM_CREDIT or (found.bill is Bill.USAGE and is_repeat)):
             return False
         tokens = found.deciding.prompt_tokens + found.completion_tokens
-        if tokens > self._room_tokens(tenant, call if is_repeat else b"") - self._promised_tokens[tenant]:
+        room_tokens = self._room_tokens(tenant, call if is_repeat else b"")
+        if (
+            found.deciding.is_hurried and not is_repeat
+        ):  # The fault may be ours, so no one call may use this up.
+            room_tokens += OVERDRAFT_TOKENS // 2
+        if tokens > room_tokens - self._promised_tokens[tenant]:
             return False
         self._promises[request_id] = tokens
         self._promised_tokens[tenant] += tokens
@@ -223,8 +219,16 @@ class Waivers:
             self._note_waived(call)
         return True
 
-    def count(self, verdict: Verdict) -> None:
-        """Takes a request's first verdict, as it is read from the log."""
+    def count(self, verdict: Verdict, call: bytes | None = None, completed_ms: int = 0) -> None:
+        """Takes a request's first verdict as it is read from the log. The rest spares it decoding the legs."""
+        if not (completed_ms and verdict.status == "completed"):
+            legs = decode_facts(verdict.legs) if call != b"" else []
+            call = next((leg.call for leg in legs if leg.call), b"")
+            ends = (leg for leg in legs if leg.leg == verdict.deciding_leg and leg.ending == "completed")
+            completed_ms = min((leg.at_ms for leg in ends), default=FOREVER_MS)
+            if call and completed_ms < FOREVER_MS and not verdict.is_waived:
+                self._calls.add(call)  # Release 0.4.0 bills a completion without having claimed its call.
+        self.tries.forget(verdict.id)
         tenant, tokens = verdict.tenant, verdict.prompt_tokens + verdict.completion_tokens
         if promised_tokens := self._promises.pop(verdict.id, 0):
             self._promised_tokens[tenant] -= promised_tokens
@@ -234,20 +238,38 @@ class Waivers:
             self.repeats.remove(verdict.id)
         elif not verdict.is_waived:
             self.credits.earn(tenant, tokens)
-            if verdict.is_in_doubt or verdict.status != "completed":
-                self._note_bill_without_receipt(verdict)
         elif not verdict.is_free:
             self.credits.spend(tenant, tokens)
+        if call and not verdict.is_free:
+            self._choose_carrier(verdict, call, completed_ms)
 
-    def _note_bill_without_receipt(self, verdict: Verdict) -> None:
-        """Release 0.4.0 bills a completion without having claimed its call."""
-        legs = decode_facts(verdict.legs)
-        is_completed = any(leg.leg == verdict.deciding_leg and leg.ending == "completed" for leg in legs)
-        for call in filter(None, (leg.call for leg in legs)):
-            if is_completed:
-                self._calls.add(call)
-            else:  # A settler that had yet to read of a longer try may have written it. One bill must then do.
-                self._calls.add_unfinished(call, max(verdict.completion_tokens, self.tries.most_tokens(call)))
+    def _choose_carrier(self, verdict: Verdict, call: bytes, completed_ms: int) -> None:
+        key = _key_of(call)
+        if not (known := self.carriers.get(key)):
+            has_rival = verdict.arrived_ms <= self.contests.unheard_until_ms or call in self.tries
+            is_completed = completed_ms < FOREVER_MS
+            if (has_rival or verdict.is_in_doubt) if is_completed else not verdict.is_waived:
+                self.carriers.put(Carrier.of(key, verdict, completed_ms))
+            return
+        new = Carrier.of(key, verdict, completed_ms)
+        best, other = (new, known) if new.outdoes(known) else (known, new)
+        if other.is_billed and self._waive_after_all(verdict.tenant, call, other, best):
+            best = replace(best, is_billed=True)
+        if best != known and (best.is_billed or not known.is_billed):
+            self.carriers.put(best)
+
+    def _waive_after_all(self, tenant: str, call: bytes, billed: Carrier, best: Carrier) -> bool:
+        """The credit pays for that try, and gets back what it had paid for the best."""
+        tokens = max(billed.tokens - (0 if best.is_billed else best.tokens), _CORRECTION_TOKENS)
+        if tokens > self._room_tokens(tenant, call):
+            return False
+        self.credits.spend(tenant, tokens)
+        self.credits.earn(tenant, -billed.tokens if best.is_billed else 0)
+        self._note_waived(call)
+        self.overcharges.append(billed.overcharge(tenant, 1))
+        if not best.is_billed:
+            self.overcharges.append(best.overcharge(tenant, -1))
+        return True
 
     def _room_tokens(self, tenant: str, repeated_call: bytes) -> int:
         may_overdraw = (

@@ -4,7 +4,6 @@ import json
 from collections import Counter
 from collections.abc import Collection, Iterator
 from datetime import datetime
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 from lanternfall_lab.fuzz.api.pipes import Exchange
@@ -21,6 +20,7 @@ _TOTALS = (
     "waived_requests",
     "prompt_tokens_with_unknown_hit",
 )
+_CORRECTED = _TOTALS[:4]
 _LAST_EVENTS = ("message", "message_stop", "response.completed", "response.incomplete")
 
 
@@ -121,11 +121,15 @@ def is_in(holes: list[Answer], final: Answer) -> bool:
 
 
 def judge(
-    purchase: Purchase, finals: list[Answer], lost: Collection[str], unpowered: Collection[str] = ()
+    purchase: Purchase,
+    finals: list[Answer],
+    lost: Collection[str],
+    unpowered: Collection[str] = (),
+    corrections: Collection[Answer] = (),
 ) -> list[str]:
     """`lost` has the requests that a scheduler stopped with, and `unpowered` the schedulers that lost power."""
     tries = [final for final in finals if final["usage"]["prompt_tokens"] == purchase.prompt_tokens]
-    problems = list(_one_bill(purchase, tries))
+    problems = [*_one_bill(purchase, tries), *_right_try(purchase, tries, corrections)]
     for final in tries:
         told = {name: final.get(name) for name in ("id", "status", "error", "usage_in_doubt", "usage")}
         is_lost = final["id"] in lost or any(call.was_cut for call in purchase.calls)
@@ -141,29 +145,44 @@ def _one_bill(purchase: Purchase, tries: list[Answer]) -> Iterator[str]:
     billed = [final["id"] for final in completed if not final.get("waived")]
     if len(billed) != min(len(completed), 1):
         yield f"of {len(completed)} completed tries of one call, these are billed: {billed}"
-    # A completion earns the waiver even if the client then went on with another branch of that request.
-    steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
-    has_earned_waivers = billed or (purchase.may_branch and "completed" in steps)
     unfinished = [final["id"] for final in tries if not final.get("waived") and final not in completed]
-    in_order = sorted((final for final in tries if final["id"] in unfinished), key=_arrived_s)
-    if not completed and not all(_outdoes_a_closed_try(*pair) for pair in pairwise(in_order)):
+    if not completed and len(unfinished) > 1:
         yield f"no try of a call completed, and these are billed: {unfinished}"
-    tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
-    longest_billed = max((tokens[name] for name in unfinished), default=0)
-    if not has_earned_waivers and longest_billed < max(tokens.values(), default=0):
-        yield f"no billed try completed, and the longest is waived: {unfinished} are billed of {tokens}"
     for request_id in sorted(purchase.deliveries.keys() - {final["id"] for final in tries}):
         yield f"a request that was accepted is on no record: {request_id}"
 
 
-def _arrived_s(final: Answer) -> float:
-    return float(final["timeline"][0]["at"])
+def _right_try(purchase: Purchase, tries: list[Answer], corrections: Collection[Answer]) -> Iterator[str]:
+    """With the export's corrections, the bill is that of the first try to complete, or else of the longest."""
+    billed = []
+    for final in tries:
+        whole = totals_of([final | {"waived": False}])
+        whole_bill = [sum(n for key, n in whole.items() if key[3] == name) for name in _CORRECTED]
+        own = [each for each in corrections if each["request_id"] == final["id"]]
+        bill = [
+            n * (not final.get("waived")) + sum(each[name] for each in own)
+            for n, name in zip(whole_bill, _CORRECTED, strict=True)
+        ]
+        if bill == whole_bill:
+            billed.append(final)
+        elif any(bill):
+            yield f"{final['id']} is corrected to {bill}"
+    names = [final["id"] for final in billed]
+    if len(billed) > 1:
+        yield f"even with the corrections, these tries of one call are billed: {names}"
+    if completed := [final for final in tries if is_billed_as_completed(final)]:
+        first_by_s = min(max(_completions_s(final)) for final in completed)
+        if not any(final in completed and min(_completions_s(final)) <= first_by_s for final in billed):
+            yield f"the first try to complete is not among the billed: {names}"
+    # A completion earns the waiver even if the client then went on with another branch of that request.
+    elif not (purchase.may_branch and any(map(_completions_s, billed))):
+        tokens = {final["id"]: final["usage"]["completion_tokens"] for final in tries}
+        if max((tokens[name] for name in names), default=0) < max(tokens.values(), default=0):
+            yield f"no billed try completed, and the longest is waived: {names} are billed of {tokens}"
 
 
-def _outdoes_a_closed_try(earlier: Answer, later: Answer) -> bool:
-    """A verdict cannot wait for a try that has not begun by its deadline, and the longest must be billed."""
-    is_longer = later["usage"]["completion_tokens"] > earlier["usage"]["completion_tokens"]
-    return bool(is_longer and earlier["deadline"] and _arrived_s(later) > earlier["deadline"])
+def _completions_s(final: Answer) -> list[float]:
+    return [step["at"] for step in final["timeline"] if step["event"] == "completed"]
 
 
 def _bill(purchase: Purchase, final: Answer, *, is_lost: bool, may_be_unsent: bool) -> Iterator[str]:

@@ -16,13 +16,16 @@ from lanternfall_lab.fuzz.api.world import World
 _MEAN_GAP_S = 1.5
 
 
-async def keep_exporting(world: World, rng: Random, exports: list[Answer]) -> None:
+async def read(world: World) -> Answer:
     """It reads the store as a scheduler does, and so sees it even while faults keep every scheduler from it."""
+    export = await export_usage(MemoryTable(world.store), Query())
+    return msgspec.json.decode(msgspec.json.encode(export), type=Answer)
+
+
+async def keep_exporting(world: World, rng: Random, exports: list[Answer]) -> None:
     while True:
         await asyncio.sleep(rng.uniform(0, 2 * _MEAN_GAP_S))
-        export = msgspec.json.decode(
-            msgspec.json.encode(await export_usage(MemoryTable(world.store), Query()))
-        )
+        export = await read(world)
         if export["counted_through"] and export not in exports[-1:]:
             exports.append(export)
 

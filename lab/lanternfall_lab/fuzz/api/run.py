@@ -378,9 +378,11 @@ async def _story(report: SeedReport, world: World) -> None:
         report.breaches += caller.judge()
         purchases += caller.purchases()
     lost = {request_id for request_id, losses in world.witness.losses.items() if losses}
-    for purchase in purchases:
-        report.breaches += bills.judge(purchase, finals, lost, world.witness.lost_power)
     report.breaches += await _check_usage(world, finals)
+    corrections = (await exports.read(world))["corrections"]
+    report.seen["corrections"] += len(corrections)
+    for purchase in purchases:
+        report.breaches += bills.judge(purchase, finals, lost, world.witness.lost_power, corrections)
     exporting.cancel()
     report.breaches += exports.judge(exported, finals)
     if report.seed in SEEDS_OF_BACKLOGS and not world.witness.gaps_s:

@@ -11,6 +11,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from lanternfall.api.errors import DEADLINE
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import Attempt, Dating, Outline, Stem, pod_run_of
 from lanternfall.native.events import SseEncoder
@@ -27,6 +28,7 @@ from lanternfall.records.writer import Wait, packed_fact
 _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
 PROGRESS_EVERY_MS = 10_000  # Between those, a stream's positions are only noted (see `records.positions`).
 _STUCK_S = 0.5  # While facts cannot be saved, progress is tried again this often.
+_PREDICTION_MARGIN = 2  # A first token may take so many times its predicted time, with nothing wrong.
 _MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
 
@@ -60,6 +62,7 @@ class Outcome:
         self._first_token_ms = 0
         self.dating = Dating.WAITING
         self._request = request
+        self._is_streamed = parsed.streamed
         self._model_tag = parsed.model.tag
         self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
         self._token_ms = 0
@@ -252,9 +255,23 @@ class Outcome:
     def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
         """Notes a failure or a hang-up, for `record_end` or `save_end`."""
         self.ending, self.reason = ending, reason
+        if reason == DEADLINE.code and self._had_too_little_time():
+            self.leg = replace(self.leg, is_hurried=True)
         if is_after_fault and self.leg.is_latest and not self.is_checked:
             # Its client has been told of the failure, whatever the old attempt goes on to do.
             self._begin_attempt()
+
+    def _had_too_little_time(self) -> bool:
+        """Whether its client chose a deadline that a sound pod could miss before anything is written."""
+        request = self._request
+        if request.has_default_deadline or len(self.plans) > 1:
+            return False
+        ready_s = request.deadline_s - request.allowed_s
+        if self.plans and not self.leg.leg:
+            ready_s = self.plans[0][0] + _PREDICTION_MARGIN * self.plans[0][1].predicted_s
+        if not self._is_streamed:
+            ready_s += request.max_tokens * self._node.config.fleet.objectives.tpot_s
+        return ready_s > request.give_up_s
 
     def record_end(self, *, is_refused: bool) -> None:
         """A leg that was never recorded has sent no token, so its hang-up needs no record."""

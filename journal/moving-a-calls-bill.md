@@ -1,0 +1,20 @@
+# Moving a call's bill
+
+**The problem.** A call's bill belongs to its first try to complete, or else to its longest. But a final answer never changes, and no verdict can wait for a try that has not begun. The campaign through the API showed that with seed 300000021: a longer try began after the first was final, and both were billed. A region that was cut off gave the same choice. We waited 15 s for it, which made every keyed call late, and then billed the wrong try all the same.
+
+| Option | Why not |
+|---|---|
+| Excuse the second bill in the checker | We did that for an hour. It is still two bills |
+| Bill the better try, and correct the other | A program that reads only rows, as those written for 0.4.0 do, would get two bills after a partition where it had one |
+| Remember the page of every billed call, and read the verdict back | It doubles the 32 MB of calls in each partition, and fails once the archive has dropped that page |
+| One key of the table for each such call | A partition of the network would write thousands of keys a second, and none is ever deleted |
+| Delete the contests, and correct every wrong order | Two tries in a row are shipped out of order with no fault, so final answers would often name the wrong one |
+| **Remember the bills that may yet be outdone, and move one by a pair of corrections** | Chosen |
+
+A settler keeps the id and the usage of each such *carrier*: a billed unfinished try, or a completed one that is in doubt, has a rival pending, or arrived while a trio was silent. The comparison is made as verdicts are read back, so it also mends what a restart or a rival settler has decided wrongly, in whichever order their verdicts came.
+
+The later try is waived and the pair moves the bill, so the rows have one bill too. The exception is a try that completes after an unfinished one was billed. A reply that was received whole must be on a bill, so it is billed, and one correction takes the other off.
+
+**Cost.** While a trio is silent, each keyed completion takes about 110 more bytes of the table, in a ring of 131,072 for each partition. That is 24 s of 22,000 requests/s, or three hours of 50. A try that comes later than that leaves the bill under the other try's id. Each correction is kept for good, so it takes at least 1,000 tokens of credit.
+
+**Tests.** `test_a_call_ends_with_the_bill_of_its_best_try_in_whatever_order_they_are_heard_of` in `tests/records/test_bills.py`. The campaign adds the corrections, and requires one bill, for the right try.
