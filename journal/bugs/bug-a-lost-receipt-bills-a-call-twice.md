@@ -1,6 +1,6 @@
 # A lost receipt had a call billed twice
 
-**Status:** fixed for an unfinished try, and given up for which of two completed tries is billed
+**Status:** fixed
 
 **Found by:** a model that read the records of the check of the promises.
 
@@ -12,10 +12,10 @@ were billed.
 **Fix.** An unfinished try waits while its call has such a completion. The page of that completion stays due, and a new settler
 loads the due pages before it settles an unfinished try, so the checkpoint needs no new field.
 
-**What is given up.** A later try that completes in those 30 s carries the call's one bill. Its verdict is due in 3 s, when the log
+A later try that completes in those 30 s is billed, until [a correction moves the bill](../moving-a-calls-bill.md). Its verdict is due in 3 s, when the log
 is the same whether the first try's ending was written or is about to be withdrawn. To waive it could leave a whole reply unbilled.
 
 **Test.** `test_an_unfinished_try_waits_for_a_completion_that_has_no_receipt` in `tests/records/test_bills.py`. The test after it
-is expected to fail.
+shows that correction.
 
 **Cost.** Such an unfinished try is final only once the completion is.
