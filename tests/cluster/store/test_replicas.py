@@ -4,13 +4,16 @@ import json
 import os
 import struct
 import time
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store import lookout, rejoin
 from lanternfall.cluster.store.disk import (
     checksum_key,
     checksum_of,
@@ -242,6 +245,71 @@ def test_a_keeper_notices_any_harm_to_any_file(tmp_path, harm, file):
     assert not keeper.look()
     harm(files / file)
     assert [keeper.look() for _ in range(4)][-2:] == [{"log"}, {"log"}]
+
+
+async def verdict_of(keeper: Keeper, monkeypatch, between_looks: Iterable[Callable[[], object]]) -> str:
+    """Returns why the keeper ends its server, if it does. Each pause takes no time, and runs the next step."""
+    steps, now_s, reasons = iter(between_looks), 0.0, []
+
+    async def rest(for_s: float) -> None:
+        nonlocal now_s
+        now_s += for_s
+        if step := next(steps, None):
+            step()
+        else:
+            keeper._server_pid = 0
+
+    monkeypatch.setattr("lanternfall.cluster.store.keeper.rest", rest)
+    monkeypatch.setattr(lookout, "time", SimpleNamespace(monotonic=lambda: now_s))
+    keeper._server_pid, keeper._end_server = os.getppid(), reasons.append
+    keeper._server_answers = AsyncMock(return_value=True)
+    await keeper._keep_looking()
+    return "".join(reasons)
+
+
+async def test_a_keeper_takes_no_write_that_is_under_way_for_a_loss(tmp_path, monkeypatch):
+    whole = (write(tmp_path / "written", span(1, 9), ROOMY) / "0.blk").read_bytes()
+    path = write(tmp_path / "mine", span(1, 1), ROOMY) / "0.blk"
+
+    def grow_to(size_bytes: int) -> None:
+        with path.open("ab") as file:
+            file.write(whole[file.tell() : size_bytes])
+
+    sizes = [1500, 2500, 3500, 4100, 4100, 4100, 4900, 5500, 9000]
+    assert not await verdict_of(
+        keeper_of(tmp_path / "mine"), monkeypatch, [partial(grow_to, n) for n in sizes]
+    )
+
+
+async def test_nor_the_gaps_that_show_while_a_log_is_trimmed(tmp_path, monkeypatch):
+    """The trim overtakes each look, which has read a file that it then deletes."""
+    files = write(tmp_path, span(1, 69), FULL)
+
+    def trim(first: int) -> None:
+        for number in {*range(first), first + 1}:
+            (files / f"{number}.blk").unlink(missing_ok=True)
+
+    steps = [partial(trim, 0), partial(trim, 2), (files / "2.blk").unlink, bool]
+    assert not await verdict_of(keeper_of(tmp_path), monkeypatch, steps)
+
+
+@pytest.mark.parametrize("harm", HARMS.values(), ids=HARMS)
+async def test_a_keeper_ends_a_harmed_server_that_goes_on_writing(tmp_path, monkeypatch, harm):
+    files = write(tmp_path, span(1, 25), ROOMY)
+    steps = [
+        partial(harm, files / "1.blk"),
+        *(partial(write, tmp_path, span(n, n), ROOMY) for n in range(26, 32)),
+    ]
+    assert "its copy of log has lost messages, since" in await verdict_of(
+        keeper_of(tmp_path), monkeypatch, steps
+    )
+
+
+async def test_and_one_whose_last_message_stays_unreadable(tmp_path, monkeypatch):
+    path, keeper = write(tmp_path, span(1, 2), ROOMY) / "0.blk", keeper_of(tmp_path)
+    write(tmp_path, span(3, 3), ROOMY)
+    os.truncate(path, 2500)
+    assert "0.blk is unreadable from byte 2000" in await verdict_of(keeper, monkeypatch, [bool] * 10)
 
 
 def test_a_keeper_lets_a_stream_grow_and_make_room(tmp_path):

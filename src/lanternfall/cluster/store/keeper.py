@@ -25,10 +25,11 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store import backlog, disk, eras, leftovers, quota, tails
 from lanternfall.cluster.store.archive.service import ask_to_flush
+from lanternfall.cluster.store.lookout import LOOK_AGAIN_S, Lookout
 from lanternfall.cluster.store.pacer import say
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down, step_down_if_mute, until_level
-from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
+from lanternfall.cluster.store.replicas import Reader, Replica
 from lanternfall.cluster.store.reports import (
     SUMMARY_HEADER,
     WITH_LOGS,
@@ -54,7 +55,7 @@ from lanternfall.runtime.relays import RelayNotice, notice_subject
 from lanternfall.runtime.store import DISK_SIZES, TIMEOUT_S, StoreAway
 from lanternfall.runtime.store_connection import StoreConnection, until_answered
 
-_LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
+_LOOK_S, _POLL_S = 1.0, 0.1
 _CPU_SHARE = 0.1
 _ARCHIVING_S = 10.0
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
@@ -95,8 +96,7 @@ class Keeper:
         self._unheard = unheard  # The peers that were silent when this node was let in.
         self._replays = replays  # The pipe from `watchdog`.
         self._connection = site.local_connection(site.own_address)
-        self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
-        self._spoiled_at_start: set[Path] = set()
+        self._lookout = Lookout(site.disk, reader)
         self._reports: list[Report] = []  # The peers' answers to the last round.
         self._syncs_s = deque([0.0], maxlen=_SYNCS_KEPT)  # How long the last few took.
 
@@ -113,39 +113,14 @@ class Keeper:
 
     def look(self) -> set[str]:
         """The streams that seem to have lost something. A server that is at work can make one seem so, briefly."""
-        now = self._reader.read()
-        spoiled = self._reader.spoiled_files() - self._spoiled_at_start
-        spoiled |= self._reader.files_with_bad_checksums()
-        suspects = {path.parents[1].name for path in spoiled} | streams_lacking(now, self._good)
-        suspects |= {
-            name for name, was in self._good.items() if now.get(name, Replica()).last_seq < was.last_seq
-        }
-        for report in self._reports:
-            suspects |= streams_lacking(now, report.replicas)
-        for name, replica in now.items():
-            others = [report.replicas[name] for report in self._reports if name in report.replicas]
-            if replica.is_outvoted(others, after_seq=self._at_start.get(name, Replica()).last_seq):
-                suspects.add(name)
-        # To catch up, NATS first deletes what the leader has deleted, and then fetches what has replaced it.
-        behind = {name for name in suspects & now.keys() if self._is_catching_up(now[name])}
-        if suspects == behind:
-            self._good = now | {name: self._good[name] for name in behind & self._good.keys()}
-            self._reader.accept(self._good)
-        return suspects - behind
-
-    def _is_catching_up(self, replica: Replica) -> bool:
-        reached_seq = max(replica.last_seq, self._good.get(replica.name, replica).last_seq)
-        groups = disk.groups_in(self._site.disk).items()
-        return any(
-            stream == replica.name and disk.snapshot_seq(group) > reached_seq for group, stream in groups
-        )
+        return self._lookout.look([report.replicas for report in self._reports])
 
     async def _keep(self, may_be_behind: bool) -> None:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
             await rest(_POLL_S)  # A client that is refused waits two seconds.
         if not self._site.peers:
             self._reader.read()  # NATS has just cut off any write that a crash left unfinished.
-            self._spoiled_at_start = self._reader.spoiled_files()
+            self._lookout.excuse_recovery()
             async with self._connection.kept(), asyncio.TaskGroup() as group:
                 pacing = group.create_task(self._follow_published_quota())
                 await self._keep_looking()
@@ -168,7 +143,7 @@ class Keeper:
                 jobs.append(group.create_task(backlog.keep_bounded(self._site, self._server_pid)))
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
             await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
-            self._spoiled_at_start = self._reader.spoiled_files()
+            self._lookout.excuse_recovery()
             if may_be_behind:
                 allow_direct_reads(self._site, self._server_pid)
             jobs.append(group.create_task(self._sweep_leftovers()))
@@ -291,7 +266,7 @@ class Keeper:
             streams = {stream for group, stream in held if stream and group.name in groups}
             replicas = self._reader.read()
             if not streams or any(
-                self._is_catching_up(replicas.get(name, Replica(name))) for name in streams
+                self._lookout.is_catching_up(replicas.get(name, Replica(name))) for name in streams
             ):
                 continue  # The next server would replay it too.
             if all(await self._ask_peers()):  # Otherwise it could not come back.
@@ -331,7 +306,7 @@ class Keeper:
         return not alike or 2 * alike < len(self._reports)
 
     async def _in_every_stream(self, step: Callable[[StoreConnection, str, str], Awaitable[None]]) -> None:
-        steps = (step(self._connection, name, self._site.name) for name in self._good)
+        steps = (step(self._connection, name, self._site.name) for name in self._lookout.good)
         await asyncio.gather(*steps, return_exceptions=True)
 
     async def _leave_peers_after(self, wait_s: float) -> None:
@@ -346,7 +321,7 @@ class Keeper:
         count = len(self._site.client_addresses)
         while True:
             await rest(_LOOK_S)
-            few = [name for name, each in self._good.items() if 0 < each.limits.num_replicas < count]
+            few = [name for name, each in self._lookout.good.items() if 0 < each.limits.num_replicas < count]
             if few and all(each and each.server_name for each in await self._ask_peers()):
                 for name in few:
                     with suppress(StoreAway):
@@ -358,12 +333,12 @@ class Keeper:
     async def _keep_looking(self) -> None:
         while os.getppid() == self._server_pid:
             started_s = time.thread_time()
-            if suspects := self.look():
-                await rest(_LOOK_AGAIN_S)
-                if (suspects := suspects & self.look()) and await self._server_answers():
+            if self.look():
+                await rest(LOOK_AGAIN_S)
+                if self.look() and (losses := self._lookout.losses()) and await self._server_answers():
                     if not self._site.peers:
                         await self._archive_what_it_has()
-                    self._end_server(f"its copy of {', '.join(sorted(suspects))} has lost messages")
+                    self._end_server("; ".join(losses))
                     return
             await rest(max(_LOOK_S, (time.thread_time() - started_s) / _CPU_SHARE))
 
@@ -388,7 +363,8 @@ class Keeper:
             if request.reply.startswith(inbox):  # It is this keeper's own round.
                 return
             report = Report(
-                self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
+                self._site.name,
+                self._lookout.good if request.subject == _EVERY_KEEPER else self._reader.read(),
             )
             report.sync_s = max(self._syncs_s)
             if request.subject != _EVERY_KEEPER:
@@ -430,7 +406,7 @@ class Keeper:
                 while client.is_connected:
                     known = msgspec.msgpack.encode(list(eras.read(self._site.disk)))
                     began_s = time.process_time()
-                    headers = headers_with(await asyncio.to_thread(summary_of, self._good))
+                    headers = headers_with(await asyncio.to_thread(summary_of, self._lookout.good))
                     await client.publish(
                         _EVERY_KEEPER, known, f"{inbox}.{1000 * time.monotonic():.0f}", headers
                     )

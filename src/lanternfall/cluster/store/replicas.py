@@ -113,18 +113,22 @@ class Replica(Struct):
         return msgspec.structs.replace(self, last_seq=last_seq)
 
     def lacks_any(self, other: "Replica") -> bool:
-        """Whether it has lost a message that the other has. That one may be ahead or behind."""
+        return bool(self.first_lost(other))
+
+    def first_lost(self, other: "Replica") -> int:
+        """The number of the first message that it has lost and the other has, or 0. That may be ahead or behind."""
         expired_ns = max(self.read_at_ns, other.read_at_ns) + _EXPIRY_SLACK_NS
         if other.limits.is_table:
-            return self._lacks_a_key(other, expired_ns)
+            return min(self._lost_revisions(other, expired_ns), default=0)
         max_age_ns = max(self.limits.max_age, other.limits.max_age)
         owed = [run for run in other.runs if not max_age_ns or run.first_at_ns + max_age_ns > expired_ns]
         floor_seq = self.first_seq if self.may_be_full(other) else min(self.floor_seq, self.first_seq)
-        return any(
-            max(gap.start, floor_seq, run.first_seq) <= min(gap.stop - 1, run.last_seq)
+        lost = (
+            range(max(gap.start, floor_seq, run.first_seq), min(gap.stop, run.last_seq + 1))
             for gap in self.gaps
             for run in owed
         )
+        return next((each.start for each in lost if each), 0)
 
     def may_be_full(self, other: "Replica") -> bool:
         """Whether there is no room for the last message that has gone from its start."""
@@ -132,16 +136,17 @@ class Replica(Struct):
         gone_bytes = other.largest_bytes if other.last_seq >= self.first_seq - 1 else MAX_MESSAGE_BYTES
         return bool(sizes) and self.size_bytes + gone_bytes > min(sizes)
 
-    def _lacks_a_key(self, other: "Replica", expired_ns: int) -> bool:
+    def _lost_revisions(self, other: "Replica", expired_ns: int) -> Iterator[int]:
         # The latest message that neither has. It may have replaced any key before it, and expired.
         unseen_seq = 0
         if self.name not in STEADY_TABLES:
             gaps = _gaps(sorted(self.runs + other.runs), self.last_seq)
             unseen_seq = max((gap.stop - 1 for gap in gaps), default=0)
-        return any(
-            max(self.keys.get(key, _NO_VALUE).seq, unseen_seq) < value.seq <= self.last_seq
+        return (
+            value.seq
             for key, value in other.keys.items()
             if self.keys.get(key) != value
+            and max(self.keys.get(key, _NO_VALUE).seq, unseen_seq) < value.seq <= self.last_seq
             and (key in self.keys or not self.is_cut)
             and not self.shares(value.seq, value.seq)
             and key not in self.logged_keys
@@ -151,15 +156,13 @@ class Replica(Struct):
     def shares(self, first_seq: int, last_seq: int) -> bool:
         return reach(self.shared, first_seq) >= last_seq
 
-    def is_outvoted(self, others: Iterable["Replica"], after_seq: int) -> bool:
-        """Whether some of its messages read differently at every other replica that has them."""
+    def first_outvoted(self, others: Iterable["Replica"], after_seq: int) -> int:
+        """Where the first run begins that reads differently at every other replica that has it, or 0."""
         theirs: dict[tuple[int, int], set[int]] = {}
         for run in (run for other in others for run in other.runs):
             theirs.setdefault(run[:2], set()).add(run.checksum)
-        return any(
-            run.last_seq > after_seq and run.checksum not in theirs.get(run[:2], {run.checksum})
-            for run in self.runs
-        )
+        recent = (run for run in self.runs if run.last_seq > after_seq)
+        return next((r.first_seq for r in recent if r.checksum not in theirs.get(r[:2], {r.checksum})), 0)
 
 
 Replicas = dict[str, Replica]  # By stream.
@@ -237,10 +240,6 @@ class _Block:
     was_altered: bool = False
     has_bad_checksum: bool = False
     held: Replica = field(default_factory=Replica)
-
-    @property
-    def is_spoiled(self) -> bool:
-        return self.was_altered or self.size_bytes < self.version[0]
 
     def read(self, path: Path, buffer: bytearray, is_table: bool, verifies: bool) -> None:
         """`buffer` is reused, since fresh memory for a whole file costs more than to read it and check it."""
@@ -322,12 +321,17 @@ class Reader:
                 dates[name] = max(found)
         return dates
 
-    def spoiled_files(self) -> set[Path]:
-        """Those that have changed where they were already written, or that end in something unreadable."""
-        return {path for path, block in self._blocks.items() if block.is_spoiled}
+    def altered_files(self) -> set[Path]:
+        """Those that have changed where they were already written."""
+        return {path for path, block in self._blocks.items() if block.was_altered}
 
     def files_with_bad_checksums(self) -> set[Path]:
         return {path for path, block in self._blocks.items() if block.has_bad_checksum}
+
+    def torn_ends(self) -> set[tuple[Path, int]]:
+        """The files that end in something unreadable, and where that begins. A write under way looks so too."""
+        blocks = self._blocks.items()
+        return {(path, block.size_bytes) for path, block in blocks if block.size_bytes < block.version[0]}
 
     def accept(self, replicas: Replicas) -> None:
         """Notes that whatever has gone from the start of each went rightly, since its limits may change."""
