@@ -125,6 +125,25 @@ async def test_no_leader_moves_to_a_node_that_is_catching_up_in_any_partition(la
     assert sum("STEPDOWN" in each for each in asked) == moves
 
 
+@pytest.mark.parametrize(
+    ("keeps_it_s", "offers"),
+    [(15, [0, 60, 180, 420, 900, 1860]), (600, list(range(0, 3600, 600)))],
+    ids=["a slow disk", "restarts"],
+)
+async def test_a_node_that_gives_up_the_lead_at_once_is_offered_it_ever_less(monkeypatch, keeps_it_s, offers):
+    async def ask(subject, _):
+        if "STEPDOWN" in subject:
+            offered_s.append(now_s)
+        is_kept = subject.endswith("1") and offered_s and now_s < offered_s[-1] + keeps_it_s
+        return {"cluster": {"leader": "b" if is_kept else "a", "replicas": [{"name": "b", "active": 0}]}}
+
+    log, offered_s = StoreLog(SimpleNamespace(ask=ask)), []
+    monkeypatch.setattr("lanternfall.records.jetstream.time", SimpleNamespace(monotonic=lambda: now_s))
+    for now_s in range(0, 3600, 15):  # noqa: B007
+        await log.spread_leader(1)
+    assert offered_s == offers
+
+
 async def test_a_partition_and_its_pages_are_read_in_order(connection):
     log, written = StoreLog(connection), []
     for number, (kind, page) in enumerate([(Kind.FACTS, 2**63), (Kind.MARKS, 0), (Kind.VERDICTS, 2**63)] * 2):

@@ -42,6 +42,7 @@ _MAX_LIVE_BYTES = 8 * 2**30
 SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _FULL_BATCH_MESSAGES = 256
 _NEARLY = 0.9
+_FIRST_PAUSE_S, _LAST_PAUSE_S = 60.0, 3600.0
 _FAR_BEHIND = 200  # Raft entries. A node that is catching up loses its election, which costs 9 s.
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 _TRACES_PAGE = (
@@ -123,6 +124,9 @@ class StoreLog:
         self._sized_on = [0] * PARTITIONS  # On which connection each one's size was checked.
         self._last_refusal = ""
         self._unanswered: set[int] = set()  # Partitions.
+        self._offers: dict[
+            str, tuple[float, float]
+        ] = {}  # By node: when it was given a lead, and the pause after.
         self._making = [asyncio.Lock() for _ in range(PARTITIONS)]
 
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
@@ -204,11 +208,22 @@ class StoreLog:
         unfit = {x["name"] for x in replicas if x["active"] >= HEARD_NS or x.get("lag", 0) > _FAR_BEHIND}
         free = {each["name"] for each in replicas} - unfit - set(leaders)
         if all(leaders) and (name := dict(zip(crowded, sorted(free), strict=False)).get(partition)):
+            if not self._may_offer_lead_to(name):
+                return
             log.info(
                 "asking for another leader of the record log", extra={"partition": partition, "to": name}
             )
             wish = msgspec.json.encode({"placement": {"preferred": name}})
             await self._connection.ask(f"$JS.API.STREAM.LEADER.STEPDOWN.{stream_name(partition)}", wish)
+
+    def _may_offer_lead_to(self, name: str) -> bool:
+        """A node with a slow disk, or a cut link, soon gives it up again. Each offer costs two elections."""
+        now_s, (offered_s, pause_s) = time.monotonic(), self._offers.get(name, (-math.inf, 0.0))
+        if now_s < offered_s + pause_s:
+            return False
+        has_kept_it = now_s > offered_s + pause_s + _FIRST_PAUSE_S
+        self._offers[name] = now_s, _FIRST_PAUSE_S if has_kept_it else min(2 * pause_s, _LAST_PAUSE_S)
+        return True
 
     async def _prepare_once(self, partition: int) -> None:
         """A store of one node founds no streams, and a recorder reads the log before it writes to it."""
