@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.admin import AdminClient
 from lanternfall.cluster.manifest import read_manifest
+from lanternfall.cluster.store.monitor import WHOLE_MARK
 from lanternfall.cluster.store.quota import towards_each
 from lanternfall.cluster.store.server import WriteProbe
 from lanternfall.records.jetstream import StoreLog, UsageTable
@@ -193,3 +194,14 @@ async def test_a_node_that_takes_writes_but_lacks_records_is_behind(start_cluste
         await until_answered(StoreLog(connection).append, Kind.FACTS, 400, b"\x90")
         monkeypatch.setattr(LiveLog, "read", AsyncMock(return_value=([], 0)))
         assert await WriteProbe.is_behind(SimpleNamespace(_connection=connection))
+
+
+@pytest.mark.parametrize(
+    ("peers", "is_whole", "is_behind"), [(2, False, True), (2, True, False), (0, False, False)]
+)
+async def test_so_is_one_whose_archive_has_holes(tmp_path, monkeypatch, peers, is_whole, is_behind):
+    monkeypatch.setattr(LiveLog, "unconfirmed_state", AsyncMock(return_value=SimpleNamespace(size_bytes=0)))
+    if is_whole:
+        (tmp_path / WHOLE_MARK).touch()
+    probe = SimpleNamespace(_connection=None, _site=SimpleNamespace(peers=peers * ["peer"], disk=tmp_path))
+    assert await WriteProbe.is_behind(probe) == is_behind

@@ -495,7 +495,7 @@ class WriteProbe:
         self._setup, self._spec = setup, spec
         self._answer: dict[str, str] = {}
         self._answered_s, self._probing = -math.inf, asyncio.Lock()
-        site = store_site(setup, spec)
+        self._site = site = store_site(setup, spec)
         self._address, self._connection = site.own_address, site.local_connection(site.own_address)
         self._keeping: asyncio.Task[None] | None = None
 
@@ -514,7 +514,7 @@ class WriteProbe:
         return self._answer
 
     async def is_behind(self) -> bool:
-        """Whether its copy of the record log fails to reach soon what is confirmed now."""
+        """Whether its record log fails to reach soon what is confirmed now, or its archive has holes."""
 
         async def until_current(partition: int) -> None:
             log = LiveLog(self._connection, stream_name(partition))
@@ -524,7 +524,7 @@ class WriteProbe:
 
         with suppress(TimeoutError, StoreAway):
             await asyncio.wait_for(map_concurrently(until_current, range(PARTITIONS)), _PROBE_S)
-            return False
+            return bool(self._site.peers) and not (self._site.disk / monitor.WHOLE_MARK).exists()
         return True
 
     async def _probe(self) -> dict[str, str]:
