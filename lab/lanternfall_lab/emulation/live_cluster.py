@@ -71,6 +71,7 @@ class Cluster:
         sizer: str = "fixed",
         tls: bool = False,
         options: Sequence[str] = (),
+        within_s: float = _START_S,
     ) -> Self:
         """Runs `lanternfall up`, and returns once it serves. The cluster cannot outlive this process."""
         directory = state or Path(tempfile.mkdtemp(prefix="lanternfall-"))
@@ -90,7 +91,7 @@ class Cluster:
                 command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr, process_group=0
             )
         try:
-            _await_manifest(process, directory, complaints)
+            _await_manifest(process, directory, complaints, within_s)
             cluster = cls(directory / MANIFEST_FILE)
         except BaseException:
             _end(process)
@@ -234,8 +235,8 @@ class Cluster:
         return msgspec.json.decode(reply, type=reply_type)
 
 
-def _await_manifest(up: subprocess.Popen[bytes], directory: Path, complaints: Path) -> None:
-    give_up_at_s = time.monotonic() + _START_S
+def _await_manifest(up: subprocess.Popen[bytes], directory: Path, complaints: Path, within_s: float) -> None:
+    give_up_at_s = time.monotonic() + within_s
     while not (directory / MANIFEST_FILE).exists():
         if up.poll() == _BAD_INPUT_STATUS:
             raise InputError(complaints.read_text().strip().removeprefix("lanternfall: "))

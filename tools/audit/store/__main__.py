@@ -34,7 +34,7 @@ _RECOVER_S = 90.0
 _FAILURES = ("lost", "stuck", "stale", "false alarm")
 
 
-def _fleet(regions: int, stores: int) -> Fleet:
+def small_fleet(regions: int, stores: int) -> Fleet:
     fleet = load_fleet("laptop")
     few = {"prefill_pods": 0, "min_prefill_pods": 0, "decode_pods": 1, "min_decode_pods": 1}
     kept = tuple(replace(region, schedulers=1, gates=1, **few) for region in fleet.regions[:regions])
@@ -59,8 +59,8 @@ async def _rounds(cluster: Cluster, history: History, plan: str, seed: int, roun
             steps = draw(plan, random, len(addresses))
             for step in steps:
                 await faults.inflict(step)
-            await asyncio.sleep(faults.healed_at_s - time.monotonic())
-            complaints = await until_well(connections, faults.disks, history, _RECOVER_S)
+            complaints = await faults.until_healed()
+            complaints += await until_well(connections, faults.disks, history, _RECOVER_S)
             complaints += stale_reads(history) + faults.false_alarms()
             counts.update(rounds=1, faults=len(steps))
             took_s, told = time.monotonic() - faults.healed_at_s, " ".join(f"{s.act}-{s.node}" for s in steps)
@@ -71,7 +71,7 @@ async def _rounds(cluster: Cluster, history: History, plan: str, seed: int, roun
 
 def audit(rounds: int, stores: int, folder: Path, plan: str, seed: int) -> Counter[str]:
     state, history = folder / f"{plan}-{seed}", History()
-    with Cluster.start(_fleet(regions=3 if seed % 2 else 1, stores=stores), state) as cluster:
+    with Cluster.start(small_fleet(regions=3 if seed % 2 else 1, stores=stores), state) as cluster:
         counts = asyncio.run(_rounds(cluster, history, plan, seed, rounds))
     if has_failed(counts):
         (state / "history.json").write_bytes(msgspec.json.encode(history))

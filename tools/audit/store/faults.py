@@ -24,6 +24,7 @@ from tools.audit.store.harm import HARMS, step_clock
 from tools.audit.store.history import History, marks_in
 
 _DAY_S = 86_400
+_LANTERNFALL = sys.executable, "-m", "lanternfall"
 _RESTORE_S = 15.0  # For so long the operator keeps the nodes stopped.
 
 
@@ -39,6 +40,7 @@ class Step(NamedTuple):
 # to catch up. `damage` spoils any one file of a node that is stopped, and `rot` a file of messages under one that
 # runs. `clock` puts a running node's clock days ahead or behind, for a while. `operator` is no fault either: if a
 # node says that the given one may have the last copy of a write, it does what `docs/operations.md` then asks for.
+# `drain` stops a node in order, and `roll` runs that command beside the steps that follow it.
 _HARMLESS, _DESTRUCTIVE = ["kill", "pause", "partition"], ["wipe", "wipe", "restore", "rollback"]
 _ACTS = {
     "plain": _HARMLESS,
@@ -77,13 +79,18 @@ STORIES = {
         Step("kill", 2, 0.5),
     ],
 }
-PLANS = [*_ACTS, "one-disk", "damaged-file", "rotting-file", *STORIES]
+PLANS = [*_ACTS, "cold-start", "roll", "one-disk", "damaged-file", "rotting-file", *STORIES]
 
 
 def draw(plan: str, random: Random, stores: int) -> list[Step]:
     if plan in STORIES:
         nodes = random.sample(range(stores), 3)
         return [step._replace(node=nodes[step.node]) for step in STORIES[plan]]
+    if plan == "cold-start":
+        stops = [Step(random.choice(["kill", "drain"]), n, random.uniform(1, 3)) for n in range(stores)]
+        return [*stops[:-1], stops[-1]._replace(then_wait_s=2), *_pauses(random, stores, 4)]
+    if plan == "roll":
+        return [Step("roll", 0, 0), *_pauses(random, stores, 4 * stores)]
     if plan == "one-disk":
         return _one_disk(random, stores, random.choice(_DESTRUCTIVE))
     if plan == "damaged-file":
@@ -97,6 +104,12 @@ def draw(plan: str, random: Random, stores: int) -> list[Step]:
         )
         for _ in range(random.randint(3, 7))
     ]
+
+
+def _pauses(random: Random, stores: int, count: int) -> list[Step]:
+    """One node at a time. Most are brief, to reorder the steps of an admission, and a few outlast a leader."""
+    lengths_s = [random.choice([0.1, 0.3, 1, 2.5, 6]) * random.uniform(0.5, 1) for _ in range(count)]
+    return [Step("pause", random.randrange(stores), s, s + random.uniform(0, 1.5)) for s in lengths_s]
 
 
 def _one_disk(random: Random, stores: int, loss: str) -> list[Step]:
@@ -122,6 +135,14 @@ class Faults:
         self.healed_at_s = 0.0
         self._restored: set[int] = set()  # The writes that were owed at the operator's last restore.
         self._may_alarm: set[int] = set()  # The nodes whose files or clocks have been tampered with.
+        self._rolling: asyncio.Task[list[str]] | None = None
+
+    async def until_healed(self) -> list[str]:
+        """Returns the complaints of a roll."""
+        rolling, self._rolling = self._rolling, None
+        complaints = await rolling if rolling else []
+        await asyncio.sleep(self.healed_at_s - time.monotonic())
+        return complaints
 
     def false_alarms(self) -> list[str]:
         """A whole node that takes itself for damaged loses nothing, but two at once would stop the store."""
@@ -151,7 +172,11 @@ class Faults:
             if await self._is_said_to_have_last_copy(node, for_s):
                 self._restore_from_all_disks()
             return
-        if act == "partition" and len(self._cluster.fleet.regions) > 1:
+        if act == "roll":
+            self._rolling = asyncio.create_task(self._roll())
+        elif act == "drain":
+            self._order(act, node, for_s)
+        elif act == "partition" and len(self._cluster.fleet.regions) > 1:
             one_way = round(for_s * 1000) % 3 == 0
             self._cluster.apply(Partition(regions=(self._stores[node].region,), for_s=for_s, one_way=one_way))
         elif act in ("pause", "partition"):
@@ -168,6 +193,12 @@ class Faults:
                 _age(self.disks[node])
         self.healed_at_s = max(self.healed_at_s, time.monotonic() + for_s)
         await asyncio.sleep(then_wait_s)
+
+    async def _roll(self) -> list[str]:
+        command = [*_LANTERNFALL, "roll", "--force", f"--state={self._cluster.state}"]
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        self.healed_at_s = max(self.healed_at_s, time.monotonic())
+        return [f"stuck: {done.stderr.strip()}"] if done.returncode else []
 
     async def _until_learning(self, node: int, within_s: float) -> None:
         give_up_at_s = time.monotonic() + within_s
@@ -202,8 +233,11 @@ class Faults:
             disk.mkdir()
         self.healed_at_s = time.monotonic() + _RESTORE_S
         folders = [each for disk in sources.iterdir() for each in (*data_folders(disk), *disk.glob(FOLDER))]
-        command = [sys.executable, "-m", "lanternfall", "store", "restore", f"--state={self.disks[0]}"]
-        subprocess.run([*command, "--from", *folders], check=True, stdout=subprocess.DEVNULL)
+        command = [*_LANTERNFALL, "store", "restore", f"--state={self.disks[0]}", "--from"]
+        done = subprocess.run([*command, *folders], capture_output=True, text=True)
+        # Disks that were destroyed leave gaps. The operator starts the store anyway, and the verdict judges it.
+        if done.returncode and "all else was restored" not in done.stderr:
+            raise RuntimeError(done.stderr)
 
     def _spoil_a_file(self, node: int, act: str, for_s: float) -> None:
         random, data = Random(f"{for_s} {len(self._history.faults)}"), self.disks[node] / "jetstream"

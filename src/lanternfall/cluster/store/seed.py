@@ -6,6 +6,9 @@ again: they wait in `DISK/archive`, and are read from there under their old numb
 
 import asyncio
 import shutil
+import time
+from bisect import bisect_left
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -18,13 +21,20 @@ from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.process import sync_directory, write_atomically
-from lanternfall.runtime.store import FOUNDING_TABLE, StoreAway, StoreConnection, length_header, open_stream
+from lanternfall.runtime.store import (
+    FOUNDING_TABLE,
+    TIMEOUT_S,
+    StoreAway,
+    StoreConnection,
+    length_header,
+    open_stream,
+)
 from lanternfall.runtime.store_connection import until_answered
 
 FORMAT_VERSION = 1
 _FILE = "seed"
 _TTL = "Nats-TTL"
-_AT_ONCE = 16
+_AT_FIRST, _MOST_KEYS, _MOST_BYTES = 16, 2048, 2**19
 
 
 class Seed(Struct):
@@ -62,10 +72,15 @@ async def plant(connection: StoreConnection, disk: Path) -> None:
         raise InputError(f"{disk / _FILE} is damaged; empty {disk}, and run `store restore` again") from None
     for config in sorted(seed.configs, key=lambda config: config["name"] != FOUNDING_TABLE):
         await until_answered(open_stream, connection, config)
-    for at in range(0, len(seed.keys), _AT_ONCE):
-        await asyncio.gather(
-            *(until_answered(_put, connection, key) for key in seed.keys[at : at + _AT_ONCE])
-        )
+    at, count = 0, _AT_FIRST
+    while keys := seed.keys[
+        at : at + count
+    ]:  # As many at once as the store confirms well within a call's time.
+        starts = accumulate((len(key.body) for key in keys[:-1]), initial=0)
+        keys, began_s = keys[: bisect_left(list(starts), _MOST_BYTES)], time.monotonic()
+        await asyncio.gather(*(until_answered(_put, connection, key) for key in keys))
+        is_quick = time.monotonic() - began_s < TIMEOUT_S / 4
+        at, count = at + len(keys), min(2 * len(keys), _MOST_KEYS) if is_quick else max(count // 2, _AT_FIRST)
 
 
 def finish(disk: Path) -> None:
