@@ -23,7 +23,7 @@ The hard part is to know which of two answers is the later.
 | Keep each endpoint's last word, and intersect them | A change from `us` to `eu` leaves nothing, and a dead endpoint's word never goes |
 | Lift only after some seconds | A cut-off scheduler lags for longer than any timer |
 | A revision in each answer, as a pair that must be no lower in both parts | A scheduler that has a new command and lacks an unrelated publication would be ignored |
-| **A revision, ordered by the date of the command's `geos` and then the publication's serial** | Chosen. A command overrides the file, so it goes first |
+| **A revision, ordered by the date of the command's `geos` and then the publication's serial** | Chosen. A command overrides the file, so it goes first. [A restore](bugs/bug-a-restore-lowers-the-revision-of-geos.md) overrides both |
 
 Only the last was built, so the others have no figures.
 
@@ -32,4 +32,3 @@ Only the last was built, so the others have no figures.
 - A key's first request, and a try that had begun when the binding was learnt.
 - `inference_geo` limits only the hints that a client follows. After a failure it may call any listed scheduler, as the manual allows: 2 of 102 bodies in one overloaded run.
   To prefer those inside would keep a stream from a scheduler abroad that can reach its pods when those inside cannot.
-- A restore that loses an edit lowers the revision. Clients then keep the binding that they had, until the next edit or their restart.

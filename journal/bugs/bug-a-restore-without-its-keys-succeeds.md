@@ -1,15 +1,15 @@
-# A restore that had lost a file of keys exited with 0
+# A restore that might lack a key's revocation exited with 0
 
 **Status:** fixed
 
-**Found by:** a model's reading of [the fix for a bucket that refuses a file](bug-a-refused-restore-succeeds.md).
+**Found by:** a model that read the restore, and one that tested the operator's commands.
 
-**How it showed.** A file of `control` was missing or corrupt. The command printed the gap and succeeded, so a script would start a store that takes revoked keys.
+**How it showed.** A revoked key worked again after a restore that had exited with 0. It took a backup with a lost file of `tenants`, or one that had lost its manifest and its newest file of keys.
 
-**Cause.** Only a file that was listed and could not be fetched failed the command.
+**Cause.** The command failed only for a gap in `control`, though `lanternfall tenants` writes to `tenants`. And only a manifest shows that a table's last file is missing.
 
-**Fix.** Any gap in `control` fails it. All else is still restored, so an operator who has no other source can start the store.
+**Fix.** Both tables count. A source with no readable manifest fails the command too, unless it is the archive of a node whose own files are read. All else is still restored. The command also says when it has made up lists of billed calls.
 
-**Cost.** A script stops if the only source is a disk whose `control` ends in a torn write, although that write may never have been confirmed.
+**Test.** `tests/cluster/store/archive/test_restoring_a_bucket.py` and `test_restoring_calls.py`.
 
-**Test.** `test_a_restore_that_cannot_read_a_file_of_keys_fails`, in `tests/cluster/store/archive/test_restoring_a_bucket.py`.
+**Cost.** A backup that has lost only its manifest now exits with 1, since nothing tells it from one that has lost more. Backups from before there were manifests are restored as before.

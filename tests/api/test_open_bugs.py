@@ -1,20 +1,17 @@
-"""Known issues of one scheduler's API, and of our client's bindings."""
+"""Known issues of one scheduler's API."""
 
 import asyncio
 import json
 import threading
 from pathlib import Path
-from time import monotonic
 from types import SimpleNamespace
 
 import pytest
 
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES, TaskPool
 from lanternfall.api.tenants.quotas import Quotas
-from lanternfall.client.geos import Bindings, callers_in
 from lanternfall.config.models import Model
 from tests.api.rig import FLEET, completion, eventually, tenant
-from tests.api.test_bindings import FIRST, tell
 from tests.api.test_models import OLD
 from tests.api.test_models import small as small
 from tests.api.test_token_limits import asking, limit_headers, limited
@@ -32,16 +29,6 @@ async def test_a_prompt_of_ids_is_echoed_as_its_sentencepiece_tokenizer_decodes_
     body = completion(1, model="small", prompt=prompt)
     reply = (await site.run(body)).text
     assert (await site.run(body | {"echo": True})).text == "a b" + reply
-
-
-@pytest.mark.parametrize("revision", [b"901.5.11", failing(b"500.3.11")], ids=["an edit", "a restore"])
-def test_a_client_takes_the_binding_that_every_scheduler_now_states(revision):
-    bindings = Bindings()
-    tell(bindings, FIRST, b"us", b"900.4.11")
-    for hours in range(1, 25):
-        answer = {b"x-geos": b"eu", b"x-geos-revision": revision}
-        bindings.note(callers_in(FIRST), answer, monotonic() + 3600 * hours)
-    assert bindings.of(callers_in(FIRST)) == {"eu"}
 
 
 @pytest.mark.parametrize("key", ["extra_body", failing("model_kwargs"), failing("ExtraBody")])

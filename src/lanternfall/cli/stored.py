@@ -83,7 +83,6 @@ def restore(
     from lanternfall.cluster.store import restore as restoring
     from lanternfall.cluster.store.archive.options import ArchiveOptions
     from lanternfall.cluster.store.sources import find_sources
-    from lanternfall.runtime.node import CONTROL_TABLE
 
     warnings: set[str] = set()
 
@@ -119,16 +118,29 @@ def restore(
             "Run this again once they can be read. A store that starts without them may take keys that were "
             "revoked, and lack bills"
         )
-    if any(each.gaps for each in streams if each.stream == CONTROL_TABLE):
+    if doubt := next(filter(None, map(_doubt_about_keys, streams)), ""):
         raise NotDone(
-            f"all else was restored to {state}, but no source has a readable copy of some writes to "
-            f"`{CONTROL_TABLE}`, which holds the keys and the tenants. Run this again with another source. "
+            f"all else was restored to {state}, but {doubt}. Run this again with another source. "
             "If there is none, start the store, and check every tenant's keys and geos before it serves: a key "
             "that was revoked may be valid again"
         )
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."
     )
+
+
+def _doubt_about_keys(table: "Restored") -> str:
+    from lanternfall.cluster.tenants.table import TENANTS_TABLE
+    from lanternfall.runtime.node import CONTROL_TABLE
+
+    if table.stream not in (CONTROL_TABLE, TENANTS_TABLE):
+        return ""
+    writes = f"writes to `{table.stream}`, which holds keys and tenants"
+    if table.gaps:
+        return f"no source has a readable copy of some {writes}"
+    if table.open_ended:
+        return f"{table.open_ended[0]} has no readable manifest, and may have lost its last {writes}"
+    return ""
 
 
 def _lines_about(stream: "Restored") -> Iterator[str]:

@@ -18,7 +18,7 @@ Caller = tuple[bytes, bytes]  # The digest of a key, and the tenant that it name
 
 class _Binding(NamedTuple):
     geos: frozenset[str]
-    revision: tuple[int, ...]  # The last edit, the publication, and the tenant. Release 0.4.0 states none.
+    revision: tuple[int, ...]  # The last restore, edit and publication, and the tenant. 0.4.0 states none.
     learnt_s: float
     is_passed_over: bool = False  # A scheduler has since taken a request's other key in its place.
     binds_named: bool = True  # Until its key is served for a tenant that may go elsewhere.
@@ -26,8 +26,8 @@ class _Binding(NamedTuple):
     def is_newer_than(self, revision: tuple[int, ...], asked_s: float) -> bool:
         """If the revisions do not tell, only an answer that was asked for since is known to be the later."""
         own, other = self.revision, revision
-        if own[2:] != other[2:]:  # The key has moved, and two tenants' edits cannot be compared.
-            own, other = own[1:2], other[1:2]
+        if own[-1:] != other[-1:]:  # The key has moved, and two tenants' edits cannot be compared.
+            own, other = own[:-3] + own[-2:-1], other[:-3] + other[-2:-1]
         return own > other if own and other and own != other else asked_s < self.learnt_s
 
 

@@ -16,6 +16,7 @@ from lanternfall.config.tenants import Tenant, name_in
 log = logging.getLogger(__name__)
 
 ABSENT = "absent"  # The revision of a tenant that is not in force.
+RESTORES = "~restores"  # No tenant can have this name. Its record is dated by the store's last restore.
 _NO_OVERRIDES = TenantObjectives()
 
 

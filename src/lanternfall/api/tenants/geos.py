@@ -4,7 +4,7 @@ from dataclasses import replace
 from zlib import crc32
 
 from lanternfall.api.errors import ApiError, invalid, unsupported
-from lanternfall.config.directory import TenantDirectory
+from lanternfall.config.directory import RESTORES, TenantDirectory
 from lanternfall.config.models import ModelSpec
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import Node
@@ -27,9 +27,9 @@ class Geographies:
         """What an answer says of its tenant's binding as it is now, so that the client knows where not to go."""
         if not (tenant := self._tenants.with_id(tenant_id)):
             return b""
-        edited_ms = self._tenants.geos_edited_ms.get(tenant.name, 0)  # First, since it overrides the file.
-        revision = b"X-Geos-Revision: %d.%d.%d\r\n" % (
-            edited_ms,
+        revision = b"X-Geos-Revision: %d.%d.%d.%d\r\n" % (  # Each overrides those that follow it.
+            self._tenants.geos_edited_ms.get(RESTORES, 0),
+            self._tenants.geos_edited_ms.get(tenant.name, 0),
             self._tenants.serial,
             crc32(tenant_id.encode()),
         )

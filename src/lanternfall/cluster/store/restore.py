@@ -31,7 +31,10 @@ from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.restored_log import Copies, Disagreement, LogRestore, Restored
 from lanternfall.cluster.store.restored_usage import ALL_TIME, UsageRestore
 from lanternfall.cluster.store.sources import Config, DiskSource, Source, part_of
+from lanternfall.cluster.tenants.table import TENANTS_TABLE
+from lanternfall.config.directory import RESTORES
 from lanternfall.config.errors import InputError
+from lanternfall.config.tenant_records import TenantRecord, decode_record
 from lanternfall.records.checkpoint import Checkpoint, checkpoint_in, checkpoint_key
 from lanternfall.records.jetstream import USAGE_TABLE, disk_bytes, stream_configs, stream_name
 from lanternfall.records.log import PARTITIONS
@@ -169,8 +172,18 @@ class Merge:
             )
         if settings := self._keys.get(subject := f"{CONTROL_TABLE}.{SETTINGS_KEY}"):
             self._keys[subject] = replace(settings, body=marked_as_restored(settings.body))
+        configs.setdefault(TENANTS_TABLE, table_config(TENANTS_TABLE))
+        self._note_restore()
         seed.write(target, list(configs.values()), list(self._keys.values()))
         return results
+
+    def _note_restore(self) -> None:
+        """Clients go by the latest edit of a tenant's `geos` that they have heard of, and that may be lost."""
+        subject = f"{TENANTS_TABLE}.{RESTORES}"
+        last_ms = decode_record(key.body).settings_at_ms if (key := self._keys.get(subject)) else 0
+        at_ms = max(time.time_ns() // 10**6, last_ms + 1)
+        record = TenantRecord(version=1, name=RESTORES, settings_at_ms=at_ms)
+        self._keys[subject] = Message(0, 0, subject, b"", record.encode())
 
     def _mend_usage(self, results: list[Restored], founded_ms: int) -> dict[str, Message]:
         """Returns the keys to write. Before an earlier release's logs end, the record log had no request."""
@@ -234,6 +247,13 @@ class Merge:
     def _merge_table(self, table: str, config: Config) -> Restored:
         result, keys = Restored(table, is_table=True), dict[str, Message]()
         copies = [source.table(table) for source in self._sources]
+        # A node's own files are later than its archive.
+        roots = [each.root for each in self._sources if isinstance(each, DiskSource)]
+        result.open_ended = [
+            source.label
+            for source, copy in zip(self._sources, copies, strict=True)
+            if copy.may_lack_its_end and not any(map(Path(source.label).is_relative_to, roots))
+        ]
         found = Copies(self._sources, table)
         for rank, copy in enumerate(copies):
             for message in copy.messages:

@@ -39,6 +39,9 @@ class Restored:
     left: Range | None = None  # Settled messages that stay in the sources.
     cold_through: int = 0  # Files that end no later were given up, after `MAX_UNUSABLE` in a row.
     unfetched: list[OSError] = field(default_factory=list)  # Of the files that may have needed `gaps`.
+    open_ended: list[str] = field(
+        default_factory=list
+    )  # The sources that may have lost a table's end unseen.
 
     def note(self, message: Message) -> None:
         self.oldest_at_ns = min(self.oldest_at_ns, message.at_ns) if self.count else message.at_ns

@@ -49,8 +49,12 @@ class UsageRestore:
             begun_ms = checkpoint.horizons[-1].begun_ms if checkpoint and checkpoint.horizons else FOREVER_MS
             self._changed |= recount.run(lost, last, begun_ms)
             self._note_unread(log.stream, recount.unread)
-        if checkpoint:
-            self._changed |= made_up_chunks(partition, checkpoint, self._usage, copy)
+        if checkpoint and (chunks := made_up_chunks(partition, checkpoint, self._usage, copy)):
+            self._changed |= chunks
+            self._warn(
+                f"no source has {len(chunks):,} of the lists of calls that were billed in `{log.stream}`, so "
+                "those are made up from its records; a call whose verdict is lost too may be billed again"
+            )
         if not log.count:
             self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._since_ms, FOREVER_MS)
         elif checkpoint and any(last > checkpoint.through for _, last in log.dropped):

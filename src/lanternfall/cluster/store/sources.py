@@ -61,6 +61,7 @@ class TableCopy:
     # A revision, and every key that was still at that revision or an earlier one.
     snapshot: tuple[int, frozenset[str]] = (0, frozenset())
     key_count: int = 0  # The table is known to have had so many at some time.
+    may_lack_its_end: bool = False  # Nothing says how far it should go.
 
 
 class Source(Protocol):
@@ -152,6 +153,7 @@ class ArchiveSource:
                 if not copy.held and not holding.explains_holes:
                     unexplained = [(1, span.last)]
                 elif not copy.held and not self.manifest:
+                    copy.may_lack_its_end = True
                     self.warn(
                         f"{self.label} has no readable manifest, so its newest files may be missing unseen"
                     )
@@ -241,6 +243,7 @@ class DiskSource:
 
     def __init__(self, url: str, data: Path) -> None:
         self.url, self.label, self._data = url, str(data), data
+        self.root = data.parent
         self._folders = {folder.name: folder for folder in disk.streams_in(data.parent, data.name)}
         self.is_half_made = disk.is_half_learned(data.parent) or data.name.startswith("half-learned-")
         self.store_id = store_id_in(founding) if (founding := self.config(FOUNDING_TABLE)) else ""

@@ -15,12 +15,11 @@ from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span
 from lanternfall.cluster.store.restore import restore
 from lanternfall.cluster.store.sources import find_sources
+from lanternfall.cluster.store.streams import stream_configs
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.records.checkpoint import Checkpoint, OpenPage
 from lanternfall.records.facts import pack
-from lanternfall.records.jetstream import stream_configs
 from lanternfall.runtime.archive import Message, release_subject
-from lanternfall.runtime.store import table_config
 from tests.cluster.live import eventually
 from tests.cluster.store.archive import test_backup_and_restore
 from tests.migrations.frozen_state import FrozenState
@@ -28,7 +27,7 @@ from tests.migrations.frozen_state import FrozenState
 bucket = test_backup_and_restore.bucket
 
 LOGS = ("records-0", "records-1")
-CONFIGS = {each["name"]: {"max_bytes": -1} | each for each in [*stream_configs(), table_config("control")]}
+CONFIGS = {each["name"]: {"max_bytes": -1} | each for each in stream_configs()}
 LAST, UNSETTLED = 200, 171  # Each log has twenty files of ten messages.
 OLD = f"id/records-0/{Span(51, 60).name}"
 NEEDED = f"id/records-0/{Span(181, 190).name}"
@@ -44,11 +43,13 @@ def file_of(stream, first, last, config=None, version=0):
     return parquet.encode(messages, config or CONFIGS[stream])
 
 
-def fill(bucket, released=UNSETTLED, checkpoint=None):
+def fill(bucket, released=UNSETTLED, checkpoint=None, tenants=None):
     tables = {
         "control": {"control.key": b"hash", **{release_subject(log): b"%d" % released for log in LOGS}},
         "usage": {"usage.totals.7.0.0.0": TOTAL, "usage.totals.8.0.0.0": TOTAL},
     }
+    if tenants:
+        tables["tenants"] = tenants
     if checkpoint:
         tables["usage"]["usage.checkpoint.0"] = zlib.compress(pack(checkpoint))
     for table, keys in tables.items():
@@ -268,11 +269,19 @@ def test_a_foreign_object_changes_nothing(bucket, disk, key):
 
 
 @pytest.mark.parametrize("status", [403, 404])
-def test_an_unusable_manifest_stops_nothing(bucket, disk, status):
+def test_with_no_manifest_all_is_restored_but_the_keys_are_in_doubt(bucket, disk, status):
     fill(bucket)
     bucket.statuses["id/manifest"] = status
-    assert "no readable manifest" in disk.restore()
-    assert disk.numbers() == list(range(1, LAST + 1))
+    del bucket.objects[f"id/control/{Span(3, 3).name}"]
+    assert "no readable manifest, and may have lost its last writes to `control`" in disk.fail_to_restore()
+    assert disk.numbers() == list(range(1, LAST + 1)) and "control.key" in disk.subjects()
+
+
+def test_a_restore_that_lacks_a_write_to_the_tenants_fails(bucket, disk):
+    fill(bucket, tenants={"tenants.ada": b"added", "tenants.bob": b"revoked"})
+    del bucket.objects[f"id/tenants/{Span(2, 2).name}"]
+    assert "some writes to `tenants`" in disk.fail_to_restore()
+    assert "tenants.ada" in disk.subjects()
 
 
 def test_history_ends_where_two_old_files_disagree(bucket, disk):

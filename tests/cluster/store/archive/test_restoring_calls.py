@@ -30,8 +30,11 @@ def restore(rig, lost):
     for number in lost:
         del rig.store.table[f"calls.0.{number}"]
     keys = {f"usage.{key}": Message(1, 0, "", b"", each.value) for key, each in rig.store.table.items()}
-    usage = UsageRestore(keys, 0, pytest.fail)
+    usage = UsageRestore(keys, 0, (warnings := []).append)
     usage.mend(0, Restored("records-0", is_table=False, count=1), lambda: LogCopy(parts, 1, 1, []), None)
+    assert [each.partition(" of the lists of calls")[0] for each in warnings] == (
+        [f"no source has {len(lost)}"] if lost else []
+    )
     for subject, key in usage.new_keys().items():
         rig.store.table[subject.removeprefix("usage.")] = StoreEntry(key.body, 1)
 
