@@ -245,8 +245,9 @@ async def test_the_numbers_that_a_restore_skipped_are_no_loss(rig, totals, start
     new = await restored(start_rig, rig.disk_of(0))
     await new.append(1)
     assert not (await back_up(new.connection, Directory(tmp_path / "backup"))).lacking
-    # This store has no record log, so the first restore gave its usage a hole.
-    assert results(tmp_path, tmp_path / "backup") == WHOLE | {"log": (7, []), "usage": (1, [])}
+    # This store has no record log, so the first restore gave its usage a hole. It also noted its own date.
+    noted = {"usage": (1, []), "tenants": (1, [])}
+    assert results(tmp_path, tmp_path / "backup") == WHOLE | {"log": (7, [])} | noted
     assert restored_usage(tmp_path).keys() == {RESTORED_HOLES}
 
 
