@@ -9,13 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store import reports, summaries
+from lanternfall.cluster.store import replicas, reports, summaries
 from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.replicas import Limits, Reader, Replica, Run, Value, key_digest
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.cluster.store.summaries import abridged, summary_of
 from lanternfall.runtime.store import Table
 from tests.cluster.store import test_last_copies
+from tests.cluster.store.test_replicas import TABLE, keys, write
 from tests.cluster.store.test_store import patiently
 
 store = test_last_copies.store
@@ -68,6 +69,28 @@ def test_an_answer_that_is_cut_is_not_taken_to_lack_what_it_leaves_out(monkeypat
     mine, theirs = usage_after(writes[: Random(seed).randrange(1, 2500)]), usage_after(writes)
     told = as_told(theirs, mine)
     assert len(told.keys) == 200 and not told.lacks_any(mine) and not mine.lacks_any(told)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_look_goes_through_only_the_recent_keys_and_misses_no_loss(tmp_path, monkeypatch, seed):
+    """Keys are written and replaced, and files vanish, whether or not they have a key's latest value."""
+    random, reader, before, whole_before = Random(seed), Reader(tmp_path), Replica(), Replica()
+    for first in range(1, 400, 7):
+        names = [f"k{random.randrange(n) if random.random() < 0.3 else n}" for n in range(first, first + 7)]
+        files = write(tmp_path, keys(*names, start=first), TABLE, "usage")
+        if random.random() < 0.2:
+            random.choice(sorted(files.iterdir())).unlink()
+        whole = Reader(tmp_path).read()["usage"]
+        with monkeypatch.context() as patch:
+            patch.setattr(replicas, "_RECENT_KEYS", 20)
+            now = reader.read()["usage"]
+        assert len(now.keys) <= 40 and now.merged().keys == whole.keys
+        assert now.first_lost(before) == now.first_lost(whole_before) == whole.first_lost(whole_before)
+        assert replace(as_told(now, before), read_at_ns=0) == replace(
+            as_told(whole, whole_before), read_at_ns=0
+        )
+        before, whole_before = now, whole
+    assert len(now.older_keys) > 100
 
 
 @pytest.mark.live

@@ -331,16 +331,21 @@ class Keeper:
         return await asyncio.gather(*map(ask_status, self._site.peers))
 
     async def _keep_looking(self) -> None:
+        def timed_look() -> tuple[set[str], float]:
+            began_s = time.thread_time()
+            return self.look(), time.thread_time() - began_s
+
         while os.getppid() == self._server_pid:
-            started_s = time.thread_time()
-            if self.look():
+            suspects, took_s = await asyncio.to_thread(timed_look)
+            if suspects:
                 await rest(LOOK_AGAIN_S)
-                if self.look() and (losses := self._lookout.losses()) and await self._server_answers():
+                await asyncio.to_thread(self.look)
+                if (losses := self._lookout.losses()) and await self._server_answers():
                     if not self._site.peers:
                         await self._archive_what_it_has()
                     self._end_server("; ".join(losses))
                     return
-            await rest(max(_LOOK_S, (time.thread_time() - started_s) / _CPU_SHARE))
+            await rest(max(_LOOK_S, took_s / _CPU_SHARE))
 
     async def _archive_what_it_has(self) -> None:
         """A lone server's memory may hold the last copy of what its disk has lost."""
@@ -362,12 +367,9 @@ class Keeper:
         async def answer(request: Msg) -> None:
             if request.reply.startswith(inbox):  # It is this keeper's own round.
                 return
-            report = Report(
-                self._site.name,
-                self._lookout.good if request.subject == _EVERY_KEEPER else self._reader.read(),
-            )
-            report.sync_s = max(self._syncs_s)
+            report = Report(self._site.name, self._lookout.good, sync_s=max(self._syncs_s))
             if request.subject != _EVERY_KEEPER:
+                report.replicas = await asyncio.to_thread(self._reader.read)
                 report.roster = read_roster(self._site.disk, self._site.client_addresses)
             elif request.data:
                 known = msgspec.msgpack.decode(request.data, type=set[int])
@@ -380,6 +382,8 @@ class Keeper:
             if theirs := (request.headers or {}).get(SUMMARY_HEADER):
                 summary = msgspec.json.decode(theirs, type=Summary)
                 report.replicas = await asyncio.to_thread(abridged, report.replicas, summary)
+            else:
+                report.replicas = {name: each.merged() for name, each in report.replicas.items()}
             # `respond` would send the summary back.
             await self._connection.client.publish(request.reply, msgspec.msgpack.encode(report))
 

@@ -11,10 +11,12 @@ import os
 import re
 import threading
 import time
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,6 +31,9 @@ from lanternfall.runtime.process import read_if_present
 MAX_MESSAGE_BYTES = 8 * 2**20
 _BLOCK_BYTES = 8 * 2**20  # NATS begins another file before one would pass this.
 _RUN_MESSAGES = 1024
+_RECENT_KEYS = (
+    50_000  # Of a table, about a month's. Each read goes through two or three times as many at most.
+)
 _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
 _FLOORS = "floors"
@@ -51,6 +56,7 @@ class Value(NamedTuple):
 
 
 _NO_VALUE = Value()
+_NO_KEYS: dict[str, Value] = {}
 
 
 class Limits(Struct):
@@ -107,6 +113,19 @@ class Replica(Struct):
         """As after a backup was copied over its files. NATS then counts more messages than it sends a reader."""
         return not self.limits.is_table and any(b.first_seq <= a.last_seq for a, b in pairwise(self.runs))
 
+    @property
+    def older_keys(self) -> dict[str, Value]:
+        """Those that are kept apart from `keys`, which go first."""
+        return _NO_KEYS
+
+    def merged(self) -> "Replica":
+        """With all of its keys in `keys`, as it must be to be sent."""
+        return self
+
+    def with_keys(self, keys: dict[str, Value]) -> "Replica":
+        plain = Replica(*(getattr(self, name) for name in Replica.__struct_fields__))
+        return msgspec.structs.replace(plain, keys=keys)
+
     def up_to_snapshot(self) -> "Replica":
         """The part that NATS cannot mend from its Raft log. None, if it has yet to catch up with the snapshot."""
         last_seq = self.snapshot_seq if self.last_seq >= self.snapshot_seq else 0
@@ -142,12 +161,13 @@ class Replica(Struct):
         if self.name not in STEADY_TABLES:
             gaps = _gaps(sorted(self.runs + other.runs), self.last_seq)
             unseen_seq = max((gap.stop - 1 for gap in gaps), default=0)
+        older = self.older_keys
         return (
             value.seq
-            for key, value in other.keys.items()
-            if self.keys.get(key) != value
-            and max(self.keys.get(key, _NO_VALUE).seq, unseen_seq) < value.seq <= self.last_seq
-            and (key in self.keys or not self.is_cut)
+            for key, value in (other if other.older_keys is older else other.merged()).keys.items()
+            if (own := self.keys.get(key) or older.get(key, _NO_VALUE)) != value
+            and max(own.seq, unseen_seq) < value.seq <= self.last_seq
+            and (own.seq or not self.is_cut)
             and not self.shares(value.seq, value.seq)
             and key not in self.logged_keys
             and not 0 < value.expires_ns < expired_ns
@@ -163,6 +183,19 @@ class Replica(Struct):
             theirs.setdefault(run[:2], set()).add(run.checksum)
         recent = (run for run in self.runs if run.last_seq > after_seq)
         return next((r.first_seq for r in recent if r.checksum not in theirs.get(r[:2], {r.checksum})), 0)
+
+
+class _AgedTable(Replica):
+    """Its older files have not changed, so one dictionary of their keys serves read after read."""
+
+    older: dict[str, Value] = {}
+
+    @property
+    def older_keys(self) -> dict[str, Value]:
+        return self.older
+
+    def merged(self) -> Replica:
+        return self.with_keys(self.older | self.keys)
 
 
 Replicas = dict[str, Replica]  # By stream.
@@ -274,6 +307,33 @@ class _Block:
             )
 
 
+class _OlderKeys:
+    """The keys in a table's first files. It lasts until one of those changes, or the later files have many."""
+
+    def __init__(self) -> None:
+        self.keys = _NO_KEYS
+        self._files: list[tuple[int, int]] = []  # The size and the checksum of each.
+
+    def later_keys(self, blocks: list[_Block]) -> dict[str, Value]:
+        """Takes all of the table's files, and returns the keys of those that `keys` then leaves out."""
+        files = [(block.size_bytes, block.crc) for block in blocks]
+        if files[: len(self._files)] != self._files:
+            self.keys, self._files = _NO_KEYS, []
+        later = blocks[len(self._files) :]
+        counts = list(accumulate(len(block.held.keys) for block in reversed(later)))
+        if counts and counts[-1] > 2 * _RECENT_KEYS:
+            end = len(later) - 1 - bisect_left(counts, _RECENT_KEYS)
+            self.keys, self._files = _keys_in(later[:end], self.keys), files[: len(self._files) + end]
+        return _keys_in(blocks[len(self._files) :], _NO_KEYS)
+
+
+def _keys_in(blocks: list[_Block], earlier: dict[str, Value]) -> dict[str, Value]:
+    keys = earlier.copy() if blocks or not earlier else earlier
+    for block in blocks:
+        keys |= block.held.keys
+    return keys
+
+
 class Reader:
     """Reads a disk's replicas again and again: each time the files that have changed, and one other in turn."""
 
@@ -282,6 +342,7 @@ class Reader:
         self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
         self._buffer = bytearray(_BLOCK_BYTES)
         self._sizes: dict[str, tuple[int, float]] = {}  # By stream: `max_bytes`, and when it was last that.
+        self._older_keys = defaultdict[str, _OlderKeys](_OlderKeys)  # By stream.
         self._has_read = False  # NATS has just verified the checksums of what is there at first.
         self._floors: dict[str, int] = {}  # If they are lost, nothing is known to have gone rightly.
         with suppress(OSError, ValueError, msgspec.DecodeError):
@@ -289,16 +350,16 @@ class Reader:
 
     def read(self) -> Replicas:
         with self._reading:
-            earlier, self._blocks = self._blocks, {}
-            if earlier:  # Rot changes no date.
-                self._turn = (self._turn + 1) % len(earlier)
-                list(earlier.values())[self._turn].version = (0, 0)
-            replicas = {each.name: self._read_stream(each, earlier) for each in disk.streams_in(self._root)}
-            self._has_read = True
+            if self._blocks:  # Rot changes no date.
+                self._turn = (self._turn + 1) % len(self._blocks)
+                list(self._blocks.values())[self._turn].version = (0, 0)
+            found: dict[Path, _Block] = {}
+            replicas = {each.name: self._read_stream(each, found) for each in disk.streams_in(self._root)}
+            self._blocks, self._has_read = found, True
             return replicas
 
     def read_with_logs(self) -> Replicas:
-        replicas = self.read()
+        replicas = {name: each.merged() for name, each in self.read().items()}
         for group, stream in disk.groups_in(self._root).items():
             if replica := replicas.get(stream or ""):
                 replica.snapshot_seq = disk.snapshot_seq(group)
@@ -358,23 +419,24 @@ class Reader:
         self._sizes[stream.name] = limits.max_bytes, now_s
         return limits
 
-    def _read_stream(self, folder: Path, earlier: dict[Path, _Block]) -> Replica:
-        replica = Replica(folder.name, self._limits_of(folder))
+    def _read_stream(self, folder: Path, found: dict[Path, _Block]) -> Replica:
+        replica, blocks = Replica(folder.name, self._limits_of(folder)), list[_Block]()
         for path in disk.blocks_in(folder):
-            block = earlier.get(path) or _Block()
+            block = self._blocks.get(path) or _Block()
             try:
                 status = path.stat()
                 if (status.st_ino, (status.st_size, status.st_mtime_ns)) != (block.inode, block.version):
                     block.read(path, self._buffer, replica.limits.is_table, verifies=self._has_read)
             except OSError:  # Compacted away just now, or as good as lost.
                 continue
-            self._blocks[path], held = block, block.held
+            found[path], held = block, block.held
+            blocks.append(block)
             for run in held.runs:
                 _extend(replica.runs, run)
-            replica.keys |= held.keys
             replica.size_bytes += held.size_bytes
             replica.last_seq = max(replica.last_seq, held.last_seq)
             replica.largest_bytes = max(replica.largest_bytes, held.largest_bytes)
         replica.read_at_ns = time.time_ns()
         replica.floor_seq = self._floors.get(folder.name, 0)
-        return replica
+        replica.keys = (older := self._older_keys[folder.name]).later_keys(blocks)
+        return _AgedTable(**msgspec.structs.asdict(replica), older=older.keys) if older.keys else replica

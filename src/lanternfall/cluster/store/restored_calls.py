@@ -22,18 +22,26 @@ _FILES_AT_ONCE = 8
 _decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
 
 
+def chunks_of(
+    ring: str, numbers: tuple[int, int], usage: Mapping[str, Message]
+) -> tuple[dict[str, int], list[bytes]]:
+    """Returns the number of each lost chunk by its key, and the content of those that survive."""
+    lost, surviving = {}, []
+    for number in range(*numbers):
+        key = f"{ring}.{number % MAX_CHUNKS}"
+        stored_number, content = _decode_chunk(usage[key].body) if key in usage else (-1, b"")
+        if stored_number < number:
+            lost[key] = number
+        elif stored_number == number:
+            surviving.append(content)
+    return lost, surviving
+
+
 def made_up_chunks(
     partition: int, checkpoint: Checkpoint, usage: Mapping[str, Message], copy: Callable[[], LogCopy]
 ) -> dict[str, bytes]:
     """Takes what survives of the usage table, and returns the keys to write."""
-    lost, surviving = dict[str, int](), list[bytes]()
-    for number in range(*checkpoint.call_chunks):
-        key = f"calls.{partition}.{number % MAX_CHUNKS}"
-        stored_number, keys = _decode_chunk(usage[key].body) if key in usage else (-1, b"")
-        if stored_number < number:
-            lost[key] = number
-        elif stored_number == number:
-            surviving.append(keys)
+    lost, surviving = chunks_of(f"calls.{partition}", checkpoint.call_chunks, usage)
     if not lost:
         return {}
     found = _calls_beside([*surviving, checkpoint.calls], copy(), checkpoint.through, len(lost) * CHUNK_BYTES)

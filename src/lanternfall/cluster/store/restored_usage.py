@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 
 from lanternfall.cluster.store.recount import CLOCK_SLACK_MS, LogCopy, Recount, Unread
-from lanternfall.cluster.store.restored_calls import made_up_chunks
+from lanternfall.cluster.store.restored_calls import chunks_of, made_up_chunks
 from lanternfall.cluster.store.restored_log import Restored
 from lanternfall.records.checkpoint import checkpoint_in, checkpoint_key
 from lanternfall.records.facts import pack
@@ -54,6 +54,11 @@ class UsageRestore:
             self._warn(
                 f"no source has {len(chunks):,} of the lists of calls that were billed in `{log.stream}`, so "
                 "those are made up from its records; a call whose verdict is lost too may be billed again"
+            )
+        if checkpoint and chunks_of(f"carriers.{partition}", checkpoint.carrier_chunks, self._usage)[0]:
+            self._warn(
+                f"no source has all the lists of unfinished calls that were billed in `{log.stream}`, so a "
+                "further try of one may be billed too"
             )
         if not log.count:
             self._add_hole(saved_ms - _OPEN_MS if saved or lost or log.last else self._since_ms, FOREVER_MS)

@@ -23,13 +23,14 @@ _STRETCHES, _LEAST_KEYS = 256, 64
 
 
 def summary_of(replicas: Replicas) -> Summary:
-    return {name: _Keys(each).summary() for name, each in replicas.items() if each.limits.is_table}
+    return {name: _Keys(each.merged()).summary() for name, each in replicas.items() if each.limits.is_table}
 
 
 def abridged(replicas: Replicas, summary: Summary) -> Replicas:
     """Returns what the node with that summary needs to know. It gets no keys of a table that it has not named."""
 
     def abridge(name: str, replica: Replica) -> Replica:
+        replica = replica.merged() if name in summary else replica.with_keys({})
         runs = replica.runs[-_MAX_RUNS:] if name in STEADY_TABLES else replica.runs
         shared, names = _Keys(replica).compare(summary[name]) if name in summary else ([], [])
         keys = {each: replica.keys[each] for each in names[:MAX_KEYS]}

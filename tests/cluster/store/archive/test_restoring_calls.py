@@ -13,6 +13,8 @@ from lanternfall.cluster.store.restored_usage import UsageRestore
 from lanternfall.cluster.store.sources import Part
 from lanternfall.protocol.node import StoreEntry
 from lanternfall.records import waivers
+from lanternfall.records.checkpoint import Checkpoint
+from lanternfall.records.facts import pack
 from lanternfall.records.log import Kind
 from lanternfall.runtime.archive import Message
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, request
@@ -64,3 +66,13 @@ async def test_a_call_whose_chunk_was_lost_is_not_billed_again(monkeypatch, lost
     assert Counter(each.tenant for each in verdicts if not each.is_waived) == {
         f"t{n}": 1 for n in range(CALLS + 1)
     }
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_lost_list_of_unfinished_calls_is_told_of(is_lost):
+    values = {"checkpoint.0": zlib.compress(pack(Checkpoint(carrier_chunks=(0, 1))))}
+    values |= {} if is_lost else {"carriers.0.0": pack((0, b""))}
+    keys = {f"usage.{key}": Message(1, 0, "", b"", value) for key, value in values.items()}
+    log, warnings = Restored("records-0", is_table=False, count=1), []
+    UsageRestore(keys, 0, warnings.append).mend(0, log, pytest.fail, None)
+    assert ["lists of unfinished calls" in each for each in warnings] == [True] * is_lost
