@@ -26,6 +26,10 @@ Every node sees the same in both, and only one is `completed`. Likewise two trie
 resume that knew of the completion disputed nothing, but the tightened campaign showed clients that had truly lost the end there.
 The test that was expected to fail now asks for that answer.
 
+**With `X-Is-Latest`.** A resume from an event over 28 s old lost that header's word, so even our client's request was `unknown` and in doubt. The campaign
+through the API failed on it with seeds 12000050, 713200291 and 300000427. A failed resume now records the header, whatever its event's age. If it is
+the last try, the request is `failed`, with no doubt, and keeps the completion's bill. `test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_doubt` shows that.
+
 ## The exact conditions of the limit
 
 **On real engines, a reply that one connection completed is `unknown` if another, which may have been the client's last, got an error.** It is billed as completed, with `usage_in_doubt`, and is final only at its deadline. Send `X-Is-Latest` and `X-Sent-Before`, as our client does. *Why:* Without them, nobody can tell which connection the client read.

@@ -263,7 +263,7 @@ async def test_a_client_cannot_undo_its_bill_by_resuming_once_its_pod_has_forgot
     west.core.api_server.attempt_stopped(west.core.last)
     await fail_over(west)
     await (hang_up if then == "hangs up" else fail)(west, resumed)
-    status = "completed" if then == "hangs up" else "unknown"  # It may truly have lost the end.
+    status = "completed" if then == "hangs up" else "failed"  # By its own word, it never had the end.
     assert (await settled(rig, east, first, 7 * 3600))[:2] == (status, 40)
     assert "waived" not in await rig.final(east, first.id)
 

@@ -147,6 +147,7 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     retired: tuple[int, ...] | None = None
     is_claim: bool = False  # In a settler's copy of a completion with no receipt: it claims its call.
     is_hurried: bool = False  # It missed a deadline that allowed less time than its reply might need.
+    had_no_ending: bool = False  # It failed, and its client had said that it had no later event, however old.
 
     @property
     def begun_ms(self) -> int:

@@ -47,9 +47,8 @@ class Outcome(Struct, frozen=True, gc=False, kw_only=True):
     ends_sent_by_ms: int | None
     lacks_receipt: bool  # It is completed, but no fact says that its ending was written.
     may_have_rival: bool  # It is completed, but its client may have had another reply.
-    may_have_failed: (
-        bool  # It is billed as completed, but its client's last try may have been told of an error.
-    )
+    may_have_failed: bool  # It is billed as completed, but its client's last try may have got an error.
+    last_error: str = ""  # That error, if it surely did, and so never had the ending.
 
 
 def legs_of(facts: Iterable[Fact]) -> list[Fact]:
@@ -125,6 +124,7 @@ def outcome(
     unended = [leg for leg in legs if not leg.ending and leg.rank >= lowest_that_matters]
     lost_by_ms = [_lost_by_ms(leg, starts_ms or {}) for leg in unended]
     status: Status
+    last_error = ""
     if winner:
         status, deciding, tokens = "completed", winner, winner.position
         lacks_receipt = not any(is_receipt(leg) and leg.position == tokens for leg in legs)
@@ -136,6 +136,10 @@ def outcome(
         may_have_rival = winner.resumes is Resumes.ANY_REPLY and may_differ
         may_have_failed = may_have_rival and any(_may_overrule(leg, winner) for leg in legs)
         is_in_doubt = lacks_receipt or may_have_rival
+        if may_have_failed and (last := legs[-1]).had_no_ending and last.rank > winner.rank:
+            last_error = last.reason
+            others = [replace(leg, ending="cancelled") if leg.is_last_word else leg for leg in legs]
+            is_in_doubt = lacks_receipt or not has_every_leg or bool(unended) or _has_rival(winner, others)
     else:
         deciding = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
         tokens = max(leg.position for leg in legs)
@@ -161,6 +165,7 @@ def outcome(
         lacks_receipt=lacks_receipt,
         may_have_rival=may_have_rival,
         may_have_failed=may_have_failed,
+        last_error=last_error,
     )
 
 

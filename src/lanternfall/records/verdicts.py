@@ -86,7 +86,9 @@ def verdict_of(found: Outcome, *, is_from_credit: bool = False) -> Verdict:
     """`is_from_credit` says that the tenant's credit pays for it, which only its settler knows."""
     leg, legs = found.deciding, found.legs
     is_free = found.bill in (Bill.NOTHING, Bill.NO_REQUEST)
-    status = "unknown" if found.may_have_failed else found.status
+    status, reason = found.status, leg.reason
+    if found.may_have_failed:
+        status, reason = "unknown" if found.is_in_doubt else "failed", found.last_error
     if len(legs) > _MAX_LEGS:
         shown = {*legs[: _MAX_LEGS // 2], *legs[-_MAX_LEGS // 2 :], leg}
         legs = tuple(each for each in legs if each in shown)
@@ -96,7 +98,7 @@ def verdict_of(found: Outcome, *, is_from_credit: bool = False) -> Verdict:
         tenant=leg.tenant,
         model=leg.model,
         status=status,
-        reason="" if status == "unknown" else leg.reason,
+        reason="" if status == "unknown" else reason,
         prompt_tokens=leg.prompt_tokens,
         cached_tokens=found.cached_tokens,
         completion_tokens=found.completion_tokens,

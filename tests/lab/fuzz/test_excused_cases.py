@@ -72,10 +72,7 @@ def test_so_does_a_latest_resume_that_could_not_be_saved_for_long():
     assert run_in_virtual_time(0, story) == "completed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its error disputes the completion.")
 def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_doubt():
-    """The campaign has no excuse for this, and fails on it with seeds 12000050 and 713200291."""
-
     async def story(world):
         client, (one, other, _) = long_client(world), world.schedulers
         client.body |= {"max_tokens": 12}
@@ -91,9 +88,15 @@ def test_a_latest_resume_of_a_completed_reply_whose_copies_are_gone_leaves_no_do
         forget_replies(world)
         await read_from(client, other, -1, 60)
         await last_answer(client)
-        return client.answers[-1].get("usage_in_doubt")
+        last = client.answers[-1]
+        return (
+            last["status"],
+            last["error"],
+            last["usage"]["completion_tokens"],
+            last.keys() & {"usage_in_doubt", "waived"},
+        )
 
-    assert not run_in_virtual_time(0, story)
+    assert run_in_virtual_time(0, story) == ("failed", "resume_mismatch", 12, set())
 
 
 @pytest.mark.parametrize("is_latest", [True, False])

@@ -62,7 +62,7 @@ class Outcome:
         self._first_token_ms = 0
         self.dating = Dating.WAITING
         self._request = request
-        self._is_streamed = parsed.streamed
+        self._is_streamed, self._says_latest = parsed.streamed, parsed.says_latest
         self._model_tag = parsed.model.tag
         self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
         self._token_ms = 0
@@ -257,6 +257,8 @@ class Outcome:
         self.ending, self.reason = ending, reason
         if reason == DEADLINE.code and self._had_too_little_time():
             self.leg = replace(self.leg, is_hurried=True)
+        if is_after_fault and self.leg.leg and self._says_latest:
+            self.leg = replace(self.leg, had_no_ending=True)
         if is_after_fault and self.leg.is_latest and not self.is_checked:
             # Its client has been told of the failure, whatever the old attempt goes on to do.
             self._begin_attempt()
