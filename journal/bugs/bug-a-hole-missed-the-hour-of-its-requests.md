@@ -1,6 +1,6 @@
 # A hole missed the hour of its requests
 
-**Status:** fixed, but for deferred work that has no record
+**Status:** fixed
 
 **Found by:** a model that tested restores on live clusters.
 
@@ -13,9 +13,10 @@ The void of a backup from just after a trio's first marks begins at that trio's 
 
 To widen every hole by the longest deadline would need no state, but would put a whole day in doubt for each loss.
 
-**What is left.** A deferred request has no record until it is accepted. If all its records are then lost, the hole covers its acceptance, and perhaps not its arrival.
+**Deferred work** has no record until it is accepted. So a scheduler notes in the usage table, once an hour, the hour in which its oldest waiting request arrived, and a hole
+that begins in that hour reaches back to it (`tests/api/test_deferred_holes.py`). A fact for each waiting request would be exact, but 0.4.0 would settle it as refused.
 
 **Test.** `test_a_hole_reaches_back_to_the_arrival_of_a_request_whose_end_it_may_have_had` in `tests/records/test_usage.py`. The campaign through the API now holds
 exports of random moments to the rule that a request which had completed by `counted_through` is in the rows or in a hole. The release before broke that in 13 of 24 seeds.
 
-**Cost.** Each export reads one more key. A hole is wider while an older request is pending.
+**Cost.** Each export reads one more key. A hole is wider while an older request is pending, and begins on the hour if deferred work has waited.

@@ -8,10 +8,9 @@ from msgspec.structs import replace
 from lanternfall_lab.fuzz.api.bills import is_in
 from lanternfall_lab.fuzz.api.world import STORE, TENANTS, World
 from tests.api.test_flex import FLEET, prompt_of
-from tests.known_issues import failing
 
 
-@pytest.mark.parametrize("is_deferred", [False, failing(True)])
+@pytest.mark.parametrize("is_deferred", [False, True])
 def test_a_request_whose_records_are_all_lost_arrived_in_a_hole(is_deferred):
     async def story(world):
         def ask(tokens, seed, deadline_s, **more):

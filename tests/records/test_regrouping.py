@@ -178,9 +178,7 @@ def test_retiring_a_trio_that_had_no_notice_leaves_a_gap_if_it_had_run_again_whi
         assert not is_covered_since(rig, resume.request.arrived_ms)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their closing marks vouch for nothing.")
 def test_a_retired_trio_that_comes_back_and_is_regrouped_at_once_is_not_waited_for():
-    """The campaign has no excuse for this, and failed on it with seeds 300001044 and 380077003."""
     with running(one_region(3, 0)) as rig:
         records = rig.records[FIRST]
         with patch.object(

@@ -5,12 +5,12 @@ import zlib
 
 import msgspec
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.usage import usage_body
 from lanternfall.config.errors import InputError
-from lanternfall.records.checkpoint import Checkpoint, OpenPage
+from lanternfall.records.checkpoint import Checkpoint, OpenPage, read_checkpoint, stored_form
 from lanternfall.records.facts import Resumes
 from lanternfall.records.holes import holes_in
 from lanternfall.records.log import PARTITIONS, Kind
@@ -189,6 +189,19 @@ async def test_a_retired_trio_may_serve_on_until_it_is_said_to_have_stopped(stop
         assert holes == [
             Hole("2027-01-08T12:00:00Z", until if days > 7 or stopped_after_minutes is not None else None)
         ]
+
+
+async def test_a_rollback_does_not_forget_that_a_trio_has_stopped():
+    rig = Rig()
+    await rig.mark(NOON_MS, FAR, FAR)
+    await Shipper(rig.log).mark(retirement("x+y+z", NOON_MS + 120_000, has_stopped=True))
+    holes = await holes_after(rig, 5)
+    for partition in range(PARTITIONS):
+        checkpoint, _ = await read_checkpoint(rig.table, partition)
+        as_before = tuple(Mark(*astuple(each)[:10]) for each in checkpoint.coverage.marks)
+        checkpoint = replace(checkpoint, coverage=replace(checkpoint.coverage, marks=as_before))
+        await rig.table.put(f"checkpoint.{partition}", stored_form(checkpoint))
+    assert await holes_after(rig, 10) == holes == [Hole("2027-01-08T12:00:00Z", "2027-01-08T12:02:01Z")]
 
 
 @pytest.mark.parametrize("lasts_hours", [2, 48, 240])

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark
+from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Mark, quorum_of
 
 SILENT_AFTER_MS = 2500
 # While the store is away every trio is silent, and each needs time to ship its backlog afterwards.
@@ -97,7 +97,7 @@ class Contests:
                 del words[name]
             if not words:
                 del self._words[trio]
-        if not all(trio in self._words for trio in open_trios):
+        if not all(trio in self._words for trio in open_trios if quorum_of(trio) > 1):
             self.unheard_until_ms = max(
                 self.unheard_until_ms, max(newest_ms, mark.through_ms) + _MARKS_TRAIL_MS
             )

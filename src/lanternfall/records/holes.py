@@ -5,7 +5,7 @@ what it took, or the store lost entries. Settlers forget old marks, so each part
 totals. A hole goes only if marks show that a recorder has come back and filled it.
 
 A gap may also have had the end of a request that arrived earlier. So its hole reaches back to the oldest pending
-request, and a verdict that had to do without the gap's facts leaves a lasting hole.
+request, and a verdict that had to do without the gap's facts leaves a lasting hole. See `deferred` too.
 
 A completion that has long waited for a lost scheduler is in a hole too, until its verdict is counted.
 """
@@ -14,6 +14,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
+from lanternfall.records.deferred import reaching_back
 from lanternfall.records.facts import Resumes, decode_facts, pack
 from lanternfall.records.log import PARTITIONS, Table
 from lanternfall.records.marks import FOREVER_MS, OPERATOR, Coverage, Gap
@@ -38,7 +39,7 @@ def holes_in(coverage: Coverage, oldest_pending_ms: int = FOREVER_MS) -> list[Ga
 def _while_retired(coverage: Coverage) -> Iterator[Gap]:
     """A retired trio may only be cut off, and save more, until it is known or taken to have stopped."""
     for trio, retired_ms, back_ms in coverage.retirements():
-        marks = (each for each in coverage.marks_of(trio) if each.recorder == OPERATOR and each.has_stopped)
+        marks = (each for each in coverage.marks_of(trio) if each.recorder == OPERATOR and each.shipped_ms)
         stops_ms = (each.started_ms for each in marks if each.started_ms >= retired_ms)
         gone_ms = retired_ms + DOUBTED_FOR_MS
         end_ms = min([back_ms, gone_ms if gone_ms < coverage.newest_ms else FOREVER_MS, *stops_ms])
@@ -87,7 +88,7 @@ async def read_holes(table: Table) -> list[Gap]:
     """Returns those of all partitions."""
     keys = [RESTORED_HOLES, _LASTING_HOLES, *(f"holes.{partition}" for partition in range(PARTITIONS))]
     lists = await map_concurrently(lambda key: _read(table, key), keys)
-    return _joined(gap for gaps in lists for gap in gaps)
+    return _joined(await reaching_back(table, [gap for gaps in lists for gap in gaps]))
 
 
 def _joined(gaps: Iterable[Gap]) -> list[Gap]:

@@ -52,11 +52,12 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
     intact_from_ms: int  # For later stamps, the disk showed no sign of having lost what earlier runs took.
     through_ms: int
     is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
-    shipped_ms: int = 0  # Calls that completed by then need not wait for its trio to ship (see `contests`).
+    # Calls that completed by then need not wait for its trio to ship (see `contests`). A retirement has it only if
+    # the trio's nodes are known to have stopped. Release 0.4.0 keeps this field, and would drop a new one.
+    shipped_ms: int = 0
     has_left: bool = False  # It closed since its fleet file no longer has the trio.
     incarnation: int = 0  # Only in a scheduler's start mark.
-    # Its run has stopped in order, and shipped all. In a retirement: the trio's nodes are known to have stopped.
-    has_stopped: bool = False
+    has_stopped: bool = False  # Its run has stopped in order, and shipped all.
 
     @property
     def key(self) -> tuple[str, str, int]:
@@ -277,8 +278,8 @@ class Coverage:
         return gaps
 
 
-def _order(mark: Mark) -> tuple[bool, int, bool]:
-    return mark.is_closing, mark.through_ms, mark.has_stopped
+def _order(mark: Mark) -> tuple[bool, int, bool, int]:
+    return mark.is_closing, mark.through_ms, mark.has_stopped, mark.shipped_ms
 
 
 def _before_next(gaps: list[Gap], from_ms: int) -> int:

@@ -45,7 +45,7 @@ def listed_trios(*coverages: Coverage) -> list[ListedTrio]:
 
 def retirement(trio: str, at_ms: int, *, has_stopped: bool = False) -> Mark:
     """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
-    return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, has_stopped=has_stopped)
+    return Mark(trio, OPERATOR, at_ms, at_ms, at_ms, at_ms, is_closing=True, shipped_ms=at_ms * has_stopped)
 
 
 def retirements_of_stopped(coverage: Coverage, fleet: Fleet, read_ms: int) -> list[Mark]:
@@ -61,7 +61,7 @@ def retirements_of_stopped(coverage: Coverage, fleet: Fleet, read_ms: int) -> li
         last = [by_name.get(name) for name in recorders_of(trio)]
         if all(each and (each.has_stopped or each.has_left) for each in last):
             awaited = {each.recorder for each in last if each and not each.has_left}
-            is_older = awaited and max(by_name[name].started_ms for name in awaited) < read_ms
+            is_older = all(by_name[name].started_ms < read_ms for name in awaited)
             if is_older and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
                 started_ms = max(each.started_ms for each in by_name.values())
                 at_ms = max(coverage.whole_through_ms(trio), started_ms + 1)

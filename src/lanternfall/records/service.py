@@ -9,6 +9,7 @@ from functools import partial
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import KeepRecording
 from lanternfall.records.clock import FleetClock
+from lanternfall.records.deferred import Deferred
 from lanternfall.records.interfaces import Disk, Slots
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
@@ -69,6 +70,7 @@ class Records:
         self._open_for_next_run = partial(open_disk, f"{_UNSAVED}{node.io.me.incarnation}")
         self.log = log
         self.usage_table = table
+        self.deferred = Deferred(table)
         self.clock = clock or FleetClock(node)
         self.pages = PageCache(log, table)
         self.marks = MarkReader(log, table)
@@ -111,7 +113,7 @@ class Records:
         if self.has_recorder:
             jobs.append(self._leave_forgotten_trios())
         if me.role == "scheduler":
-            jobs += self._watch_marks(), self._ship_lost(), self._mark_start(me.name, me.incarnation)
+            jobs += self._watch_marks(), self._save_leftovers(), self._mark_start(me.name, me.incarnation)
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -211,11 +213,13 @@ class Records:
                     await self._shipper.mark(start_mark(scheduler, self.clock.now_ms() - age_ms, incarnation))
                     return
 
-    async def _ship_lost(self) -> None:
+    async def _save_leftovers(self) -> None:
+        """Tells the store what no recorder will."""
         while True:
             await asyncio.sleep(MARK_EVERY_S)
             with suppress(StoreAway):
                 await self.writer.unshipped.ship_lost(self._shipper)
+                await self.deferred.save(self.clock.now_ms())
 
     async def _watch_marks(self) -> None:
         # A store that is only slow must not get more calls for it, so a large fleet's schedulers retry seldom.

@@ -93,6 +93,8 @@ class Outcome:
             retired=token.stem.retired if token else records.retired if parsed.is_resumable else (),
         )
         self.last_fact = self.leg
+        if request.is_deferrable and not token:
+            records.deferred.arrivals_ms[request.id] = parsed.signed_id.arrived_ms
 
     def usage(self, completion_tokens: int, reasoning_tokens: int | None = None) -> Usage:
         return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
@@ -119,6 +121,7 @@ class Outcome:
     def open(self, resumes: Resumes, *, is_latest: bool = False) -> None:
         """Begins the leg. A first leg is then recorded by `save_open`, and a resume by `save`."""
         opened_ms = self._ms(time.monotonic())
+        self._records.deferred.arrivals_ms.pop(self._request.id, None)
         self.leg = replace(self.leg, resumes=resumes, is_latest=is_latest, opened_ms=opened_ms)
         if resumes is not Resumes.ANY_REPLY:
             self.attempt = None
@@ -255,6 +258,7 @@ class Outcome:
     def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
         """Notes a failure or a hang-up, for `record_end` or `save_end`."""
         self.ending, self.reason = ending, reason
+        self._records.deferred.arrivals_ms.pop(self._request.id, None)
         if reason == DEADLINE.code and self._had_too_little_time():
             self.leg = replace(self.leg, is_hurried=True)
         if is_after_fault and self.leg.leg and self._says_latest:
