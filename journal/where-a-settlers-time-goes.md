@@ -43,3 +43,18 @@ The failed run was starved of CPU, and its recorders' backlog grew to 950 MB, fo
 | The same, with only receipts | 189 | 0.008 | 13 to 21 µs | 68,100 to 77,600 |
 
 Many pages in an entry halve the store's work, but compress worse, which we had not expected. They save the settler nothing. The larger gain is to ship less for each request. Both need another way for a look-up to find its page, and so a new format. We built neither, since [traces](telling-a-late-fact-from-a-repeat.md) made bills exact without one.
+
+## 22,000 requests/s from 540 schedulers, on one machine
+
+`settling_afar --rate 22000 --schedulers 90 --live-gib 3`, on 32 otherwise quiet cores with 1 to 6% steal. **No run kept up, and none was left to end,** so none was checked for exact totals.
+
+| Run | Result |
+|---|---|
+| Recorders' disks on the machine's disk | They filled 67 GB in two minutes. The study was at fault: it played each [note of a position](bugs/bug-a-crash-left-ten-seconds-of-tokens-unbilled.md) as a fact, 12.4 a request for 4.8 |
+| With that mended, recorders' disks in memory, `--kill --settler-delay 1` | 41 s behind at the kill, and 86 s after 105 s. The log took 9 MB/s of about 20, in 1,900 appends a second |
+| With no fault | 32 s behind after 60 s, and the fullest recorder's backlog grew by 2 MB/s. An append took 2 s, and a shipment 3 s |
+| Shipments of up to 64 entries, which only a failure halves | Better for 45 s. Then appends took 3 to 6 s and timed out, and usage was 66 s behind after 90 s. We dropped it |
+
+We had suspected the recorders' allowances of the log's room. They waited for none. The store's appends are what is slow.
+The players take 18 cores, so 150 to 190 threads were ready to run, and each store server got half a core. All five share one disk, where a sync took 2.5 ms.
+This machine therefore cannot tell whether a store with machines of its own keeps up. Players at a lower priority have not been tried.
