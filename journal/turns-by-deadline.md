@@ -35,8 +35,8 @@ In the simulator, 750 long prompts lost 44 requests before, and lose none now.
 We guessed that a short deadline should stay at the nearest scheduler, since it passes the line there. In the last run that was wrong. Each lost request that we followed was sent within 0.8 s of the kill, with 1 to 2.4 s left, to the region's other
 scheduler. That one had about 3,500 streams of its own, and left 297 resumes with no status line. The four schedulers abroad answered all but 4 of 2,970.
 
-We have not traced the wait inside it. Writing tokens may use up the tenant's share of its CPU, so that resumes wait until their last call, whose 0.4 s is then too short. Two things are left to try: to judge a scheduler by how long
-its answers take as well as by its line, and to let a resume that is nearly due pass the tenant's debt for writing tokens.
+One cause was found by reading. If writing tokens takes more than a tenant's share of the CPU, that debt is never paid off, and no resume got a turn until its last call, whose 0.4 s is too short on a saturated scheduler. A resume with under 8 s left now passes that debt. It still pays for being read.
+`tests/api/test_queued_resumes.py` shows that with no clock. To judge a scheduler by how long its answers take has not been tried.
 
 ## The front and the shipped client
 

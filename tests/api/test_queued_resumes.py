@@ -104,3 +104,30 @@ async def test_work_that_was_given_up_still_earns_its_thread_a_rest():
     may_end.set()
     with pytest.raises(ApiError):
         await second
+
+
+async def test_a_resume_that_is_nearly_due_gets_its_turn_though_running_streams_use_up_their_share(
+    monkeypatch,
+):
+    now_s, timers, served = 0.0, [], []
+    monkeypatch.setattr("lanternfall.api.tenants.cpu.time", SimpleNamespace(monotonic=lambda: now_s))
+    loop = SimpleNamespace(call_later=lambda _, then: timers.append(then))
+    monkeypatch.setattr("lanternfall.api.tenants.cpu.asyncio", SimpleNamespace(get_running_loop=lambda: loop))
+    budget = CpuBudget(0.5)
+
+    def write_tokens(for_s):
+        nonlocal now_s
+        for _ in range(round(for_s / 0.004)):
+            now_s += 0.004
+            budget.charge_delivery(now_s - 0.004)
+            if timers:
+                timers.pop()()
+
+    write_tokens(1.0)
+    for left_s in None, 100, 3:
+        budget.wait(partial(served.append, left_s), left_s and now_s + left_s)
+    write_tokens(0.1)
+    assert served == [3]
+    now_s += 1
+    timers.pop()()
+    assert served == [3, 100, None]

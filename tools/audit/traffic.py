@@ -94,7 +94,9 @@ class Traffic:
         options: Json = {"model": self.site.listing["fleet"]["model"], "return_token_ids": True}
         if manner != "unstreamed":
             options |= {"stream": True, "stream_options": {"include_usage": True}}
-        if manner in ("hurried", "quitting"):
+        if manner == "hurried":  # If it said how long its reply is, it would be refused.
+            return options | {"max_tokens": 600, "sim_output_tokens": 600}
+        if manner == "quitting":
             return options | {"max_tokens": 600, "ignore_eos": True}
         if rng.random() < 0.1:
             options["service_tier"] = "flex"

@@ -5,6 +5,7 @@ There is no clock here, so that the simulator's schedulers follow the same rules
 
 from heapq import heappop, heappush
 from itertools import count
+from math import inf
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -36,9 +37,12 @@ class Line(dict[T, None]):
         super().clear()
         self._resumes.clear()
 
+    def nearest_deadline_s(self) -> float:
+        while self._resumes and self._resumes[0][-1] not in self:
+            heappop(self._resumes)
+        return self._resumes[0][0] if self._resumes else inf
+
     def take_next(self) -> T:
-        while True:
-            waiter = heappop(self._resumes)[-1] if self._resumes else next(iter(self))
-            if waiter in self:
-                del self[waiter]
-                return waiter
+        self.nearest_deadline_s()
+        del self[waiter := heappop(self._resumes)[-1] if self._resumes else next(iter(self))]
+        return waiter

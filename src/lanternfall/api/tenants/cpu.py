@@ -9,6 +9,7 @@ from lanternfall.api.turns import Line
 
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
+_NEARLY_DUE_S = 8.0  # A resume with more time left can wait out its turn here, and then go elsewhere.
 _MAX_CHARGE_S = (
     0.1  # Work that only seems to take longer was interrupted: the process was paused or preempted.
 )
@@ -138,9 +139,12 @@ class CpuBudget:
         asyncio.get_running_loop().call_later(wait_s, self._give_turns)
 
     def _give_turns(self) -> None:
-        self._refill(time.monotonic())
+        """The debt for running streams may never be paid off, so it holds up no resume that is nearly due."""
+        self._refill(now_s := time.monotonic())
         try:
-            while self.waiting and min(self._credit_s, self._delivery_credit_s) > 0:
+            while self.waiting and self._credit_s > 0:
+                if self._delivery_credit_s <= 0 and self.waiting.nearest_deadline_s() > now_s + _NEARLY_DUE_S:
+                    break
                 self.waiting.take_next()()
         finally:
             if self.waiting:
