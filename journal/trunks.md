@@ -61,6 +61,10 @@ Two regions of four schedulers were 150 ms apart, and 30 clients called a schedu
 The refusals come while offers are late, and each client tried again after 0.2 s. A cluster of 0.4.0 rolled to trunks and back under load twice. Every call completed, and in the run that compared usage, it was exact.
 With 16 schedulers, 48 far servers and 20 requests/s, the load opened no connection or one, where it had opened 162.
 
+## A link that loses packets
+
+The lab's links are TCP proxies, so no run above lost a packet. [With real loss, one connection's window capped a whole cell](bugs/bug-one-connection-capped-a-trunk.md). A trunk now takes up to 16 connections, and a further one only while bytes wait on all that it has.
+
 ## Wrong guesses
 
 - **That a pod should forget a path after 6 s of silence.** On a link of 100 kb/s, pods then dialled their schedulers, and 230 more connections were open afterwards. Now a pod keeps a path for 15 s, by when it has stopped those streams. A scheduler still dials one pod every 10 s, to see whether the direct path does better. That link also has about 25 dials a second, which we take to be the schedulers' own connections timing out.

@@ -6,6 +6,7 @@ from lanternfall.protocol.node import ClusterConfig, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.residency import Residency
 from lanternfall.protocol.serving import Cancel, Claimed, Render
+from lanternfall.protocol.trunks import Envelope, TrunkBatch
 from lanternfall.runtime.rpc import SocketIO
 from tests.runtime.test_rpc import FLEET, member, on_uvloop, until
 
@@ -72,3 +73,22 @@ async def test_content_that_may_not_be_in_a_region_enters_no_trunk_to_it():
     caller.io.send(POD, free := Render(2, b"free", False))
     await until(lambda: nodes[POD].heard)
     assert nodes[POD].heard == [(caller.io.me.name, free)] and caller.io.troubles["withheld_content"] == 1
+
+
+@on_uvloop
+async def test_a_trunk_takes_another_connection_only_when_its_first_has_no_window():
+    members = [member(f"{region}-scheduler-0", region) for region in (HERE, THERE)]
+    near, far = nodes = [Answerer(SocketIO(me, CONFIG, None, members), CONFIG) for me in members]
+    for node in nodes:
+        await node.io.open(node, "127.0.0.1")
+    far.handlers[TrunkBatch] = lambda _, batch: far.heard.append(batch)
+
+    def send(size_bytes):
+        near.io.send(far.io.me.name, TrunkBatch([Envelope("a", "b", bytes(size_bytes))]))
+
+    for count in range(1, 21):
+        send(100)
+        await until(lambda count=count: len(far.heard) == count)
+    (first,) = far.io._callers[near.io.me.name]
+    first.transport.pause_reading()
+    await until(lambda: send(60_000) or len(far.heard) > 20)

@@ -19,13 +19,14 @@ log = logging.getLogger(__name__)
 
 MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
 _FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
+_SIOCOUTQNSD = 0x894B  # Counts only those that TCP has not yet sent.
 
 
-def unacked_bytes(descriptor: int) -> int:
+def unacked_bytes(descriptor: int, request: int = termios.TIOCOUTQ) -> int:
     """The end of the stream counts as one."""
     if sys.platform != "linux":
         return 0
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return int.from_bytes(fcntl.ioctl(descriptor, request, bytes(4)), sys.byteorder)
 
 
 @dataclass(frozen=True)
@@ -94,12 +95,16 @@ class Outbox:
             self.queued_bytes = self._transport.get_write_buffer_size()
         return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
 
-    def bytes_in_flight(self) -> float:
+    def bytes_in_flight(self, request: int = termios.TIOCOUTQ) -> float:
         """All that was posted and that the peer's machine has not acked. Infinite if nothing could leave now."""
         if not self._transport or self._transport.is_closing():
             return float("inf")
         unsent_bytes = self.queued_bytes if self.frames else self._transport.get_write_buffer_size()
-        return unsent_bytes + unacked_bytes(self._transport.get_extra_info("socket").fileno())
+        return unsent_bytes + unacked_bytes(self._transport.get_extra_info("socket").fileno(), request)
+
+    def waiting_bytes(self) -> float:
+        """Those of them that TCP's window has yet to let go."""
+        return self.bytes_in_flight(_SIOCOUTQNSD)
 
     def flush(self) -> None:
         self.idle_s = 0.0

@@ -53,6 +53,8 @@ _MAX_LOOK_UPS = 256
 # A connection carries a window for each round trip, and Linux's largest send buffer is by default 4 MiB. So real KV
 # cache takes as many connections as its link needs. See journal/the-shelf.md.
 _MAX_BULK_CONNECTIONS = 32
+# A little loss keeps one connection's window small, so a trunk may take more. See journal/trunks.md.
+_MAX_SPARE_CONNECTIONS = 15
 _MAX_HELD_FRAMES = 16  # For each pod whose address is being looked up.
 
 
@@ -123,6 +125,8 @@ class SocketIO:
         self._bulk_outboxes: list[dict[str, Outbox]] = [
             {} for _ in range(_MAX_BULK_CONNECTIONS if self._fleet.kv_crosses_regions else 1)
         ]
+        self._spare_outboxes: list[dict[str, Outbox]] = [{} for _ in range(_MAX_SPARE_CONNECTIONS)]
+        self._tables = [self._outboxes, *self._bulk_outboxes, *self._spare_outboxes]
         remote_regions = self._fleet.region_named.keys() - {me.region}
         self._crowding = 1.0  # The region's pods, for each that its links have a quota for.
         self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
@@ -196,9 +200,22 @@ class SocketIO:
             elif isinstance(message, Bulk):
                 self._post_bulk(name, framed, message.charged_bytes)
             elif isinstance(message, TrunkBatch):
-                self._post(outbox, framed)
+                self._post(self._freest_of_trunk(outbox), framed)
             else:
                 self._pass_on(outbox, framed)
+
+    def _freest_of_trunk(self, first: Outbox) -> Outbox:
+        """Returns the first connection on which nothing waits. If there is none, it dials one more."""
+        best, least_bytes, name = first, first.waiting_bytes(), first.peer.name
+        for spares in self._spare_outboxes if first.is_open else ():
+            if not (least_bytes and (spare := spares.get(name) or self._new_outbox(name, spares, weight=1))):
+                break
+            if not spare.is_open:
+                spare.dial()
+                break
+            if (waiting_bytes := spare.waiting_bytes()) < least_bytes:
+                best, least_bytes = spare, waiting_bytes
+        return best
 
     def _withhold(self, to: str, message: Message) -> None:
         """The last check of residency. Only a bug reaches it, and its sender sees a lost message."""
@@ -224,7 +241,7 @@ class SocketIO:
         )
 
     def _all_outboxes(self) -> list[Outbox]:
-        return [outbox for outboxes in (self._outboxes, *self._bulk_outboxes) for outbox in outboxes.values()]
+        return [outbox for outboxes in self._tables for outbox in outboxes.values()]
 
     def unreached(self) -> set[str]:
         """Returns the members that this node has lately had something for, and has no connection to."""
@@ -247,7 +264,7 @@ class SocketIO:
             return
         self._changes_told, members = self.member_list.changes, self.member_list.members
         superseded, self.member_list.superseded = self.member_list.superseded, set()
-        for outboxes in (self._outboxes, *self._bulk_outboxes):
+        for outboxes in self._tables:
             for name in superseded & outboxes.keys():
                 if outboxes[name].peer != members.get(name):
                     outboxes.pop(name).close()
@@ -281,15 +298,13 @@ class SocketIO:
         """Only a caller ends a connection, since a listener's doing so unasked would read as its death."""
         limit_s, sweep_s, now_s = self._idle_limits.unused_s, self._idle_limits.sweep_s, monotonic()
         self.call_at(now_s + in_step(sweep_s), self._close_idle)
-        for outboxes in (self._outboxes, *self._bulk_outboxes):
+        for outboxes in self._tables:
             for name, outbox in list(outboxes.items()):
                 outbox.idle_s += sweep_s
                 is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(outbox.peer) > limit_s
                 if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
                     outboxes.pop(name).close(is_idle=True)
-        for name in self.member_list.outsiders().difference(
-            self._outboxes, *self._bulk_outboxes, self._callers
-        ):
+        for name in self.member_list.outsiders().difference(*self._tables, self._callers):
             self.member_list.forget(name)
         self.notify_members()
 
