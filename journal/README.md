@@ -1036,6 +1036,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large hour could not be exported, and a smaller one paused streams](bugs/bug-a-large-hour-could-not-be-exported.md)
 - [A late resume got the ending of a request that was final as cancelled](bugs/bug-a-late-resume-completed-a-cancelled-request.md)
 - [A withdrawal that came after its verdict changed no bill](bugs/bug-a-late-withdrawal-changed-no-bill.md)
+- [Settling stopped for a minute when a region's only controller died](bugs/bug-a-lone-controllers-death-stopped-settling.md)
 - [A sound store node that was far behind was called damaged](bugs/bug-a-long-absent-node-is-called-damaged.md)
 - [A long hole was forgotten](bugs/bug-a-long-hole-was-forgotten.md)
 - [A lost scheduler stopped `counted_through`](bugs/bug-a-lost-scheduler-stopped-counted-through.md)
@@ -1050,17 +1051,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restore succeeded though its bucket refused the latest keys](bugs/bug-a-refused-restore-succeeds.md)
 - [A pod that had restarted passed for one that had stopped the attempt](bugs/bug-a-restarted-pod-passed-for-one-that-had-stopped-the-attempt.md)
 - [After a restore that lost a chunk of calls, their further tries were billed again](bugs/bug-a-restore-forgets-billed-calls.md)
+- [A restore left running clients with a binding that it had lost](bugs/bug-a-restore-lowers-the-revision-of-geos.md)
 - [Two kinds of restore lost bills and showed no hole](bugs/bug-a-restore-shows-no-hole.md)
-- [A restore that had lost a file of keys exited with 0](bugs/bug-a-restore-without-its-keys-succeeds.md)
+- [A restore that might lack a key's revocation exited with 0](bugs/bug-a-restore-without-its-keys-succeeds.md)
 - [A resumed reply ran past its stop](bugs/bug-a-resumed-reply-ran-past-its-stop.md)
 - [A retired trio's later requests were in no hole](bugs/bug-a-retired-trios-requests-were-in-no-hole.md)
+- [A rollback forgot that a trio had stopped](bugs/bug-a-rollback-forgot-that-a-trio-had-stopped.md)
 - [A scheduler forgot what only lost disks had](bugs/bug-a-scheduler-forgot-what-only-lost-disks-had.md)
 - [A scheduler stayed on a dead trunk](bugs/bug-a-scheduler-stayed-on-a-dead-trunk.md)
 - [Requests in a slow backlog were never billed](bugs/bug-a-slow-backlog-was-never-billed.md)
 - [A store leader with a slow disk kept its lead](bugs/bug-a-slow-leader-keeps-its-lead.md)
+- [A store node with a slow disk was given a partition's lead again and again](bugs/bug-a-slow-node-is-given-the-lead-again.md)
 - [A slow follower kept a new disk out](bugs/bug-a-slow-peer-keeps-a-new-disk-out.md)
-- [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md) (**open**)
+- [A store node restarted itself under load, though its disk was then found sound](bugs/bug-a-sound-store-node-restarts-under-load.md)
 - [A timer outranked a withdrawal that was on its way](bugs/bug-a-timer-outranked-a-withdrawal.md)
+- [Verdicts waited for a trio that had left](bugs/bug-a-trio-that-had-left-was-awaited.md)
 - [The place that a model gave up for another's turn was rented for it again](bugs/bug-a-turn-was-rented-back-to-the-old-model.md)
 - [A whole tool call in plain JSON was reported as cut](bugs/bug-a-whole-json-call-is-called-cut.md)
 - [A woken relay dropped its own tokens](bugs/bug-a-woken-relay-dropped-its-own-tokens.md)
@@ -1082,6 +1087,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An edit after a restore unbound a tenant](bugs/bug-edit-after-a-restore-unbinds-a-tenant.md)
 - [Engines that prepared images differently passed as one model](bugs/bug-engines-that-see-images-differently.md)
 - [Engines with other variables passed as one model](bugs/bug-engines-with-other-variables.md)
+- [Entries on their way overran the room that is kept for verdicts](bugs/bug-entries-on-their-way-overran-the-kept-room.md)
 - [Every stand-in took every partition while the log was full](bugs/bug-every-stand-in-settled-at-once.md)
 - [Facts took the room that their verdicts needed](bugs/bug-facts-took-the-room-of-their-verdicts.md)
 - [A failed trial of seeds stopped all continuing](bugs/bug-failed-seed-trial-stops-all-continuing.md)
@@ -1105,6 +1111,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After seven months, no store node could restart](bugs/bug-no-store-node-restarts-after-seven-months.md)
 - [A pod under notice got no successor under `fixed`](bugs/bug-noticed-pod-got-no-successor.md)
 - [An older answer unbound a key](bugs/bug-older-answer-unbinds-a-key.md)
+- [On a link that loses packets, one connection capped a trunk](bugs/bug-one-connection-capped-a-trunk.md)
 - [One key in two headers went abroad](bugs/bug-one-key-in-two-headers-goes-abroad.md)
 - [An open call resumed outside its geos](bugs/bug-open-call-resumes-outside-its-geos.md)
 - [Lost pods were not replaced for open streams](bugs/bug-open-streams-were-no-demand.md)
@@ -1115,6 +1122,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Rival publications lost a binding](bugs/bug-rival-publications-lose-a-binding.md)
 - [A rollback ignored a new binding](bugs/bug-rollback-ignores-a-new-binding.md)
 - [Four faults of a large fleet's settlers](bugs/bug-settlers-outgrew-their-bounds.md)
+- [Deadlines that could not be met bought prefill for nothing](bugs/bug-short-deadlines-bought-free-prefill.md)
 - [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
 - [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
 - [A stray file beside the weights got every engine refused](bugs/bug-stray-file-refuses-an-engine.md)

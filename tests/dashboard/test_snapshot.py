@@ -277,3 +277,28 @@ def test_each_model_has_its_own_rates_and_pods(capsys):
     assert seen == [("usual", 1, 5, 1), ("rare", 0, 1, 0)]
     print_status(snapshot)
     assert "rare" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("after_s", "state"), [(1, "booting"), (11, "silent")])
+def test_a_pod_that_has_booted_is_given_time_to_be_heard(after_s, state):
+    builder, order = SnapshotBuilder(LAPTOP), LaunchOrder("us-east-pod-10", "us-east", "decode", False)
+    for at_s, listed in (0, "booting"), (after_s, "running"):
+        answers = answers_of(LAPTOP, at_s)
+        answers.listing.instances.append(Instance(order, listed))
+        pods = builder.build(answers).regions[0].pods
+    assert pods[-1].state == state
+
+
+def test_a_look_up_lists_a_request_with_its_ending():
+    builder = SnapshotBuilder(LAPTOP)
+    steps = [
+        {"event": "arrived", "at": 5},
+        {"event": "accepted", "at": 6, "scheduler": "eu-west-scheduler-0"},
+    ]
+    usage = {"prompt_tokens": 3, "prompt_tokens_details": {"cached_tokens": 0}}
+    builder.requests.note([RequestStats("seen", 5, "eu-west-scheduler-0", "running", 3, 0, "reuse", False)])
+    for name in "seen", "unseen":
+        record = {"id": name, "status": "completed", "usage": usage, "timeline": steps, "plan": None}
+        builder.requests.note_record(record)
+    builder.build(answers_of(LAPTOP))
+    assert {each.id for each in builder.requests.newest("eu-west completed")} == {"seen", "unseen"}

@@ -412,6 +412,8 @@ class ApiServer:
         has_body = route.method == b"POST"
         is_bound = has_body and account and account.tenant.geos
         if account and is_bound and (misdirection := self._geographies.misdirection(account.tenant)):
+            account.totals.offered += 1
+            account.totals.refused += 1
             return Routed(quota, misdirection)
         if account and has_body and (event_id := http.headers.get(b"last-event-id")):
             try:

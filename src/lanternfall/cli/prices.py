@@ -10,7 +10,9 @@ from lanternfall.config.errors import InputError, NotDone
 app = Typer(help="Tell the controller what its pods cost now.", no_args_is_help=True)
 
 RegionName = Annotated[str, Argument(metavar="REGION", help="The region.")]
-PoolName = Annotated[str, Argument(metavar="POOL", help="A rented pool. By default, spot or on-demand.")]
+PoolName = Annotated[
+    str, Argument(metavar="POOL", help="A rented pool. If its region lists none, spot or on-demand.")
+]
 _AWAIT_STORE_S = 15.0
 _MAX_HOURS = 87_600
 
@@ -57,8 +59,10 @@ def _write(cluster: ClusterOptions, region: str, pool: str, usd: float | None, h
         if not (published := (await table.get(BOOTSTRAP_KEY)).value):
             raise InputError("no fleet is published in that store")
         layout = decode_bootstrap(published).layout
-        if not layout.fleet.controllers or (layout.nodes and not layout.fleet.has_pools):
-            raise InputError("prices need a controller with --commands or --kubernetes, or one with `pools`")
+        if not layout.fleet.controllers:
+            raise InputError("only a controller uses prices, and this fleet has `controllers = 0`")
+        if layout.nodes and not layout.fleet.has_pools:
+            raise InputError("`up` emulates this fleet's prices. To set them, give its regions `pools`")
         usual = file_prices(layout.fleet)
         if region not in usual:
             raise InputError(f"REGION must be one of {', '.join(usual)}, not {region}")

@@ -139,7 +139,8 @@ class Poller:
                             raise InputError("records as old as that request's are no longer kept")
                         raise unknown
                     if response.status == 200:
-                        return dict(await response.json())
+                        self._snapshot_builder.requests.note_record(record := dict(await response.json()))
+                        return record
             except (aiohttp.ClientError, OSError):
                 continue
         raise NotDone("no scheduler can look it up just now")

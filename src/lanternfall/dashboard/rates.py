@@ -54,6 +54,7 @@ class TenantFigures(Struct, frozen=True):
     mean_ttft_ms: float | None
     max_tokens_per_min: int | None  # This and the next are over the whole fleet.
     model_tokens_per_min: dict[str, int]
+    geos: tuple[str, ...] = ()
 
 
 class ModelFigures(Struct, frozen=True):
@@ -167,6 +168,7 @@ def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
             mean_ttft_ms=1000 * rate["ttft_s"] / rate["first_tokens"] if rate["first_tokens"] else None,
             max_tokens_per_min=tenant.max_tokens_per_min,
             model_tokens_per_min=tenant.model_tokens_per_min,
+            geos=tenant.geos,
         )
 
     return sorted(

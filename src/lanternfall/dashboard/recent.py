@@ -2,10 +2,12 @@
 
 from collections.abc import Iterable
 from heapq import nlargest
+from typing import Any, get_args
 
 from msgspec.structs import replace
 
 from lanternfall.api.observe.stats import RequestStats
+from lanternfall.records.facts import Ending
 
 _KEPT_REQUESTS = 5000
 _LISTED_REQUESTS = 12
@@ -27,6 +29,24 @@ class RecentRequests:
         while len(self._seen) > _KEPT_REQUESTS:
             del self._seen[next(iter(self._seen))]
         self._running = [request.id for request in self._seen.values() if request.status == "running"]
+
+    def note_record(self, record: dict[str, Any]) -> None:
+        """Takes the answer to a look-up, which knows how a request ended even if no poll saw that."""
+        if record["status"] not in get_args(Ending) or not (usage := record["usage"]):
+            return
+        steps = record["timeline"]
+        self._running = [each for each in self._running if each != record["id"]]
+        self._seen[record["id"]] = RequestStats(
+            record["id"],
+            steps[0]["at"],
+            next((step["scheduler"] for step in steps if step.get("scheduler")), ""),
+            record["status"],
+            usage["prompt_tokens"],
+            usage["prompt_tokens_details"]["cached_tokens"],
+            record["plan"] and record["plan"]["transport"],
+            any(step["event"] in ("moved", "resumed") for step in steps),
+            record.get("tenant") or "",
+        )
 
     def newest(self, containing: str = "") -> list[RequestStats]:
         """Returns those that have every word, in any letter case."""

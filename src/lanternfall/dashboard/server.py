@@ -164,6 +164,8 @@ def run_alone(
 ) -> None:
     """For a cluster that is found through its store. `on_starting` is given the page's link."""
     bootstrap = fetch(access, state / f"{DASHBOARD_NODE}.invitation")
+    if bootstrap.layout.nodes:
+        raise access.complaint("that store belongs to `lanternfall up`, which serves a dashboard of its own")
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
     setup = Setup(
         replace(bootstrap.layout, hosts=(host,)), access.secret, alphabet, Cores(), state, 0, access.tls

@@ -34,6 +34,7 @@ from lanternfall.protocol.sizing import Instance, Listing, Quote
 from lanternfall.records.live import RecordsStatus
 from lanternfall.records.settling import SettlerStatus
 
+_JOIN_S = 10.0  # From the end of a pod's boot until schedulers have heard from it.
 _STALLED_S = 60.0  # A settler saves a checkpoint at least twice as often.
 
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
@@ -106,6 +107,7 @@ class RegionSnapshot(Struct, frozen=True):
     spot_usd_per_hour: float | None
     on_demand_usd_per_hour: float | None
     pools: list[PoolSnapshot] = []  # If it lists any.
+    geo: str = ""
 
 
 class LinkSnapshot(Struct, frozen=True):
@@ -161,6 +163,7 @@ class SnapshotBuilder:
         self._windows: dict[str, RateWindow] = {}
         # Kept, so that the total does not fall while a link emulator is silent.
         self._egress_usd: dict[tuple[str, str], float] = {}
+        self._booting_s: dict[str, float] = {}  # When each pod that has yet to answer was last seen to boot.
         self._spending = Slope()
         self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
         self._granting: defaultdict[tuple[str, str], Slope] = defaultdict(Slope)
@@ -171,6 +174,7 @@ class SnapshotBuilder:
         for name, stats in answers.snapshots.items():
             self._windows.setdefault(name, RateWindow()).add(stats)
         seen = _stats_by_region(answers)
+        self._note_boots(answers, seen)
         links = self._links(answers, seen)
         windows = [self._windows[name] for name in answers.snapshots]
         overall = figures(windows)
@@ -209,6 +213,16 @@ class SnapshotBuilder:
             nodes={node.name: node.url for node in answers.nodes if node.running},
         )
 
+    def _note_boots(self, answers: Answers, seen: dict[str, RegionStats]) -> None:
+        instances = answers.listing.instances if answers.listing else []
+        self._booting_s |= {each.order.name: answers.at_s for each in instances if each.state == "booting"}
+        heard = {pod.name for region in seen.values() for pod in region.pods if pod.answering}
+        self._booting_s = {
+            name: at_s
+            for name, at_s in self._booting_s.items()
+            if name not in heard and answers.at_s < at_s + _JOIN_S
+        }
+
     def _links(self, answers: Answers, seen: dict[str, RegionStats]) -> list[LinkSnapshot]:
         readings = {(reading.source, reading.target): reading for reading in answers.readings}
         for ends, reading in readings.items():
@@ -245,7 +259,13 @@ class SnapshotBuilder:
         names |= {pod.name for pod in heard.values() if pod.answering}
         unheard: PodState = "silent" if region_stats else "unknown"
         pods = [
-            _pod(region, name, rented.get(name), heard.get(name), unheard)
+            _pod(
+                region,
+                name,
+                rented.get(name),
+                heard.get(name),
+                "booting" if name in self._booting_s else unheard,
+            )
             for name in sorted(names, key=_in_number_order)
         ]
         quote = listing.quotes.get(region.name) if listing else None
@@ -258,6 +278,7 @@ class SnapshotBuilder:
             (quote and quote.spot_usd_per_hour) or None,
             (quote and quote.on_demand_usd_per_hour) or None,
             [*_pools(region, names, rented, quote)] if region.pools else [],
+            region.geo or "",
         )
 
 

@@ -156,6 +156,7 @@ class Request:
     worked_s: float = (
         -inf
     )  # When its engine last showed that it is making tokens, which it sends only at the end.
+    started_late: bool = False  # Its first token missed the TTFT SLO.
     group: PromptGroup | None = None
     residency: Residency | None = None  # If it is bound. Its `root` then depends on that.
     image_chat: bytes = b""  # The JSON of its messages, if they have images. See `protocol.images`.

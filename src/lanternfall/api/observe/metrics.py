@@ -107,6 +107,7 @@ class ModelMetrics:
         self.prompt_tokens = self.generation_tokens = 0
         self.cache_queries = self.cache_hits = self.host_queries = self.host_hits = 0
         self.running = self.waiting = 0
+        self.completed_late = 0
         self.queue_s, self.first_token_s, self.whole_s = (Durations() for _ in range(3))
         self.token_s = Durations(_TOKEN_SECONDS + _TOKEN_SECONDS_BEYOND)
         # An alert on an increase cannot see the first one unless the series began at 0.
@@ -148,6 +149,10 @@ class Metrics:
                 else:
                     vars(total)[name] += figure
         return total
+
+    @property
+    def misdirected(self) -> int:
+        return self._responses[421]
 
     def count_response(self, status: int) -> None:
         self._responses[status] += 1

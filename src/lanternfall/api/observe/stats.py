@@ -79,6 +79,7 @@ class TenantStats(Struct, frozen=True, gc=False):
     opened_s: float = 0.0  # The scheduler's uptime when these totals began.
     max_tokens_per_min: int | None = None  # This and the next are over the whole fleet.
     model_tokens_per_min: dict[str, int] = {}
+    geos: tuple[str, ...] = ()
 
 
 class StatsSnapshot(Struct, frozen=True):
@@ -114,15 +115,15 @@ def stats(
     totals = metrics.of_all_models()
     tenants = scheduler.tenants.in_force.values() if ask.with_needs else ()
     counts: dict[str, float] = {
-        "offered": counters.offered,
-        "refused": counters.refused,
+        "offered": counters.offered + metrics.misdirected,
+        "refused": counters.refused + metrics.misdirected,
         "forwarded": counters.forwarded,
         "failovers": counters.failovers,
         "prompt_tokens": totals.cache_queries,  # Of the requests whose cache hit is known.
         "cached_tokens": totals.cache_hits,
         "host_queries": totals.host_queries,
         "host_tokens": totals.host_hits,
-        "late": scheduler.sequencer.late,
+        "late": totals.completed_late,  # Counted as they complete, so that both fall in one window.
         "output_tokens": scheduler.sequencer.output_tokens,
         "completed": totals.completed.total(),
         "unfinished": _failed(totals),
@@ -165,7 +166,7 @@ def _model_counts(pool: Pool, metrics: ModelMetrics) -> dict[str, float]:
     return {
         "offered": pool.offered,
         "refused": pool.refused,
-        "late": pool.late,
+        "late": metrics.completed_late,
         "completed": metrics.completed.total(),
         "unfinished": _failed(metrics),
         "prompt_tokens": metrics.cache_queries,
@@ -190,6 +191,7 @@ def _tenant(account: Account, started_s: float) -> TenantStats:
         account.opened_s - started_s,
         tenant.max_tokens_per_min,
         {model: limit for model, limit in (tenant.model_tokens_per_min or {}).items() if limit},
+        tenant.geos or (),
     )
 
 

@@ -71,6 +71,7 @@ class ReplyCounter:
             metrics.transports[outcome.plans[0][1].transport] += 1
         account.totals.output_tokens += position
         if ending == "completed":
+            metrics.completed_late += request.started_late
             metrics.whole_s.observe(now_s - request.arrived_s)
             if position > 1:  # To its ending, as `vllm bench` counts.
                 metrics.token_s.observe((now_s - outcome.first_token_s) / (position - 1))

@@ -18,12 +18,12 @@ export function send(onChange) {
 async function converse(onChange) {
   const stopper = new AbortController();
   const messages = [{ role: "user", content: byId("message").value }];
-  Object.assign(chat, { stop: () => stopper.abort(), id: null, pod: null, region: byId("origin").value });
+  Object.assign(chat, { stop: () => stopper.abort(), id: null, pod: null, region: null });
   byId("reply").replaceChildren();
   say("dim", "Waiting for admission…");
   onChange();
   try {
-    const ask = { messages, region: chat.region, max_tokens: REPLY_TOKENS, ignore_eos: true };
+    const ask = { messages, region: byId("origin").value, max_tokens: REPLY_TOKENS, ignore_eos: true };
     for await (const part of partsOf(await call("chat", ask, stopper.signal))) {
       if (part.type === "text") write(part.text);
       else if (part.type === "ended") conclude(part);
@@ -50,7 +50,7 @@ export function drawChat() {
   byId("stop").disabled = !chat.stop;
   draw("chat-actions", html`
     <button class="danger" data-preempt="${chat.pod}" data-notice="0" ${!chat.pod && "disabled"}>Preempt its pod</button>
-    <button class="danger" data-kill="${chat.region}" ${!chat.pod && "disabled"}>Kill its region's schedulers</button>`);
+    <button class="danger" data-kill="${chat.region}" ${!(chat.pod && chat.region) && "disabled"}>Kill its region's schedulers</button>`);
 }
 
 function write(...content) {

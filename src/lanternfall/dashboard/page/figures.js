@@ -24,7 +24,7 @@ export function drawFigures({ figures, history, ...snapshot }) {
       html`${figures.good_fraction != null && html`<span class="${tone}">${percent(figures.good_fraction)} good</span> ·`}
         <span>${number(figures.offered_per_s)} offered</span> · <span>${number(figures.refused_per_s)} refused</span>`,
       spark(compact, "--green", "good_per_s", "offered_per_s")),
-    card("Time to first token", seconds(figures.ttft_p50_ms), "median", idle || `p99 about ${seconds(figures.ttft_p99_ms)}`,
+    card("Time to first token", seconds(figures.ttft_p50_ms), "rough median", idle || `p99 about ${seconds(figures.ttft_p99_ms)}`,
       spark(roundTime, "--blue", "ttft_p50_ms", "ttft_p99_ms")),
     card("Inter-token latency", seconds(figures.itl_p50_ms), "median",
       figures.itl_p50_ms == null ? idle || "No reply ended in the last ten seconds"

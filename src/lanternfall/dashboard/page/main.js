@@ -57,6 +57,10 @@ function redraw() {
 function offerUnlock(isLocked) {
   byId("unlock").hidden = !isLocked;
   byId("wrong-key").hidden = !hasKey();
+  if (isLocked && picked.request) {
+    picked.request = settled = null;
+    drawNoRequest("A request's record is shown only with the key.");
+  }
 }
 
 function markStale(why, tone = "bad") {
@@ -95,7 +99,10 @@ async function refreshRequests() {
   for (const id of wanted) {
     try {
       const record = await get(`requests/${encodeURIComponent(id)}`);
-      if (id === chat.id && chat.stop) chat.pod = record.decode_pod;
+      if (id === chat.id && chat.stop) {
+        const scheduler = record.timeline.findLast((step) => step.event === "accepted" || step.event === "resumed")?.scheduler;
+        Object.assign(chat, { pod: record.decode_pod, region: scheduler?.replace(/-scheduler-.*/, "") });
+      }
       if (id !== picked.request) continue;
       drawRequest(record);
       if (record.final) settled = id;
@@ -156,9 +163,10 @@ document.addEventListener("click", ({ target, detail }) => {
   if (target.id !== "traffic") redraw();
 });
 
-byId("traffic").addEventListener("change", ({ target: { checked } }) => {
+byId("traffic").addEventListener("change", async ({ target, target: { checked } }) => {
   switchedAtMs = performance.now();
-  order("traffic", checked, checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off");
+  const done = checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off";
+  if (!(await order("traffic", checked, done))) target.checked = !checked;
 });
 
 for (const id of ["tenant-filter", "tenant-order"]) byId(id).addEventListener("input", () => CLICKS.turn({ turn: 0 }));

@@ -20,7 +20,7 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
   const size = most <= MAX_LABELLED_PODS ? "labelled" : most <= MAX_LARGE_PODS ? "large"
     : most <= MAX_MEDIUM_PODS ? "medium" : "small";
   const tiered = pods.some((pod) => pod.host_fraction != null);
-  const label = (pod) => html`${pod.name.replace(/.*-(?=\w+-\d+$)/, "")}<small>${pod.state === "serving"
+  const label = (pod) => html`${pod.name.match(/-pod-(.+-\d+)$/)?.[1] ?? pod.name.replace(/.*-(?=\w+-\d+$)/, "")}<small>${pod.state === "serving"
     ? pod.streams ? count(pod.streams, "stream") : pod.activity : pod.state}</small>`;
   const chosen = pods.find((pod) => pod.name === picked);
   const square = (pod) => html`<button data-pod="${pod.name}" title="${pod.name}: ${describe(pod)}"
@@ -28,11 +28,11 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
     style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
   const priced = (pool) => html`<small title="${pool.profile}, ${dollars(pool.usd_per_hour)} an hour in all">${pool.name}:
     ${whole(pool.pods)} ${pool.market} at ${dollars(pool.usd_per_pod_hour)}</small>`;
-  const row = ({ name, cloud, schedulers, figures, pods, totals, pools = [], ...prices }) => {
+  const row = ({ name, cloud, geo, schedulers, figures, pods, totals, pools = [], ...prices }) => {
     const all = podsIn([{ totals }]);
     // Pods stay in the order of their names, so that a square does not jump when its work changes.
     return html`<tr>
-      <td><b>${name}</b><small>${cloud} · <span class="${!schedulers && "bad"}">${count(schedulers, "scheduler")}</span></small>
+      <td><b>${name}</b><small>${cloud} · ${geo && `${geo} · `}<span class="${!schedulers && "bad"}">${count(schedulers, "scheduler")}</span></small>
       <td class="left"><div class="pods ${size}">${pods.map(square)}</div>
         ${all > pods.length && html`<small>The least healthy ${pods.length} of ${count(all, "pod")}</small>`}
       <td>${whole(totals.decoding)} of ${whole(podsIn([{ totals }], "serving", "slow"))}<small>${percent(totals.busy_fraction)} busy</small>

@@ -3,6 +3,7 @@
 import { byId, compact, count, draw, duration, html, number, timeOfDay, whole } from "./draw.js";
 
 const limitsOf = (tenant) => [
+  tenant.geos?.length && `only in ${tenant.geos.join(" or ")}`,
   tenant.max_requests_per_s && `${tenant.max_requests_per_s}/s`,
   tenant.max_streams && count(tenant.max_streams, "stream"),
   tenant.max_tokens_per_min && `${count(tenant.max_tokens_per_min, "token")}/min`,

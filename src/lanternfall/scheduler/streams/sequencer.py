@@ -206,7 +206,7 @@ class TokenSequencer:
         if stream and not (stream.request.resume or stream.has_first_token):
             stream.has_first_token = True
             self.first_token_s += now_s - stream.request.arrived_s
-            is_late = now_s > stream.limit_s and not stream.request.flex
+            is_late = stream.request.started_late = now_s > stream.limit_s and not stream.request.flex
             self.late += is_late
             stream.pool.late += is_late and stream.request.tenant not in stream.pool.fair_share.flooders
 
