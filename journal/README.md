@@ -1126,6 +1126,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Short deadlines waited behind a crowd of resumes](bugs/bug-short-deadlines-waited-behind-a-crowd-of-resumes.md) (**partly fixed**)
 - [Recorders that had stopped in order stopped every verdict](bugs/bug-stopped-recorders-stopped-every-verdict.md)
 - [A stray file beside the weights got every engine refused](bugs/bug-stray-file-refuses-an-engine.md)
+- [The dashboard and `status` said false things](bugs/bug-the-dashboard-said-false-things.md)
 - [The longest try of a call was waived](bugs/bug-the-longest-try-of-a-call-was-waived.md)
 - [The pacer ended routes that it had itself stopped reading](bugs/bug-the-pacer-ends-a-route-that-it-does-not-read.md)
 - [Thousands of orders stopped the controller](bugs/bug-thousands-of-orders-stopped-the-controller.md)

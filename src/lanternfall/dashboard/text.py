@@ -82,8 +82,8 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; SLO {objective}\n"
         f"Prefix cache {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
         f"Cost         {_or_dash(snapshot.usd_per_hour, '${:,.0f}')} an hour, "
-        f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good, "
-        f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} since `up` started"
+        f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good"
+        + ("" if snapshot.spent_usd is None else f", ${snapshot.spent_usd:,.2f} since `up` started")
     )
     if settlers := snapshot.settlers:
         pending = sum(each.pending_requests for some in settlers.values() for each in some)
