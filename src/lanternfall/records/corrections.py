@@ -17,7 +17,7 @@ from lanternfall.records.outcome import Bill, outcome
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import Verdict
 
-_PREFIX = "corrections."
+_HOUR_MS = 3600_000
 
 
 class Overcharge(Struct, frozen=True, tag=1):
@@ -92,23 +92,24 @@ def _overcharge(verdict: Verdict, withdrawals: list[Fact]) -> Overcharge | None:
 
 async def save_overcharge(table: Table, each: Overcharge) -> None:
     """One that takes the whole request off its bill replaces one that took a part."""
-    key = f"{_PREFIX}{each.arrived_ms // 3600_000}.{_tag_of(each.tenant)}.{each.request_id.encode().hex()}"
-    await table.put(
-        f"{key}.{'on' if each.requests < 0 else 'off'}", pack(each), revision=None if each.requests else 0
+    hour = each.arrived_ms // _HOUR_MS
+    key = (
+        f"{_prefix(hour // 24, each.tenant)}{hour}.{each.request_id.encode().hex()}.{int(each.requests < 0)}"
     )
+    await table.put(f"corrected.{hour // 24}", b"1", revision=0)
+    await table.put(key, pack(each), revision=None if each.requests else 0)
 
 
-def _tag_of(tenant: str) -> str:
-    return str(crc32(tenant.encode()))
+def _prefix(day: int, tenant: str | None) -> str:
+    return f"corrections.{day}." + ("" if tenant is None else f"{crc32(tenant.encode())}.")
 
 
 async def read_overcharges(table: Table, hours: range, tenant: str | None) -> list[Overcharge]:
     """Returns those of the requests that arrived in those hours, in order."""
-
-    def is_wanted(key: str) -> bool:
-        _, hour, tag, *_ = key.split(".")
-        return int(hour) in hours and (tenant is None or tag == _tag_of(tenant))
-
-    entries = await map_concurrently(table.get, sorted(filter(is_wanted, await table.keys_under(_PREFIX))))
+    days = (int(key.split(".")[1]) for key in await table.keys_under("corrected."))
+    prefixes = (_prefix(day, tenant) for day in days if hours.start // 24 <= day <= (hours.stop - 1) // 24)
+    listings = await map_concurrently(table.keys_under, prefixes)
+    keys = sorted((int(key.split(".")[3]), key) for listing in listings for key in listing)
+    entries = await map_concurrently(table.get, (key for hour, key in keys if hour in hours))
     found = (msgspec.msgpack.decode(entry.value, type=Overcharge) for entry in entries)
     return [each for each in found if tenant in (None, each.tenant)]
