@@ -10,6 +10,8 @@
 
 **Fix.** It is the earliest of the slowest trio's marks, the start of a gap that is in no hole yet, and a second before the oldest completion that is not counted. The campaign also showed that a restore's hole ended too early if marks were behind, so it now lasts until the nodes started again. A request that is waived because lost entries may have billed it leaves a hole too.
 
+A completion stopped holding it back while its client was on another branch of the reply, which campaign seed 300100250 showed. Now only a withdrawal does that.
+
 **Test.** `tests/records/test_expiry.py`. The campaign checks an export every half minute or so.
 
 **Cost.** It now stands still while a trio is silent or a completion waits, and it can go back. On engines that do not repeat themselves it is at least 30 s old.

@@ -267,8 +267,8 @@ class Marker:
         """Notes an orderly stop, after `stop_taking`. All that it took with a stamp must have been shipped."""
         if self._kept and self._run and self._kept.mark.key == self._run.key:
             await self._write(replace(self._kept, stop=_Stop(self.runs, self._remembers_from)))
-            if self._run.from_ms < FOREVER_MS:
-                is_closing = await self._may_close()
+            if (has_vouched := self._run.from_ms < FOREVER_MS) or self._has_read_log:
+                is_closing = has_vouched and await self._may_close()
                 last = replace(self._run, is_closing=is_closing, has_stopped=True)
                 await self._write(replace(self._kept, mark=last))
                 await self._shipper.mark(last)

@@ -11,6 +11,7 @@ from lanternfall.records.marks import (
     OPERATOR,
     Coverage,
     Mark,
+    quorum_of,
     recorders_of,
     removal_mark,
     trio_name,
@@ -61,8 +62,11 @@ def retirements_of_stopped(coverage: Coverage, fleet: Fleet, read_ms: int) -> li
         last = [by_name.get(name) for name in recorders_of(trio)]
         if all(each and (each.has_stopped or each.has_left) for each in last):
             awaited = {each.recorder for each in last if each and not each.has_left}
+            has_dissolved = len(awaited) < quorum_of(trio)
             is_older = all(by_name[name].started_ms < read_ms for name in awaited)
-            if is_older and awaited.isdisjoint(name for name, _, _ in starting_nodes(fleet)):
+            if (has_dissolved or is_older) and awaited.isdisjoint(
+                name for name, _, _ in starting_nodes(fleet)
+            ):
                 started_ms = max(each.started_ms for each in by_name.values())
                 at_ms = max(coverage.whole_through_ms(trio), started_ms + 1)
                 has_region = any(name.rsplit("-", 2)[0] in regions for name in recorders_of(trio))

@@ -839,7 +839,7 @@ class Settler:
         """Returns the request's verdict, or notes when to look at it again."""
         found = outcome(pending.decoded_facts(), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
-        if found.status != "completed":
+        if found.status != "completed" and not pending.completed_ms:  # A branch that was left may come back.
             pending.ended_ms = FOREVER_MS
         due_ms = covered_ms if covered_ms > self.covered_ms else 0
         is_news = found.call and not pending.has_claimed and self._waivers.note_waiting(found, due_ms)

@@ -183,5 +183,14 @@ def test_a_latest_resume_goes_on_though_its_scheduler_has_not_heard_that_its_pod
     assert run_api_seed(seed).breaches == []
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [300_100_150, 300_100_250],
+    ids=["a recorder stops before it vouches", "a client leaves a completed branch"],
+)
+def test_neither_verdicts_nor_exports_lose_sight_of_a_request(seed):
+    assert run_api_seed(seed).breaches == []
+
+
 def test_a_regrouping_while_the_store_is_away_leaves_no_doubt():
     assert run_api_seed(714_002_562).breaches == []
