@@ -10,6 +10,7 @@ That stream had no quorum 5 s and 22 s after the stop. Usage was at most 19 s be
 **Cause.** The keeper reads the files of a server that is writing and trimming them. It ended the server if two looks 0.3 s apart suspected one stream, for whatever reasons.
 A file grows page by page during one large write, so a look can find half a message. A trim can also overtake a look, which then finds a gap in the middle of the log.
 The drill's log does not say which it met.
+We looked 2,048 times at one sound server that took 250 KB messages and was trimmed. 95 looks found half a message, and none a gap. The old rule would have ended that server twice in 40 s, and the new one never.
 
 **Fix.** A doubt now names its evidence: the file and the byte, or the first number that is missing. Only the same doubt in two looks ends the server, and the message gives it. A file's unreadable end must last 5 s, since a starved server can stand still in one write.
 

@@ -1,6 +1,6 @@
 # A machine could not return after a rollout
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a model that tested the operator's commands
 
@@ -8,7 +8,7 @@
 
 **Cause.** Machines compared digests of the model at the top of their files, which the rollout had removed.
 
-**Fix.** Rule 5. A machine that starts asks the others for their catalog, and joins its lineage if they mean the same by each of its models. It still cannot if the file's top-level tokenizer has changed, since the catalog leaves out that one's alphabet.
+**Fix.** Rule 5. A machine that starts asks the others for their catalog, and joins its lineage if they mean the same by each of its models. [A second fix](bug-machine-cannot-rejoin-with-another-tokenizer.md) covers a top-level tokenizer that has changed.
 
 **Test.** `tests/cluster/test_machines.py::test_either_machine_comes_back_on_a_file_that_has_dropped_the_first_model`.
 

@@ -1,9 +1,10 @@
 import asyncio
+import json
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 from itertools import permutations
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 import uvloop
@@ -12,6 +13,7 @@ from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.runtime import store, store_connection
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection
+from tests.known_issues import known_issue
 from tests.runtime.test_rpc import until
 
 
@@ -223,6 +225,34 @@ async def test_a_recent_write_to_a_stream_spares_its_readers_the_empty_commit(mo
     monkeypatch.setattr(store_connection, "_LEADS_FOR_S", 0)
     await connection.confirm_leader("log")
     assert subjects[2:] == ["PURGE.log"]
+
+
+@known_issue
+async def test_a_leader_that_was_deposed_just_after_a_write_denies_nothing():
+    """Its successor has confirmed the key. It can commit nothing more, but still answers."""
+
+    async def request(subject, *_, **__):
+        if "PURGE" in subject:
+            raise TimeoutError
+        answers = {"GET": {"error": {"err_code": NO_MESSAGE}}, "INFO": {"state": {}}}
+        answer = next((answers[word] for word in subject.split(".") if word in answers), None)
+        return Mock(data=json.dumps(answer or {"stream": "table", "seq": 7}).encode())
+
+    connection = StoreConnection([], b"", 3)
+    connection._client = Mock(request=request)
+    with patch.object(store_connection, "time", Mock(monotonic=lambda: 0.0)), suppress(store.StoreAway):
+        await (table := store.Table(connection, "table")).put("other", b"")
+        assert (await table.get("key")).revision
+
+
+async def test_a_table_lists_more_keys_than_one_answer_holds():
+    async def ask(_, body):
+        first = json.loads(body)["offset"]
+        return {"total": len(subjects), "state": {"subjects": dict.fromkeys(subjects[first : first + 10], 1)}}
+
+    subjects = [f"table.{n:02}" for n in range(25)]
+    table = store.Table(Mock(ask=ask, confirm_leader=AsyncMock()), "table")
+    assert await table.keys() == [f"{n:02}" for n in range(25)]
 
 
 def stream_info(*lags, since="monday", heard_s=0.1):

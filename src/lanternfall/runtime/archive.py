@@ -240,6 +240,13 @@ class LiveLog:
         return info
 
 
+async def stream_states(connection: StoreConnection) -> dict[str, LiveState]:
+    """It asks for all at once, since each takes two round trips to a leader that may be far."""
+    names = await stream_names(connection)
+    states = await asyncio.gather(*(LiveLog(connection, name).state() for name in names))
+    return dict(zip(names, states, strict=True))
+
+
 class LogReader:
     """Joins a log's archive and its live log. Every method raises `StoreAway` if it cannot be sure."""
 

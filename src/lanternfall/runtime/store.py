@@ -242,15 +242,27 @@ class Table:
         return headers["Status"] in ("204", "404")  # The end of the batch, and nothing new.
 
     async def keys(self, pattern: str = "*") -> list[str]:
+        """NATS lists 100,000 at a time, in order. One that is added meanwhile makes another come twice."""
+        subjects: list[str] = []
+        while True:
+            reply = await self._info({"subjects_filter": f"{self.name}.{pattern}", "offset": len(subjects)})
+            subjects += (page := reply.get("state", {}).get("subjects", ()))
+            if not page or len(subjects) >= reply.get("total", 0):
+                return [unquote(subject.partition(".")[2]) for subject in dict.fromkeys(subjects)]
+
+    async def is_empty(self) -> bool:
+        return not (await self._info({})).get("state", {}).get("messages")
+
+    async def _info(self, query: dict[str, Any]) -> dict[str, Any]:
+        """Returns nothing of a table that has yet to be made."""
         await self.connection.confirm_leader(self.name)
-        query = msgspec.json.encode({"subjects_filter": f"{self.name}.{pattern}"})
-        reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
+        reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", msgspec.json.encode(query))
         if reply.get("error", {}).get("err_code") == NO_STREAM:
-            return []
+            return {}
         # Any replica answers while there is no leader, and it may be behind.
         if "error" in reply or not reply.get("cluster", {"leader": "alone"}).get("leader"):
             raise StoreAway
-        return [unquote(subject.partition(".")[2]) for subject in reply["state"].get("subjects", ())]
+        return reply
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
         """The new revision, once a majority has the value on disk; or 0 if the key was not at `revision`."""

@@ -65,9 +65,9 @@ class _Table:
     async def get_newer(self, key, revision):
         return entry if (entry := await self.get(key)).revision > revision else None
 
-    async def keys(self):
+    async def is_empty(self):
         await self._travel()
-        return list(self._stored.entries)
+        return not self._stored.entries
 
     async def read_after(self, revision):
         await self._travel()

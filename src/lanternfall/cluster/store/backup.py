@@ -17,7 +17,7 @@ from lanternfall.cluster.store.archive.places import Place
 from lanternfall.cluster.store.archive.ranges import Ranges, merged, without
 from lanternfall.cluster.store.archive.service import Extent, Listing, Piece, Sizes, ask_to_flush
 from lanternfall.cluster.store.archive.shelf import Kind, Span
-from lanternfall.runtime.archive import NEAREST, LiveLog, LiveState, ask_archiver, is_table, stream_names
+from lanternfall.runtime.archive import NEAREST, LiveState, ask_archiver, is_table, stream_states
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, ask_store_id
 
@@ -73,7 +73,7 @@ class _Run:
     @classmethod
     async def begin(cls, connection: StoreConnection, place: Place) -> "_Run":
         store_id = await ask_store_id(connection)
-        states = {name: await LiveLog(connection, name).state() for name in await stream_names(connection)}
+        states = await stream_states(connection)
         run = cls(connection, store_id, copy := await open_copy(connection, place, store_id), states)
         for name, state in states.items():
             files = await asyncio.to_thread(copy.survey, name)

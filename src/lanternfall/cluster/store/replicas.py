@@ -37,6 +37,7 @@ _RECENT_KEYS = (
 _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
 _FLOORS = "floors"
+_TTL = re.compile(rb"Nats-TTL: (\d+)([smh]?)")
 # No key of these is replaced by one that expires sooner: ever (0), or for that long, less an hour for clocks.
 STEADY_TABLES = {"control": 0, "usage": 0, "coverage": 47 * 3600}
 
@@ -224,7 +225,7 @@ def key_digest(subject: bytes) -> str:
 
 def keep_s_of(headers: bytes) -> int:
     """How long a key lives, or 0 for ever."""
-    ttl = re.search(rb"Nats-TTL: (\d+)([smh]?)", headers)
+    ttl = _TTL.search(headers)
     return int(ttl[1]) * {b"m": 60, b"h": 3600}.get(ttl[2], 1) if ttl else 0
 
 
@@ -285,11 +286,12 @@ class _Block:
             self.size_bytes, self.crc, self.held, self.has_bad_checksum = 0, 0, Replica(), False
         self.inode, self.version = status.st_ino, (len(content), status.st_mtime_ns)
         start, key = self.size_bytes, disk.checksum_key(path)
+        table = path.parents[1].name if is_table else None
         for record in disk.records_in(content[start:]):
             self.size_bytes += record.size_bytes
             self.held.last_seq = max(self.held.last_seq, record.seq)
             if record.is_message:
-                self._add(record, path.parents[1].name if is_table else None)
+                self._add(record, table)
                 self.has_bad_checksum |= verifies and record.checksum != disk.checksum_of(record, key)
                 self.has_bad_checksum |= verifies and disk.has_a_false_length(record)
         self.crc = isal_zlib.crc32(content[start : self.size_bytes], self.crc)

@@ -70,8 +70,9 @@ async def plant(connection: StoreConnection, disk: Path) -> None:
         seed = msgspec.msgpack.decode((disk / _FILE).read_bytes(), type=Seed)
     except msgspec.DecodeError:
         raise InputError(f"{disk / _FILE} is damaged; empty {disk}, and run `store restore` again") from None
-    for config in sorted(seed.configs, key=lambda config: config["name"] != FOUNDING_TABLE):
-        await until_answered(open_stream, connection, config)
+    for is_first in (True, False):
+        configs = (each for each in seed.configs if (each["name"] == FOUNDING_TABLE) == is_first)
+        await asyncio.gather(*(until_answered(open_stream, connection, each) for each in configs))
     at, count = 0, _AT_FIRST
     while keys := seed.keys[
         at : at + count

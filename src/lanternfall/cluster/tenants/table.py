@@ -50,7 +50,7 @@ class StoredTenants:
                 self._last = entries[-1]
         except StoreAway:
             # A store of an earlier release gets this table only once all of its nodes run.
-            if self._last.revision or await self._table.keys():
+            if self._last.revision or not await self._table.is_empty():
                 raise
 
     async def give_back(self) -> None:

@@ -48,7 +48,7 @@ from lanternfall.runtime.archive import (
     is_skipped,
     is_table,
     released_before,
-    stream_names,
+    stream_states,
 )
 from lanternfall.runtime.process import rest, write_if_room
 from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
@@ -266,7 +266,7 @@ class Archiver:
         write_if_room(self._archive.folder / MANIFEST, pack(self._manifest), durably=True)
 
     async def _list_streams(self) -> dict[str, LiveState]:
-        states = {name: await self._live(name).state() for name in await stream_names(self._connection)}
+        states = await stream_states(self._connection)
         self._tables = [name for name, state in states.items() if is_table(state.config)]
         self._logs = [name for name in states if name not in self._tables]
         return states
