@@ -10,6 +10,7 @@ import pytest
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local import reload
 from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard import roll
 
@@ -75,3 +76,28 @@ async def test_a_store_node_that_takes_writes_must_also_have_caught_up(answer, i
     monkeypatch.setattr(roll, "ask_status", AsyncMock())
     poller = MagicMock(admin=AsyncMock(call=AsyncMock(side_effect=[answer])))
     assert await roll._takes_writes(poller, NodeEntry("store-0", "store", "here", 0, "")) == is_well
+
+
+@pytest.mark.parametrize(
+    ("reads_s", "waits_s", "is_back"), [(0, 20, True), (900, 100, True), (900, 200, False)]
+)
+async def test_a_store_node_may_take_long_only_to_read_its_disk(monkeypatch, reads_s, waits_s, is_back):
+    now_s = 0.0
+
+    async def sleep(for_s):
+        nonlocal now_s
+        now_s += for_s
+
+    async def ask_status(*_):
+        return PeerStatus(DiskStatus.OLD, waits_for=roll.OWN_DISK if now_s < reads_s else "a majority")
+
+    async def has_returned():
+        return now_s > reads_s + waits_s
+
+    monkeypatch.setattr(roll, "time", SimpleNamespace(monotonic=lambda: now_s))
+    monkeypatch.setattr(roll, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(roll, "ask_status", ask_status)
+    with (
+        nullcontext() if is_back else pytest.raises(NotDone, match="not come back, and waits for a majority")
+    ):
+        await roll._until_store_is_back(has_returned, "store-0", "")

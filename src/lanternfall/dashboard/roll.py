@@ -14,7 +14,7 @@ from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.reload import RELOAD_S, ROLL_LEASE_S, Release
 from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import NodeEntry
-from lanternfall.cluster.store.peers import ask_status
+from lanternfall.cluster.store.peers import OWN_DISK, ask_status
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.dashboard.drain import check_drain, drain_node, narrow_needs, progress_of
 from lanternfall.dashboard.poller import Poller, tries
@@ -22,7 +22,7 @@ from lanternfall.protocol.node import POD_ROLES
 
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
 _SERVING = {"serving", "slow"}
-_RETURN_S = 180.0
+_RETURN_S, _READING_S = 180.0, 3600.0
 _EXEC_S = 30.0  # A supervisor answers nothing while it reloads.
 _HEIR_S = 30.0
 _STORES_S = 15.0  # Longer than an election usually takes.
@@ -182,15 +182,37 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
         await poller.admin.call(supervisor, "fault", Fault("drain", [node.name], 0))
     except Unreachable:
         raise NotDone(f"the supervisor at {supervisor} does not answer") from None
-    await _until(is_back, node.name, drain_s + _RETURN_S)
+    if node.role == "store":
+        await _until_store_is_back(is_back, node.name, _address_of(poller, node))
+    else:
+        await _until(is_back, node.name, drain_s + _RETURN_S)
     return streams_left
+
+
+async def _until_store_is_back(is_back: Callable[[], Awaitable[bool]], name: str, address: str) -> None:
+    """The time that it takes to read its disk grows with the store's age, so its limit begins after that."""
+    read_s = time.monotonic()
+
+    async def is_back_unless_late() -> bool:
+        nonlocal read_s
+        if (status := await ask_status(address, _GREETING_S)) and status.waits_for == OWN_DISK:
+            read_s = time.monotonic()
+        elif time.monotonic() > read_s + _RETURN_S:
+            why = f", and {status.explanation}" if status and not status.server_name else ""
+            raise NotDone(f"{name} has not come back{why}, so no other node is restarted; see its log")
+        return await is_back()
+
+    await _until(is_back_unless_late, name, _READING_S)
+
+
+def _address_of(poller: Poller, store: NodeEntry) -> str:
+    return poller.manifest.stores[int(store.name.rpartition("-")[2])]
 
 
 async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
     """And has caught up. Until it greets clients, its `/health` may repeat the last process's."""
-    address = poller.manifest.stores[int(store.name.rpartition("-")[2])]
     try:
-        if (status := await ask_status(address, _GREETING_S)) and status.server_name:
+        if (status := await ask_status(_address_of(poller, store), _GREETING_S)) and status.server_name:
             async with poller.session.get(f"{store.url}/health") as response:
                 return response.ok and not await poller.admin.call(store.url, "is_behind", takes_s=_STORES_S)
     except Unreachable as error:

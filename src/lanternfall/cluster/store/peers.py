@@ -20,6 +20,8 @@ from lanternfall.runtime.store import TIMEOUT_S
 
 log = logging.getLogger(__name__)
 
+OWN_DISK = "its own disk to be read"  # What a node first waits for.
+
 
 class DiskStatus(StrEnum):
     RUNNING = "running"  # It votes in every group, though it may not be open to clients yet.

@@ -30,6 +30,7 @@ from lanternfall.cluster.store.comparison import Comparison
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.learning import Learner, drop_superseded
 from lanternfall.cluster.store.peers import (
+    OWN_DISK,
     DiskStatus,
     PeerStatus,
     ask_status,
@@ -105,7 +106,7 @@ class Admission:
 
     async def examine(self) -> None:
         site, me, status = self.site, self.me, DiskStatus.BLANK
-        me.wait_for("its own disk to be read")
+        me.wait_for(OWN_DISK)
         replicas: Replicas = {}
         if disk.is_half_learned(site.disk) and disk.damage_note(site.disk).exists():
             log.error(_IS_DAMAGED)
