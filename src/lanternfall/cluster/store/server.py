@@ -49,8 +49,9 @@ from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
 from lanternfall.runtime.store_connection import until_answered
 from lanternfall.runtime.tls import Tls, key_for
 
-# Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
-_GO_SETTINGS = {"GOGC": "25"}
+# By so many percent Go lets a heap grow before it collects. A young store's is mostly a few large buffers, which
+# are quick to collect, but each collection goes through every key: journal/an-aged-store.md.
+_YOUNG_GROWTH, _AGED_GROWTH = "25", "100"
 # Most of a quiet server's CPU time goes in waking threads (journal/what-the-store-spends.md). So a small fleet's
 # has one, and Go's monitor thread, which asks to sleep for 20 µs at a time, is let sleep for longer.
 _MAX_THREADS, _MAX_LANES_FOR_ONE_THREAD = 4, 1000
@@ -89,6 +90,7 @@ class StoreSite:
     archive: ArchiveOptions = field(default_factory=ArchiveOptions)
     pacer_pid: int = 0
     threads: int = _MAX_THREADS
+    has_many_keys: bool = False
 
     @property
     def peers(self) -> list[str]:
@@ -123,7 +125,8 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
 
 
 def _environment(site: StoreSite) -> dict[str, str]:
-    return {**_GO_SETTINGS, "GOMAXPROCS": str(site.threads), **os.environ}
+    growth = _AGED_GROWTH if site.has_many_keys else _YOUNG_GROWTH
+    return {"GOGC": growth, "GOMAXPROCS": str(site.threads), **os.environ}
 
 
 def _listen(host: str, port: int) -> socket.socket:

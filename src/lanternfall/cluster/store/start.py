@@ -66,9 +66,10 @@ def become_store(site: StoreSite) -> NoReturn:
     seed.finish(site.disk)
     archiver.start(site)
     site = behind_our_monitor(site)
+    replicas = admission.reader.read().values()
+    site = replace(site, has_many_keys=any(each.older_keys for each in replicas))
     if site.peers:
-        reached_seqs = sum(replica.last_seq for replica in admission.reader.read().values())
-        site = replace(site, admitted_at=(reached_seqs, time.time_ns()))
+        site = replace(site, admitted_at=(sum(each.last_seq for each in replicas), time.time_ns()))
     keeper.start(
         site, admission.reader, may_be_behind=admission.may_be_behind, unheard=unheard, replays=replays
     )
