@@ -1,15 +1,15 @@
 # An aged store
 
-**The problem.** Usage is kept for good, in a live table that gains 1,536 keys a day. [One message that listed them all](bugs/bug-no-node-can-restart-after-seven-months.md) had stopped restarts after seven months, and no real node had run with more.
+**The problem.** Usage is kept for good, in a live table that gains 1,536 keys a day. [One message that listed them all](bugs/bug-no-store-node-restarts-after-seven-months.md) had stopped restarts after seven months, and no real node had run with more.
 
 **The check.** `python -m tools.audit.store.aged` plants five years, or 2.8 million keys, through a restore. Its last hour has 10,000 tenants and 12 models. It then exports, restarts one node, rolls, restarts all, backs up, restores and exports again.
 The figures here are single runs of three nodes on a memory file system. They shared four saturated cores with other clusters, so each process had about half a core.
 
 | What grew with age | Before | Change | After |
 |---|---|---|---|
-| A keeper's look, every second in a young store | 6 s of CPU, on its event loop. Keepers' round trips took up to 19 s, and one took its disk for stalled | The keys of a table's older files are merged once, and shared by later reads. Looks run in a thread | LOOK |
+| A keeper's look, every second in a young store | 6 s of CPU, on its event loop. Keepers' round trips took up to 19 s, and one took its disk for stalled | The keys of a table's older files are merged once, and shared by later reads. Looks run in a thread | 0.02 s, or 0.1 with peers. Round trips took up to 8 s, which went in summaries |
 | Writing a restore's keys | 16 at a time: five hours at 100 ms a round trip, by arithmetic | As many as the store confirms in half a second, up to 2,048 or 512 KiB | 10 minutes |
-| `roll`'s limit of 180 s for a node | One restart took 239 s, of which 136 went in reading its disk | The limit begins once it has read that | |
+| `roll`'s limit of 180 s for a node | Two nodes took 168 and 152 s, and the third failed the roll. Most of that went in reading their disks | The limit begins once it has read that | |
 | NATS's collections, which go through every key | With a million keys, 600 MB of large writes and reads took 6.9 s of CPU, against 3.4 with none | Past 100,000 keys, Go's default lets the heap double, where we had allowed a quarter | 3.2 s, and 647 MB against 356 |
 | A list of keys | Cut at 100,000 without a word | It is read in pages | |
 | A scheduler's question whether there is any tenant | It listed them all | It asks for their count | |
