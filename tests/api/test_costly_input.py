@@ -1,5 +1,6 @@
 """Input that costs far more than its size suggests is refused, or is paid for by whoever sent it."""
 
+import asyncio
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +12,10 @@ import pytest
 from lanternfall.api.errors import ApiError
 from lanternfall.api.options.body import read_fields
 from lanternfall.api.options.fields import read_options
+from lanternfall.api.prompt import workers
 from lanternfall.api.prompt.encoder import ByteLevelEncoder, PacedEncoder
 from lanternfall.api.tenants.cpu import CpuBudget
+from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.api.test_quotas import exhaust, head, status
@@ -190,3 +193,29 @@ async def test_tiny_chunks_are_read_only_while_their_sender_has_cpu_time(site, s
     connections = site.api_server.listener.connections
     await eventually(lambda: any(each._chunks for each in connections))
     assert max(each._chunks for each in connections) in ([500] if has_time else range(100))
+
+
+@pytest.mark.parametrize(("own_cpu_s", "pause_s"), [(0.0, 0.0), (0.1, 0.4)])
+async def test_an_export_pauses_for_its_own_cpu_time_and_not_for_that_of_streams(
+    monkeypatch, own_cpu_s, pause_s
+):
+    wall_s, cpu_s, slept_s = 0.0, 0.0, []
+
+    async def sleep(for_s):
+        """Streams take half of the core all along."""
+        nonlocal wall_s, cpu_s
+        slept_s.append(for_s := max(for_s, 0))
+        wall_s, cpu_s = wall_s + for_s, cpu_s + for_s / 2
+
+    async def export():
+        nonlocal cpu_s
+        await sleep(0.5)
+        cpu_s += own_cpu_s
+
+    monkeypatch.setattr(workers, "time", SimpleNamespace(monotonic=lambda: wall_s, thread_time=lambda: cpu_s))
+    monkeypatch.setattr(workers, "asyncio", SimpleNamespace(sleep=sleep, Lock=asyncio.Lock))
+    pool, connection = workers.TaskPool(), SimpleNamespace(quota=Quotas().operator, closing=False)
+    await sleep(10)
+    await pool.in_turn(connection, export)
+    await pool.in_turn(connection, export)
+    assert slept_s == pytest.approx([10, 0, 0.5, pause_s, 0.5])

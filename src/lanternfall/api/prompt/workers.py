@@ -11,10 +11,10 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from hashlib import blake2s
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -49,7 +49,7 @@ T = TypeVar("T")
 INLINE_BODY_BYTES = 256 * 1024
 _MAX_THREADS, _MAX_WAIT_FOR_THREAD_S = 64, 20.0
 _MIN_TASK_BYTES = 8192  # About what a task and its frames take.
-_COSTLY_CPU_SHARE = 0.2
+_COSTLY_CPU_SHARE, _LEAST_WATCH_S = 0.2, 0.1
 
 
 def weigh_body(http: HttpRequest, renderings: int) -> int:
@@ -112,6 +112,21 @@ class _Worker:
         self._job = None
 
 
+class _Clocks(NamedTuple):
+    wall_s: float
+    cpu_s: float
+
+    @classmethod
+    def now(cls) -> "_Clocks":
+        return cls(time.monotonic(), time.thread_time())
+
+
+@dataclass(slots=True)
+class _Turn:
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    rested_s: float = 0.0
+
+
 class TaskPool:
     """Runs those tasks. Each owes a connection its response, and is charged to a quota until it has sent it.
 
@@ -123,7 +138,7 @@ class TaskPool:
         self.tasks: set[asyncio.Task[None]] = set()
         self._threads = ThreadPoolExecutor(_MAX_THREADS)
         self._workers = WeakKeyDictionary[Quota, _Worker]()
-        self._turns = WeakKeyDictionary[Quota, asyncio.Lock]()
+        self._turns, self._since = WeakKeyDictionary[Quota, _Turn](), _Clocks.now()
         self._backlogs = WeakKeyDictionary[Quota, asyncio.Lock]()
 
     def start(
@@ -138,23 +153,31 @@ class TaskPool:
         task.add_done_callback(lambda _: usage.add(-amount))
 
     async def in_turn(
-        self,
-        connection: HttpConnection,
-        work: Callable[[], Awaitable[T]],
-        clock: Callable[[], float] | None = None,
+        self, connection: HttpConnection, work: Callable[[], Awaitable[T]], *, is_remote: bool = False
     ) -> T:
-        """For work on the event loop that its caller can make costly: one at a time, with a pause after each."""
-        clock = clock or time.thread_time  # Looked up now, since a simulation replaces it.
+        """For work that its caller can make costly: one at a time, with a pause after each.
+
+        It costs the CPU time that this thread takes beyond its usual, or all of its time if it `is_remote`.
+        """
         quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
-        async with self._turns.setdefault(quota, asyncio.Lock()):
-            if connection.closing or time.monotonic() > give_up_s:
+        turn = self._turns.setdefault(quota, _Turn())
+        async with turn.lock:
+            if connection.closing or max(turn.rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
-            started_s = clock()
+            await asyncio.sleep(turn.rested_s - time.monotonic())
+            usual_share, clocks = self._usual_share(), _Clocks.now()
             try:
                 return await work()
             finally:
-                # That includes what the loop did for others meanwhile, which only makes the pause longer.
-                await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
+                self._since = ended = _Clocks.now()
+                took_s = ended.wall_s - clocks.wall_s
+                cost_s = took_s if is_remote else ended.cpu_s - clocks.cpu_s - usual_share * took_s
+                turn.rested_s = ended.wall_s + cost_s * (1 / _COSTLY_CPU_SHARE - 1)
+
+    def _usual_share(self) -> float:
+        """Of a core, since such work last ended. The loop goes on with that much while the next waits."""
+        now = _Clocks.now()
+        return (now.cpu_s - self._since.cpu_s) / max(now.wall_s - self._since.wall_s, _LEAST_WATCH_S)
 
     async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
         """As `read`, for a task that has already started."""
@@ -316,7 +339,7 @@ class EngineRendering:
             render = partial(self._render, connection, account.name if account else "", ask, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
             answer = await (
-                render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
+                render() if account else self._task_pool.in_turn(connection, render, is_remote=True)
             )
             if answer.habits:
                 model.template.habits = answer.habits
