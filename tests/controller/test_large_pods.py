@@ -12,7 +12,6 @@ from lanternfall.config.pools import Pool
 from lanternfall.runtime.cores import Cores, controller_for
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask, words
-from tests.known_issues import failing
 
 SERVER = Profile(engine="server", lanes=1)
 
@@ -21,7 +20,7 @@ def with_memory(tokens):
     return replace(SERVER, memory_bytes=tokens * SERVER.kv_bytes_per_token)
 
 
-@pytest.mark.parametrize("cheap_tokens", [20_000, failing(4000)])
+@pytest.mark.parametrize("cheap_tokens", [20_000, 4000])
 def test_more_pods_are_rented_for_long_prompts_that_are_refused(cheap_tokens):
     pools = (
         Pool(name="cheap", market="spot", profile="cheap", pods=1, usd_per_hour=40),

@@ -1,10 +1,12 @@
 """Changes across which the controller and the schedulers must go on agreeing on what is needed."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.fleet import Fleet, Link, Region
 from lanternfall.config.pools import Pool
 from lanternfall.controller import controller
 from lanternfall.runtime.cores import Cores, controller_for
@@ -12,7 +14,6 @@ from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
 from tests.controller.test_bound_demand import bind
 from tests.controller.test_dealer import SERVERS, dealt
-from tests.known_issues import failing, known_issue
 from tests.scheduler.rig import memory_of, text
 
 LARGE = Pool(name="large", market="spot", pods=1, max_pods=3)
@@ -36,7 +37,7 @@ def knows_of_a_need_for_memory(stage):
     return any(need.memory_blocks for need in rates.needs(stage.cluster.clock.now_s))
 
 
-@pytest.mark.parametrize("restarts", [False, failing(True)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_recent_need_is_known_to_a_controller_that_has_restarted(restarts):
     stage = Stage(fleet_of(LARGE, SMALL), Cores(), 0)
     ask_for_a_large_pod(stage)
@@ -47,7 +48,7 @@ def test_a_recent_need_is_known_to_a_controller_that_has_restarted(restarts):
     assert knows_of_a_need_for_memory(stage)
 
 
-@pytest.mark.parametrize("is_added", [False, failing(True)])
+@pytest.mark.parametrize("is_added", [False, True])
 def test_a_long_prompt_is_a_need_once_a_smaller_pool_has_been_added(is_added):
     stage = Stage(fleet_of(LARGE) if is_added else fleet_of(LARGE, SMALL), Cores(), 0)
     for name in ("us-scheduler-0", "controller-0"):
@@ -56,7 +57,6 @@ def test_a_long_prompt_is_a_need_once_a_smaller_pool_has_been_added(is_added):
     assert knows_of_a_need_for_memory(stage)
 
 
-@known_issue
 def test_schedulers_expect_a_pod_while_a_regions_only_one_is_replaced(monkeypatch):
     sizes = {"prefill_pods": 0, "min_prefill_pods": 0, "min_decode_pods": 0}
     home = replace(SERVERS.regions[0], **sizes, decode_pods=2, max_pods=2)
@@ -79,4 +79,19 @@ def test_schedulers_expect_a_pod_while_a_regions_only_one_is_replaced(monkeypatc
             break
     else:
         pytest.fail("The bound model got no pod inside.")
-    assert is_told[1:] and all(is_told[1:])
+    assert is_told and all(is_told)
+
+
+def test_schedulers_expect_no_pod_in_an_empty_region_that_can_rent_none():
+    home = fleet_of(LARGE).regions[0]
+    empty = Region(
+        name="eu", cloud="aws", prefill_pods=0, decode_pods=0, schedulers=1, pools=(SMALL,), max_pods=3
+    )
+    links = tuple(
+        Link(source=a, target=b, reserved_gbps=10, rtt_ms=20) for a, b in permutations(("us", "eu"))
+    )
+    fleet = replace(fleet_of(LARGE), regions=(home, empty), links=links)
+    for sizer, expected in (("fixed", ("us",)), ("dpp", ("eu", "us"))):
+        stage = Stage(fleet, Cores(controller=controller_for(sizer)), 0)
+        stage.run_for(20)
+        assert stage.cluster.hosts["controller-0"].node._leader.changing_in() == expected

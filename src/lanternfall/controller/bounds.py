@@ -1,6 +1,7 @@
 """Remembers what requests have needed, and estimates the work that may run only in some regions."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -35,33 +36,57 @@ class _Rate:
     def per_s(self, now_s: float) -> float:
         return self.count * math.exp((self.asked_s - now_s) / _MEMORY_S) / _MEMORY_S
 
+    def add(self, now_s: float, count: float) -> None:
+        self.count = self.per_s(now_s) * _MEMORY_S + count
+        self.asked_s = now_s
+
+
+class Reported(NamedTuple):
+    """What the schedulers have said of one need."""
+
+    age_s: float = 0.0  # Since its last request.
+    stalled_pods: float = 0.0  # What its streams that find no room would fill.
+    large_share: float = (
+        0.0  # If it needs large pods: its part of what its model's streams have lately filled.
+    )
+
 
 class BoundRates:
     def __init__(self) -> None:
         self._rates: dict[tuple[str, frozenset[str]], _Rate] = {}  # By model and regions.
         self._since_s = math.inf
-        self._needed_s: dict[Need, float] = {}
+        self._needs: dict[Need, _Rate] = {}  # These count the pods that its streams fill, each second.
         self._stalled: dict[str, tuple[float, dict[Need, float]]] = {}  # By scheduler: its last report.
 
     def note(self, now_s: float, scheduler: str, demands: Iterable[BoundDemand]) -> None:
         self._since_s = min(self._since_s, now_s - 1.0)
         rows = {Need(each.model, each.regions, each.memory_blocks): each for each in demands}
-        self._needed_s |= dict.fromkeys(rows, now_s)
         self._stalled[scheduler] = now_s, {need: each.stalled_pods for need, each in rows.items()}
-        for each in [each for each in rows.values() if each.regions]:
-            rate = self._rates.setdefault((each.model, frozenset(each.regions)), _Rate(now_s))
-            rate.count = rate.per_s(now_s) * _MEMORY_S + each.offered
-            rate.waited_s += rate.waiting * (now_s - rate.asked_s)
-            rate.waiting += each.offered
-            rate.asked_s = now_s
+        for need, each in rows.items():
+            asked_s = now_s - each.age_s
+            filled = self._needs.setdefault(need, _Rate(asked_s))
+            filled.add(max(asked_s, filled.asked_s), each.open_pods)
+            if each.regions:
+                rate = self._rates.setdefault((each.model, frozenset(each.regions)), _Rate(asked_s))
+                asked_s = max(asked_s, rate.asked_s)
+                rate.waited_s += rate.waiting * (asked_s - rate.asked_s)
+                rate.waiting += each.offered
+                rate.add(asked_s, each.offered)
 
-    def needs(self, now_s: float) -> dict[Need, tuple[float, float]]:
-        """Returns how long ago each was last reported, and the pods that its stalled streams would fill."""
-        self._needed_s = {need: at_s for need, at_s in self._needed_s.items() if now_s - at_s < WANTED_S}
+    def needs(self, now_s: float) -> dict[Need, Reported]:
+        self._needs = {need: rate for need, rate in self._needs.items() if now_s - rate.asked_s < WANTED_S}
         self._stalled = {name: last for name, last in self._stalled.items() if now_s - last[0] < FRESH_S}
+        filled = {need: rate.per_s(now_s) for need, rate in self._needs.items()}
+        whole: dict[str, float] = defaultdict(lambda: 1e-9)
+        for need, pods in filled.items():
+            whole[need.model] += pods
         return {
-            need: (now_s - at_s, sum([pods.get(need, 0.0) for _, pods in self._stalled.values()]))
-            for need, at_s in self._needed_s.items()
+            need: Reported(
+                now_s - rate.asked_s,
+                sum([pods.get(need, 0.0) for _, pods in self._stalled.values()]),
+                filled[need] / whole[need.model] * bool(need.memory_blocks),
+            )
+            for need, rate in self._needs.items()
         }
 
     def bounds(

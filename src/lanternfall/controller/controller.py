@@ -124,8 +124,15 @@ class Leader:
         return {region: (*names, *others) for region, names in by_region.items()}
 
     def changing_in(self) -> tuple[str, ...]:
-        pods = self._inventory.unsettled.values()
-        return tuple(sorted({pod.order.region for pod in pods if pod.is_changing_model}))
+        """The regions in which a model can be given a pod.
+
+        Each is named before any change begins, since its only pod may be gone before the next `Prices` go out.
+        """
+        regions = {name for name, pods in self._inventory.by_region.items() if pods}
+        for source in self._observer.sources(self.listing) if self.listing else ():
+            if source.in_stock and (self._may_rent or source.region.pods):
+                regions.add(source.region.name)
+        return tuple(sorted(regions))
 
     def on_listing(self, listing: Listing) -> None:
         if owned := owned_pods(self._fleet, self._node.members):

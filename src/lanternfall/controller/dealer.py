@@ -13,11 +13,11 @@ from dataclasses import replace
 import numpy as np
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.bounds import Bound
+from lanternfall.controller.bounds import Bound, Reported
 from lanternfall.controller.forecast import Vector
 from lanternfall.controller.inventory import Group, Inventory, Rented
 from lanternfall.controller.moves import share_out
-from lanternfall.controller.needs import BRIEF_S, Owed
+from lanternfall.controller.needs import BRIEF_S, Owed, Work
 from lanternfall.controller.policy import BoundWork
 from lanternfall.controller.sharing import Objective, Table, Weights
 from lanternfall.controller.telemetry import Telemetry
@@ -75,6 +75,7 @@ class Dealer:
         self._models = [*fleet.model_named, *sorted(running - fleet.model_named.keys())]
         self._ranks = telemetry.ranks_by_emptiness()
         self._listed = len(fleet.model_named)
+        self._floors = [spec.min_pods for spec in fleet.model_named.values()]
 
         owned = [pod for pod in inventory.pods.values() if pod.is_owned] if fleet.has_pools else []
         self._pod_sizes = np.multiply(telemetry.popularity.pod_sizes, pod_sizes)
@@ -240,18 +241,20 @@ class Dealer:
     def table_of_needs(self) -> list[Owed]:
         """Returns each model's floor, and a pod for each narrower need that has lately been reported."""
         telemetry, table = self._telemetry, []
-        needs = dict.fromkeys(map(Need, self._models), (0.0, 0.0)) | telemetry.bound_rates.needs(self._now_s)
+        needs = dict.fromkeys(map(Need, self._models), Reported()) | telemetry.bound_rates.needs(self._now_s)
         rows = {model: row for row, model in enumerate(self._models)}
         in_turn = {(each.row, *each.inside.tolist()) for each in self._later.bounds}
         of_models = np.where(self._candidates.must_have > 0, np.inf, claims_s(self._candidates))
         claims = dict(zip(self._rows.tolist(), of_models.tolist(), strict=True))
         waits_s = {(each.row, *each.inside.tolist()): each.waited_s for each in self._wanted.bounds}
-        for need, (age_s, stalled_pods) in needs.items():
+        for need, (age_s, stalled_pods, large_share) in needs.items():
             if (row := rows.get(need.model)) is None:
                 continue
             forecast, is_whole = telemetry.popularity.of(need.model), need == Need(need.model)
             inside = np.array([name in (need.regions or self._regions) for name in self._regions], float)
             pods = kept = int(self._wanted.fewest[row]) if is_whole else 1
+            if is_whole and row < self._listed and self._now_s - forecast.asked_anywhere_s >= WANTED_S:
+                pods = kept = self._floors[row]  # A pod that none of its requests can use is not owed.
             if (
                 row >= self._listed
             ):  # It was removed, so only its open streams and their resumes are owed a pod.
@@ -261,7 +264,9 @@ class Dealer:
             has_turn &= not need.regions or row >= self._listed or (row, *inside.tolist()) in in_turn
             load_pods = float(forecast.recent_demand_pods @ inside)
             claim_s = max(claims.get(row, np.inf), waits_s.get((row, *inside.tolist()), 0.0))
-            table += [Owed(need, pods, kept, bool(has_turn), stalled_pods, load_pods, claim_s)] * (kept > 0)
+            large_pods = large_share * float(forecast.recent_demand_pods.sum())
+            work = Work(load_pods, stalled_pods, large_pods, forecast.is_refusing)
+            table += [Owed(need, pods, kept, bool(has_turn), work, claim_s)] * (kept > 0)
         return table
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:

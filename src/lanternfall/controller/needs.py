@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
+from typing import NamedTuple
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.inventory import Group, Inventory, Rented
@@ -18,6 +19,14 @@ from lanternfall.protocol.needs import Need, can_serve
 BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
 _FILL = 0.8  # Streams still grow.
 _PACKING = 0.5  # A pod that is fuller than this may have no room for one more.
+_SWINGS = 2.0  # Times the square root of a load: the pods that it takes beyond itself.
+
+
+class Work(NamedTuple):
+    load_pods: float  # The work that a need's model has in its regions.
+    stalled_pods: float  # The work of its open streams that find no room.
+    large_pods: float  # All of its own, if it needs large pods. The sizer takes any pod to do for that.
+    is_refused: bool  # Whether requests for its model are.
 
 
 @dataclass(frozen=True, eq=False)
@@ -27,10 +36,9 @@ class Owed:
     need: Need
     pods: int  # It is given so many.
     kept_pods: int  # It never gives up one of its last so many, unless needs must take turns.
-    is_in_turn: bool = True
-    stalled_pods: float = 0.0  # The work of its open streams that find no room.
-    load_pods: float = 0.0  # The work that its model has in its regions.
-    claim_s: float = math.inf  # If there is not room for every need, the highest is rented for first.
+    is_in_turn: bool
+    work: Work
+    claim_s: float  # If there is not room for every need, the highest is rented for first.
 
 
 class _State(Enum):
@@ -103,7 +111,7 @@ class Cover:
     def idle_pods(self, model: str) -> float:
         """What a model has beyond its load. It is infinite if it has no claim to a pod."""
         rows = [owed for owed in self._of_model[model] if self._kept(owed)]
-        return max([self._pods[o][_State.SERVING] - o.load_pods for o in rows], default=math.inf)
+        return max([self._pods[o][_State.SERVING] - o.work.load_pods for o in rows], default=math.inf)
 
     def relying_on(self, pod: Rented) -> list[Owed]:
         """The needs that cannot spare it. A pod that has yet to serve replaces none that does."""
@@ -149,8 +157,13 @@ class Cover:
 
     def _pods_for(self, owed: Owed) -> int:
         """Measured load bounds it, so a stream that stalls for some other reason cannot rent without end."""
-        full_pods = min(owed.load_pods / _PACKING, self._pods[owed][_State.SERVING])
-        return max(owed.pods, math.ceil(full_pods + owed.stalled_pods / _FILL) if owed.stalled_pods else 0)
+        work, serving = owed.work, self._pods[owed][_State.SERVING]
+        full_pods = min(work.load_pods / _PACKING, serving)
+        for_stalled = full_pods + work.stalled_pods / _FILL if work.stalled_pods else 0.0
+        # Long streams keep room for their swings if they have it, and gain it only while requests are refused.
+        ample = work.large_pods + _SWINGS * math.sqrt(work.large_pods)
+        for_large = max(work.large_pods / _FILL, ample if work.is_refused else min(ample, serving))
+        return max(owed.pods, math.ceil(for_stalled), math.ceil(for_large))
 
     def _state_of(self, pod: Rented) -> _State | None:
         """One that may be serving where we cannot hear it counts as coming."""

@@ -26,6 +26,7 @@ _LEAST_ACCEPTED = 0.5  # A smaller share does not show that a model's requests c
 _ALLOWED_MISSES = 0.015  # The share by which one model may do worse than the fleet.
 _MAX_MISSES = 0.1  # No more counts towards the debt, so that one outage is not paid for at length.
 _MAX_DEBT = 3.0
+_FEW_REFUSALS_PER_S = 0.02  # The quick mean falls below this about 15 s after a lone refusal.
 _FORGET_S = 3600.0
 
 
@@ -48,6 +49,7 @@ class ModelForecast:
         regions = len(pod_sizes)
         self._pod_sizes = pod_sizes
         self.asked_s = -math.inf
+        self.asked_anywhere_s = -math.inf  # By a request that any of its pods could serve.
         self.waiting_s = -math.inf  # When a request was last waiting for it to get a pod.
         self.waited_s = 0.0  # By all of its requests together, since it last had one.
         self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
@@ -85,6 +87,11 @@ class ModelForecast:
         """Its load, by the region in which that ran, scaled up for the requests that were refused."""
         offered, accepted, _ = self._quick.value.tolist()
         return self._load.value * float(max(offered / max(accepted, 1 / _QUICK_S), 1.0))
+
+    @property
+    def is_refusing(self) -> bool:
+        offered, accepted, _ = self._quick.value.tolist()
+        return bool(offered - accepted > _FEW_REFUSALS_PER_S)
 
     @property
     def accepted_and_work(self) -> Vector:
@@ -142,8 +149,11 @@ class Popularity:
             self._models[model] = ModelForecast(self.pod_sizes)
         return self._models[model]
 
-    def note_asked(self, model: str, now_s: float) -> None:
-        self.of(model).asked_s = now_s
+    def note_asked(self, model: str, at_s: float, *, is_bound: bool = False) -> None:
+        forecast = self.of(model)
+        forecast.asked_s = max(forecast.asked_s, at_s)
+        if not is_bound:
+            forecast.asked_anywhere_s = at_s
 
     def note_waiting(self, model: str, now_s: float, request_s: float) -> None:
         self.of(model).waiting_s = now_s

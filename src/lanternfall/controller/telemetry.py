@@ -151,14 +151,14 @@ class Telemetry:
             for each in self._open_by_model[model].values() if 0 < counts.flood_share <= 1 else ():
                 each.flood_share = counts.flood_share
             if counts.unserved or counts.open_requests or counts.offered > earlier.offered:
-                self.popularity.note_asked(model, now_s)
+                self.popularity.note_asked(model, now_s, is_bound=counts.is_all_bound)
             if counts.unserved:
                 self.popularity.note_waiting(
                     model, now_s, counts.unserved * (demand.uptime_s - last.uptime_s)
                 )
         self.bound_rates.note(now_s, scheduler.name, demand.bound)
         for row in demand.bound:
-            self.popularity.note_asked(row.model, now_s)
+            self.popularity.note_asked(row.model, now_s - row.age_s, is_bound=True)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:
             self._ejections.setdefault(name, {})[scheduler.name] = now_s

@@ -90,13 +90,19 @@ class Roster(Message, tag="Roster"):
 
 
 class BoundDemand(Struct, frozen=True, array_like=True, gc=False):
-    """A model's requests that only some pods can serve, or that find none. With none that is new, some are open."""
+    """A model's requests that only some pods can serve, or that find none. It is sent for `WANTED_S` after the last."""
 
     model: str
     regions: tuple[str, ...]  # With `model` and `memory_blocks`, this is a `Need`.
     offered: Amount  # Since the last report. Only those that are bound to regions are counted.
     memory_blocks: Amount = 0
     stalled_pods: Quantity = 0.0  # The pods that its accepted streams would fill, of those that find no room.
+    age_s: Quantity = (
+        0.0  # Since any was new, open or waiting. A controller that restarts learns it from this.
+    )
+    open_pods: Quantity = (
+        0.0  # What its other streams would fill, with no prefix shared, if pods differ in memory.
+    )
 
 
 class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
@@ -109,6 +115,7 @@ class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
     # Of the work on the model's pods now, the prefill of tenants that flood. The counts leave their requests out.
     flood_share: Quantity = 0.0
     open_requests: Amount = 0  # They need a pod, however long ago they came.
+    is_all_bound: bool = False  # `Demand.bound` has a narrower need for each that is new, open or waiting.
 
 
 class Demand(Message, tag="Demand"):
@@ -156,7 +163,9 @@ class Prices(Message, tag="Prices"):
     # Pods that should report to this scheduler, and are silent to the controller.
     unheard: tuple[str, ...] = ()
     deals: bool = False  # Whether a model that is asked for, and has no pod, will be given one.
-    changing_in: tuple[str, ...] = ()  # The regions in which a pod is changing model.
+    changing_in: tuple[
+        str, ...
+    ] = ()  # The regions in which it can be given one, though no pod there is heard.
 
 
 class Drain(Message, tag="Drain"):

@@ -4,6 +4,7 @@ The controller has no connection to any pod, so pods' usage and its orders to dr
 """
 
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 from math import inf
 
 from lanternfall.protocol.needs import WANTED_S, Need
@@ -24,6 +25,15 @@ from lanternfall.scheduler.streams.stream import Stream
 from lanternfall.scheduler.usage_digest import UsageDigest
 
 _PROMISE_S = 18.0  # Long enough for another controller to take over, which leaves 13 s between two `Prices`.
+
+
+@dataclass(slots=True)
+class _Asked:
+    """One need's figures. See `BoundDemand`."""
+
+    offered: int = 0
+    stalled_pods: float = 0.0
+    open_pods: float = 0.0
 
 
 class DemandReporter:
@@ -71,6 +81,9 @@ class DemandReporter:
         sequencer = self._sequencer
         ejected = self._fleet_state.ejected_pods()
         open_requests = Counter([stream.pool for stream in sequencer.by_request.values()])
+        needs = self._count_needs()
+        rows = self._rows_of(needs)
+        only_bound = {need.model for need in self.needed_s if Need(need.model) not in needs}
         demand = Demand(
             incarnation=self._io.me.incarnation,
             uptime_s=uptime_s,
@@ -86,43 +99,49 @@ class DemandReporter:
             hears={name: self._sees_serving(name) for name in self._asked_about},
             term=max(self._prices_term, self._digest.term),
             models={
-                name: _demand_for(pool, open_requests[pool])
+                name: _demand_for(pool, open_requests[pool], name in only_bound)
                 for name, pool in self._pools.items()
                 if pool.offered or open_requests[pool] or pool.unserved
             },
             cells=self._digest.summarise(self._io.now_s()),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
-            bound=self._bound_demand(),
+            bound=rows,
         )
         self._io.broadcast(self._node.names_of("controller"), demand)
 
-    def _bound_demand(self) -> tuple[BoundDemand, ...]:
-        """The table of needs, from new requests, open ones, and those that have no pod to render their prompts."""
-        offered, stalled = Counter[Need](), defaultdict[Need, float](float)
+    def _count_needs(self) -> dict[Need, _Asked]:
+        """Counts new requests, open ones, and those that have no pod to render their prompts."""
+        needs = defaultdict[Need, _Asked](_Asked)
         for model, pool in self._pools.items():
-            offered.update(pool.bound_offers)
+            for need, count in pool.bound_offers.items():
+                needs[need].offered = count
             pool.bound_offers.clear()
             for residency in pool.unserved.take_unserved():
-                need = Need(model, residency.regions if residency else ())
-                offered[need] = offered[need] or 1
-                stalled[need] += 0.0
+                asked = needs[Need(model, residency.regions if residency else ())]
+                asked.offered = asked.offered or 1
         for request, stream in self._sequencer.by_request.items():
-            is_stalled = not stream.live and _is_stalled(stream)
-            if is_stalled or request.residency or stream.pool.has_sizes:
-                made_tokens = self._sequencer.position(stream) if stream.accepted else 0
-                offered[need := stream.pool.need_of(stream, made_tokens)] += 0
-                if is_stalled:
-                    stalled[need] += _share_of_a_pod(stream, need, made_tokens)
-        now_s = self._io.now_s()
-        needed_s = self.needed_s | {need: now_s for need in offered if need.regions or need.memory_blocks}
+            pool, is_stalled = stream.pool, not stream.live and _is_stalled(stream)
+            if not (is_stalled or request.residency or pool.has_sizes):
+                pool.is_asked_anywhere = True
+                continue
+            made_tokens = self._sequencer.position(stream) if stream.accepted else 0
+            asked = needs[need := pool.need_of(stream, made_tokens)]
+            if is_stalled:
+                asked.stalled_pods += _share_of_a_pod(stream, need, made_tokens)
+            elif pool.has_sizes and stream.accepted:
+                prefill_pods = 0.0 if made_tokens else 1 / pool.profile.lanes
+                asked.open_pods += max(_share_of_a_pod(stream, need, made_tokens), prefill_pods)
+        return needs
+
+    def _rows_of(self, needs: dict[Need, _Asked]) -> tuple[BoundDemand, ...]:
+        now_s, rows = self._io.now_s(), []
+        needed_s = self.needed_s | {need: now_s for need in needs if need.regions or need.memory_blocks}
         self.needed_s = {need: at_s for need, at_s in needed_s.items() if now_s - at_s < WANTED_S}
-        return tuple(
-            BoundDemand(
-                need.model, need.regions, count * bool(need.regions), need.memory_blocks, stalled[need]
-            )
-            for need, count in offered.items()
-            if need.regions or need.memory_blocks or need in stalled
-        )
+        for need, at_s in (self.needed_s | dict.fromkeys(needs, now_s)).items():
+            asked = needs.get(need) or _Asked()
+            counts = asked.offered * bool(need.regions), need.memory_blocks, asked.stalled_pods
+            rows.append(BoundDemand(need.model, need.regions, *counts, now_s - at_s, asked.open_pods))
+        return tuple(rows)
 
     def _sees_serving(self, name: str) -> bool:
         pod = self._fleet_state.pods.get(name)
@@ -144,10 +163,12 @@ def _share_of_a_pod(stream: Stream, need: Need, made_tokens: int) -> float:
     return min(max(blocks_for(tokens) / max(blocks, 1), profile.decode_load_s(1, tokens) / room_s), 1.0)
 
 
-def _demand_for(pool: Pool, open_requests: int) -> ModelDemand:
+def _demand_for(pool: Pool, open_requests: int, has_only_bound_rows: bool) -> ModelDemand:
     """Floods are left out. They fill whatever their model is given, so it would gain the other models' pods."""
     deferred = pool.flex.counters
     pool.reported_demand = max(pool.offered - deferred.offered - pool.offered_floods, pool.reported_demand)
+    is_all_bound = has_only_bound_rows and not pool.is_asked_anywhere
+    pool.is_asked_anywhere = False
     return ModelDemand(
         pool.reported_demand,
         min(max(pool.refused - deferred.refused - pool.refused_floods, 0), pool.reported_demand),
@@ -155,4 +176,5 @@ def _demand_for(pool: Pool, open_requests: int) -> ModelDemand:
         len(pool.unserved),
         pool.fair_share.flood_share,
         open_requests,
+        is_all_bound,
     )

@@ -87,6 +87,7 @@ class Pool:
         )
         # New requests that only some pods can serve, since the controller was last told.
         self.bound_offers = Counter[Need]()
+        self.is_asked_anywhere = False  # Whether there has been any other since then.
         self.late = 0
         self.waiting_recoveries = 0  # Accepted streams that have found no room, and will ask again.
         self.planner = planner
@@ -104,10 +105,17 @@ class Pool:
         self.shedder = LoadShedder(state, shared.counters, node.io.rng, tenants)
         self.waiting_room = self.waiting_room_kind(self, shared, place)
         self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
+        self._read_profiles()
+        self._fleet_state = shared.fleet_state
+        self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.
+        self._started_s = node.io.now_s()
+
+    def _read_profiles(self) -> None:
+        fleet, reports_limits = self.cluster_state.fleet, self.model.abilities.reports_limits
         # The largest decode pod's memory, by region. External engines report a context window instead.
-        fleet = state.fleet
+        regions = self.cluster_state.regions  # One that was added since needs a restart.
         declared = [
-            each.name for each in fleet.regions if each.quota_pods and not model.abilities.reports_limits
+            r.name for r in fleet.regions if r.quota_pods and r.name in regions and not reports_limits
         ]
         pools = {name: fleet.region_named[name].pool_named.values() for name in declared}
         blocks = {name: [memory_blocks(fleet.profiles[p.profile]) for p in pools[name]] for name in pools}
@@ -118,13 +126,6 @@ class Pool:
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
         self._sizes = sorted({size for each in blocks.values() for size in each})
         self.has_sizes = len(self._sizes) > 1  # Whether its pods differ in memory.
-        self._read_profiles()
-        self._fleet_state = shared.fleet_state
-        self._had_pods_s: dict[str, float] = {}  # By region, once it is known whether it runs this model.
-        self._started_s = node.io.now_s()
-
-    def _read_profiles(self) -> None:
-        fleet = self.cluster_state.fleet
         names = {pool.profile for region in fleet.regions for pool in region.pool_named.values()}
         self.profiles = list(
             dict.fromkeys([fleet.profiles[name] for name in sorted(names)])
@@ -145,6 +146,8 @@ class Pool:
         """A flood's request is not counted, but it too needs a pod."""
         if stream.request.residency or self.has_sizes:
             self.bound_offers[self.need_of(stream)] += stream.request.tenant not in self.fair_share.flooders
+        else:
+            self.is_asked_anywhere = True
 
     def own_memory_blocks(self, residency: Residency | None) -> int:
         """The largest pod of those regions that may run this model, may lately have done so, or may be dealt it."""

@@ -12,14 +12,7 @@ LARGE, SMALL = Place("eu", "large", 9000, 1, 2), Place("eu", "small", 4000, 2, 2
 LONG, OTHER = Want("chat", frozenset({"eu"}), 5000), Want("coder", frozenset({"eu"}))
 
 
-_DEADLOCKED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A bound model keeps a pod outside, in the only place to spare.",
-)
-
-
-@pytest.mark.parametrize("seed", [*range(24), 370, pytest.param(455, marks=_DEADLOCKED)])
+@pytest.mark.parametrize("seed", [*range(24), 370, 455])
 def test_every_kind_of_request_gets_a_pod(seed):
     assert run_needs_seed(seed).breaches == []
 
