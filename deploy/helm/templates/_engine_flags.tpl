@@ -1,3 +1,13 @@
+{{- /* Helm reads every number as a float, and would print a million as 1e+06. This changes the engine in place. */}}
+{{- define "numbersAsText" }}
+{{- $args := list }}
+{{- range .args }}{{ $args = append $args (ternary (toJson .) . (kindIs "float64" .)) }}{{ end }}
+{{- $_ := set . "args" $args }}
+{{- range $name, $value := .env }}
+  {{- if kindIs "float64" $value }}{{ $_ := set $.env $name (toJson $value) }}{{ end }}
+{{- end }}
+{{- end }}
+
 {{- /* Those of an engine's variables that are part of a model's identity, as words of its command line. */}}
 {{- define "decidingVariables" }}
 {{- $harmless := regexSplit "\\s+" (include "harmlessVariables" . | trim) -1 }}

@@ -4,11 +4,13 @@
 {{- range $pool := concat (list dict) ((include "here" . | fromJson).pools | default list) }}
 {{- range $.Values.models }}
 {{- $engine := mergeOverwrite (deepCopy $.Values.engine) (deepCopy (.engine | default dict)) }}
+{{- include "numbersAsText" $engine }}
 {{- $variables := include "decidingVariables" $engine.env }}
 {{- range $key, $value := $pool.engine }}
 {{- if eq $key "args" }}{{ $value = concat $engine.args $value }}{{ end }}
-{{- $_ := set $engine $key $value }}
+{{- $_ := set $engine $key (deepCopy $value) }}
 {{- end }}
+{{- include "numbersAsText" $engine }}
 {{- if regexMatch " (--data[-_]parallel[-_]size|-dp)[= ]([2-9]|1[0-9])" (cat "" (join " " $engine.args)) }}
 {{- fail "`engine.args` may not have --data-parallel-size, since a pod's agent drives one rank. Run more pods instead" }}
 {{- end }}

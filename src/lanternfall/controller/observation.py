@@ -29,7 +29,7 @@ from lanternfall.protocol.sizing import Listing, Quote
 
 _HEARD_FRACTION = 0.75
 PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
-_SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
+SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
 _MIN_STEP_PODS = 2
 _UNKNOWN_DECODE_SHARE = 0.5
 
@@ -76,7 +76,7 @@ class Observer:
         for (region, pool), ending in failed.items():
             is_working = any(each.pool.name == pool and each.takes_work for each in inventory.staying(region))
             if ending == "stock-out" or not is_working or (region, pool) in self._failed_s:
-                self._sold_out_until_s[region, pool] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+                self._sold_out_until_s[region, pool] = now_s + SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
             self._failed_s[region, pool] = now_s
 
     def sources(self, listing: Listing) -> list[Source]:

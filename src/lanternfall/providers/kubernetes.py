@@ -38,6 +38,7 @@ from lanternfall.providers.kubernetes_api import (
     is_terminating,
     outline_of,
 )
+from lanternfall.providers.kubernetes_pace import RecentPeak, RollProgress
 from lanternfall.providers.prices import PriceFeed
 
 log = logging.getLogger(__name__)
@@ -135,7 +136,7 @@ class DesiredPods(Struct):
                 self.end(name, "boot-failure")
 
     def roll(self, outdated: list[str], region: Region) -> None:
-        """Takes one step in replacing those pods. Call it only once every pod has been ready for a while.
+        """Takes one step in replacing those pods. Call it only once the last step has been made good.
 
         The pod whose turn has come is listed as under notice, so the controller orders its successor, and it
         serves until the next step. It stays longer if its going could leave a gap that no new pod fills.
@@ -228,6 +229,7 @@ class RegionPool:
         # By then the controller has replaced any pod that it lost.
         self._settling_s = 2 * fleet.sizing.slot_s
         self._changed_s = self._idle_until_s = now_s()
+        self._progress, self._peak = RollProgress(self._settling_s), RecentPeak(fleet.sizing.slot_s)
         self._last_seen: object = None  # What the last round saw, if it left nothing to do.
         self._min_available: int | None = None  # The budget's, once it has been read in this term.
 
@@ -258,7 +260,7 @@ class RegionPool:
             n: nodes[on] for n, pod in pods.items() if nodes and (on := pod["spec"].get("nodeName")) in nodes
         }
         reclaimed = self._note_notices(term, pods, going_nodes)
-        noticed, is_settled = reclaimed.keys() | self._gone_by_s.keys(), False
+        noticed = reclaimed.keys() | self._gone_by_s.keys()
         if leading := term >= desired.term:
             desired.term = term
             waited = {
@@ -280,9 +282,13 @@ class RegionPool:
             is_draining = bool(pods.keys() - desired.rentals.keys())
             if is_draining or (term, desired.instances(noticed)) != (self.term, self.instances):
                 self._changed_s = self._now_s()
-            elif is_settled := self._now_s() > self._changed_s + self._settling_s:
+            if term != self.term:
+                self._progress.note_step()
+            fit = self._fit_successors(desired, pods, noticed)
+            is_made_good = self._progress.is_made_good(self._now_s(), desired.rentals, pods, fit)
+            if is_made_good or self._now_s() > self._changed_s + self._settling_s:
                 self._changed_s = self._now_s()
-                await self._roll(desired, pods)
+                await self._roll(desired, pods, is_made_good)
             if (after := msgspec.json.encode(desired)) != book:
                 await self._write(after, version)
         booting = [name for name, rental in desired.rentals.items() if not rental.booted]
@@ -301,7 +307,7 @@ class RegionPool:
             going = (pods.keys() - desired.rentals.keys() | reclaimed.keys()) - self._gone_by_s.keys()
             await _call_each(partial(self._api.delete, "pods"), sorted(going))
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
-            await self._update_budget(is_settled)
+            await self._update_budget(len(pods.keys() - booting))
 
     def close(self) -> None:
         self.reclaimed_nodes.close()
@@ -342,33 +348,53 @@ class RegionPool:
                 del listed[name]
         return listed
 
-    async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
+    def _fit_successors(
+        self, desired: DesiredPods, pods: Mapping[str, Object], noticed: Collection[str]
+    ) -> list[str]:
+        """The serving pods that could take the place of the one whose turn it is. None can while any pod fails."""
+        staying = {name: each for name, each in desired.rentals.items() if name not in noticed}
+        serving = {name for name in staying if name in pods and is_ready(pods[name])}
+        if any(each.booted and name not in serving for name, each in staying.items()):
+            return []
+        turn = next((each.order for each in staying.values() if each.is_outdated), None)
+        if turn is None:
+            return list(serving)
+        of_model = [name for name, each in staying.items() if each.order.model == turn.model]
+        alike = [n for n in of_model if self._template_of(staying[n].order) == self._template_of(turn)]
+        return [name for name in (of_model if serving.issuperset(alike) else alike) if name in serving]
+
+    async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object], is_made_good: bool) -> None:
         names = {pod: self._template_of(each.order) for pod, each in desired.rentals.items() if pod in pods}
         digests = {name: _digest(each) for name, each in (await self._templates(names.values())).items()}
         made_from = {name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()}
         differing = [pod for pod, template in names.items() if digests.get(template) != made_from[pod]]
         if not (differing or any(rental.is_outdated for rental in desired.rentals.values())):
+            self._progress.note_step()
             return
         serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
-        if serving == pods.keys() == desired.rentals.keys():
-            desired.roll([pod for pod in differing if names[pod] in digests], self._region)
+        if is_made_good or serving == pods.keys() == desired.rentals.keys():
+            desired.roll([pod for pod in differing if names[pod] in digests and pod in serving], self._region)
+            self._progress.note_step(names.keys() - desired.rentals.keys())
             return
         for pod in differing:  # A template's fault may be why, and that has been mended or removed.
             if not desired.rentals[pod].booted:
                 desired.end(pod, "boot-failure")
 
-    async def _update_budget(self, is_settled: bool) -> None:
+    async def _update_budget(self, booted: int) -> None:
         """Kubernetes takes `maxUnavailable` only for owners that it can scale, so this keeps `minAvailable`.
 
-        That falls only once the region has settled, or else each eviction would allow the next.
+        That follows the region's recent peak down, or else each eviction would allow the next. `booted` counts
+        the pods that are draining too, since their successors may be waiting for their quota.
         """
         if self._place.max_unavailable is None:
             return
         staying = sum(instance.state != "noticed" for instance in self.instances)
-        wanted, written = max(staying - self._place.max_unavailable, 0), self._min_available
+        spare, written = self._place.max_unavailable, self._min_available
         if written is None:
             written = (await self._api.get("poddisruptionbudgets", BUDGET))["spec"].get("minAvailable", -1)
-        if wanted > written or (is_settled and wanted < written):
+            self._peak.note(self._now_s(), written + spare)
+        peak = self._peak.note(self._now_s(), max(staying, booted))
+        if (wanted := max(staying - spare, min(written, peak - spare), 0)) != written:
             await self._api.patch("poddisruptionbudgets", BUDGET, {"spec": {"minAvailable": wanted}})
             written = wanted
         self._min_available = written
