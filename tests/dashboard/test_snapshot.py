@@ -67,6 +67,14 @@ def test_status_says_how_many_requests_wait_for_a_pod():
     assert troubles == ["Requests that wait for a pod of coder: 4"]
 
 
+def test_status_names_a_pod_that_cannot_read_its_notices():
+    answers = answers_of(LAPTOP, 100)
+    for name in answers.snapshots:
+        answers.snapshots[name] = replace(answers.snapshots[name], missing_notices=["pod-2", "pod-1"])
+    troubles = SnapshotBuilder(LAPTOP).build(answers).provider_troubles
+    assert troubles == ["The cloud's notices cannot be read at pod-1 and 1 more"]
+
+
 def test_a_link_shows_the_gates_belief_beside_the_truth():
     snapshot_builder = SnapshotBuilder(LAPTOP)
     for at_s in (0, 2):

@@ -26,11 +26,13 @@ BROKEN += [(200, '{"x":' + "[" * 100_000), (200, f'{{"Events": [{NO_YEAR}]}}')]
 
 
 @asynccontextmanager
-async def following(cloud, monkeypatch):
+async def following(cloud, monkeypatch, note_missing=bool):
     monkeypatch.setattr(notices, "POLL_S", 0.01)
     with metadata_service() as service:
         orders = []
-        task = asyncio.create_task(follow_notices(NoticeSource(cloud, service.url), orders.append))
+        task = asyncio.create_task(
+            follow_notices(NoticeSource(cloud, service.url), orders.append, note_missing)
+        )
 
         async def poll():
             enough = service.polls + 3
@@ -67,6 +69,17 @@ async def test_a_broken_service_is_no_notice_and_is_asked_again(cloud, notice_s,
         service.give_notice(notice_s)
         await poll()
         assert orders
+
+
+@CLOUDS
+async def test_a_service_that_keeps_failing_is_reported_until_it_answers(cloud, notice_s, monkeypatch):
+    missing = []
+    async with following(cloud, monkeypatch, missing.append) as (service, _, _):
+        service.broken = 500, ""
+        await eventually(lambda: True in missing)
+        assert missing.index(True) >= 4
+        service.broken = None
+        await eventually(lambda: not missing[-1])
 
 
 @CLOUDS
@@ -157,7 +170,7 @@ async def test_eight_pods_of_one_machine_all_get_answers_within_azures_limit_on_
     monkeypatch.setattr(notices, "asyncio", SimpleNamespace(sleep=sleep))
     monkeypatch.setattr(random, "uniform", random.Random(1).uniform)
     with metadata_service() as service, pytest.raises(EOFError):
-        await follow_notices(NoticeSource("azure", service.url), print)
+        await follow_notices(NoticeSource("azure", service.url), print, bool)
     times = [(at_s, pod) for pod in range(pods) for at_s in accumulate(pauses_s[pod::pods], initial=pod / 9)]
     answered = []
     for at_s, pod in sorted(times):

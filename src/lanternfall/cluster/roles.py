@@ -455,7 +455,10 @@ async def _run_behind_admin_server(
                 pod.has_notice = True
                 stopping.order(max(left_s - exit_s, _MIN_HAND_OVER_S))
 
-            jobs.append(follow_notices(setup.notices, on_notice))
+            def note_missing(is_missing: bool, pod: Pod = node) -> None:
+                pod.misses_notices = is_missing
+
+            jobs.append(follow_notices(setup.notices, on_notice, note_missing))
     _offer_operations(server, runtime, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (

@@ -296,7 +296,11 @@ def _pools(
 def _provider_troubles(answers: Answers) -> list[str]:
     unserved = sum([Counter(each.unserved) for each in answers.snapshots.values()], Counter[str]())
     waits = [f"Requests that wait for a pod of {model}: {count}" for model, count in sorted(unserved.items())]
-    return [*(answers.listing.troubles if answers.listing else ()), *waits]
+    troubles = [*(answers.listing.troubles if answers.listing else ()), *waits]
+    if pods := sorted({pod for each in answers.snapshots.values() for pod in each.missing_notices}):
+        others = f" and {len(pods) - 1} more" * (len(pods) > 1)
+        troubles.append(f"The cloud's notices cannot be read at {pods[0]}{others}")
+    return troubles
 
 
 def _storage_troubles(answers: Answers) -> list[str]:

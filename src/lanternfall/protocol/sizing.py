@@ -41,6 +41,7 @@ class Usage(Message, tag="Usage"):
     model: str = ""
     cell: Amount = 0  # Within its region.
     has_notice: bool = False  # Its cloud is taking it back, which the provider may not know.
+    misses_notices: bool = False  # It was told to read its cloud's notices, and cannot.
 
 
 class ModelUsage(Struct, frozen=True, array_like=True, gc=False):

@@ -26,7 +26,8 @@ log = logging.getLogger(__name__)
 
 POLL_S = 1.0
 _TIMEOUT = aiohttp.ClientTimeout(total=3.0)
-_GCP_NOTICE_S = 30.0  # Its notice names no time.
+_TELLING_FAILURES = 5  # In a row. Azure refuses some polls of a busy machine.
+_GCP_NOTICE_S = 30.0  # Its notice names no time, and this is the least that it can mean.
 # The longest notice is Azure's 15 minutes. A time that is long past was called off, or this would not be running.
 _BELIEVED_S = 1200.0
 
@@ -146,9 +147,14 @@ def notice_source(cloud: str, url: str) -> NoticeSource | None:
     return NoticeSource(cloud, url)
 
 
-async def follow_notices(source: NoticeSource, stop_within: Callable[[float], None]) -> None:
-    """Passes on the first notice, and any that brings the end nearer. A service that fails stops nothing."""
-    reader, gone_s, is_failing = _CLOUDS[source.cloud][0](), math.inf, False
+async def follow_notices(
+    source: NoticeSource, stop_within: Callable[[float], None], note_missing: Callable[[bool], None]
+) -> None:
+    """Passes on the first notice, and any that brings the end nearer. A service that fails stops nothing.
+
+    After each poll, `note_missing` is told whether so many have failed that a notice could be missed.
+    """
+    reader, gone_s, failures = _CLOUDS[source.cloud][0](), math.inf, 0
     async with aiohttp.ClientSession(timeout=_TIMEOUT) as session:
         metadata = _Metadata(session, source.url)
         while True:
@@ -163,14 +169,15 @@ async def follow_notices(source: NoticeSource, stop_within: Callable[[float], No
                 OverflowError,
                 RecursionError,
             ) as error:
-                if not is_failing:  # Not its `repr`, which would show the token.
+                if not failures:  # Not its `repr`, which would show the token.
                     log.warning("cannot read notices at %s: %s %s", source.url, type(error).__name__, error)
-                is_failing = True
+                failures += 1
             else:
-                is_failing = False
+                failures = 0
                 if time.monotonic() + left_s + 2 * POLL_S < gone_s:
                     gone_s = time.monotonic() + left_s
                     log.warning("the cloud is taking this machine back", extra={"within_s": left_s})
                     stop_within(left_s)
+            note_missing(failures >= _TELLING_FAILURES)
             # Azure answers five of a machine's polls a second. At a fixed pace, the same pods would always lose.
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5))

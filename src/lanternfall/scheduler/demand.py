@@ -46,6 +46,7 @@ class DemandReporter:
         self._pools = shared.pools
         self._digest = UsageDigest(shared.node.config.fleet)
         self.needed_s: dict[Need, float] = {}  # When each was last reported. `drain` and `roll` ask for them.
+        self._missed_notices_s: dict[str, float] = {}  # By pod: when it last said that it cannot read them.
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
 
@@ -65,6 +66,11 @@ class DemandReporter:
     def on_usage(self, sender: str, usage: Usage) -> None:
         if pod := self._fleet_state.pods.get(sender):
             self._digest.on_usage(self._io.now_s(), sender, pod.region.spec.name, usage)
+            if usage.misses_notices:
+                self._missed_notices_s[sender] = self._io.now_s()
+
+    def pods_that_miss_notices(self) -> list[str]:
+        return list(self._missed_notices_s)
 
     def on_ask_roster(self, controller: str, ask: AskRoster) -> None:
         if roster := self._digest.rosters.get((ask.region, ask.cell)):
@@ -76,7 +82,10 @@ class DemandReporter:
                 self._io.send(pod, drain)
 
     def report(self, uptime_s: float) -> None:
-        counters = self._counters
+        counters, now_s = self._counters, self._io.now_s()
+        self._missed_notices_s = {
+            n: at_s for n, at_s in self._missed_notices_s.items() if now_s - at_s < FRESH_S
+        }
         deferred = [pool.flex.counters for pool in self._pools.values()]
         sequencer = self._sequencer
         ejected = self._fleet_state.ejected_pods()
@@ -103,7 +112,7 @@ class DemandReporter:
                 for name, pool in self._pools.items()
                 if pool.offered or open_requests[pool] or pool.unserved
             },
-            cells=self._digest.summarise(self._io.now_s()),
+            cells=self._digest.summarise(now_s),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
             bound=rows,
         )

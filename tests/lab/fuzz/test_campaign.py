@@ -227,6 +227,5 @@ def test_a_stalled_recovery_is_made_again_on_the_only_decode_pod(blocks):
     assert client.outcome == "length"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The idle pod is never drawn to prefill.")
 def test_deferred_work_starts_on_an_idle_pod_beside_a_slow_one_of_another_kind():
     assert run_seed(715_303_307).breaches == []

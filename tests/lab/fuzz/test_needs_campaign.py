@@ -3,6 +3,7 @@
 import pytest
 
 from lanternfall.controller import needs, provision
+from lanternfall.controller.controller import Leader
 from lanternfall.controller.observation import Observer
 from lanternfall.protocol import needs as rule
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met
@@ -35,6 +36,11 @@ def test_a_model_outside_its_regions_is_caught(monkeypatch):
 def test_a_need_for_which_nothing_is_rented_is_caught(monkeypatch):
     monkeypatch.setattr(provision.Provisioner, "provide", lambda *_: set())
     assert is_caught("unordered", "unmet")
+
+
+def test_a_bound_request_that_may_not_wait_for_its_pod_is_caught(monkeypatch):
+    monkeypatch.setattr(Leader, "changing_in", lambda _: ())
+    assert is_caught("turned away")
 
 
 def test_a_failing_pool_that_keeps_every_order_is_caught(monkeypatch):

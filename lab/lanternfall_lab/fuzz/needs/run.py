@@ -7,6 +7,9 @@
 | `unordered` | A want has lacked a pod for two slots and the time to notice, while a sound pool had room for one |
 | `refused` | A kind of request goes unserved beside an open pod that could serve it |
 | `unmet` | In the end a request, a floor or an open stream has no pod, though some fleet would give each its own |
+| `outranked` | No fleet would serve everybody, and a floor goes unmet for the sake of requests that can take turns |
+| `turned away` | Among several models, a request may not wait for a pod, though its regions have a machine |
+| `held` | A request is said to wait for a pod, though one that could serve it has long been open |
 | `unreplaced` | Under `fixed`, a pod has had its notice for two slots, and its pool has room and no successor |
 """
 
@@ -55,10 +58,18 @@ class _Caller:
     sent: list[StrictClient] = field(default_factory=list)
     batch: list[StrictClient] = field(default_factory=list)  # Long replies, which are owed their ends.
     is_rendered: bool = True  # Until a prompt is, nobody can know its length.
+    turned_away_s: float = 0.0  # When one was last told that it could not wait to be rendered.
 
     @property
     def served_s(self) -> float:
         return max([each.sent_s for each in self.sent if each.outcome == "length"], default=0.0)
+
+    @property
+    def denied_a_wait_s(self) -> float:
+        ended = [(each.sent_s, each.ended_s) for each in self.sent[-5:] if each.outcome == "no_pods"]
+        return max(
+            [self.turned_away_s, *[at_s for sent_s, at_s in ended if at_s < sent_s + _ASK_DEADLINE_S - 2]]
+        )
 
     @property
     def has_open_streams(self) -> bool:
@@ -91,6 +102,7 @@ class _Trial:
         self._lost_boots: dict[str, float] = {}  # Until it is overdue, nothing tells one from a slow boot.
         self._refusals: set[str] = set()
         self._since_s: dict[tuple[str, object], float] = {}  # How long each check's condition has held.
+        self._has_machines_s: dict[str, float] = {}  # By region: since when, in a fleet of several models.
         self._callers = [self._draw_caller() for _ in range(rng.choice((1, 2, 3)))]
         for _ in range(rng.choice((0, 1, 2, 4))):
             fault = rng.choice(
@@ -116,11 +128,12 @@ class _Trial:
                 if round(now_s) % _ASKS_EVERY_S == number:
                     caller.sent += self._send(caller, 2, _ASK_DEADLINE_S)
             self._check()
-            if now_s > _CALM_S and (self._is_content() or self._is_fixed or not self._could_be_content()):
+            if now_s > _CALM_S and (self._is_content() or self._is_fixed or self._is_rightly_short()):
                 self._report.seen["all served" if self._is_content() else "too few pods"] += 1
                 break
             if now_s > _LAST_S:
-                self._breach(f"unmet: {self._wants()} on {self._machines(is_open=True)}")
+                check = "unmet" if self._could_be_content() else "outranked"
+                self._breach(f"{check}: {self._wants()} on {self._machines(is_open=True)}")
         self._report.breaches += stage.clients.breaches + stage.clients.borders.breaches
 
     # Traffic.
@@ -145,9 +158,12 @@ class _Trial:
         if self._renders:
             [scheduler] = [each for each in self.stage.schedulers() if each.io.me.region == region]
             pool, until_s = scheduler.pools[model.name], self.stage.clock.now_s + _ASK_DEADLINE_S
-            pool.unserved.join(tenant, lambda: None, lambda: self.stage.clock.now_s < until_s, residency)
+            waits = pool.unserved.join(
+                tenant, lambda: None, lambda: self.stage.clock.now_s < until_s, residency
+            )
             caller.is_rendered = pool.availability.has_pods(residency)
             if not caller.is_rendered:
+                caller.turned_away_s = caller.turned_away_s if waits else self.stage.clock.now_s
                 return []
         prompt = words(rng, caller.want.tokens)
         ask = Ask(0, region, tenant, prompt, reply_tokens, deadline_s=deadline_s, model=model, geos=geos)
@@ -250,10 +266,10 @@ class _Trial:
                 machines.append(Machine(self._place_of(order), self._becoming.get(name, model)))
         return machines
 
-    def _wants(self) -> list[Want]:
+    def _wants(self, *, with_new_requests: bool = True) -> list[Want]:
         names = frozenset(self._fleet.region_named)
         floors = [Want(m.name, frozenset(m.regions) or names, 0, m.min_pods) for m in self._fleet.models]
-        active = self._active_callers()
+        active = self._active_callers() * with_new_requests
         callers = [each for each in self._callers if each in active or each.has_open_streams]
         return floors + [each.want._replace(tokens=each.want.tokens * each.is_rendered) for each in callers]
 
@@ -271,7 +287,30 @@ class _Trial:
     def _could_be_content(self) -> bool:
         return can_all_be_met(self._wants(), self._machines(is_coming=True), self._in_stock())
 
+    def _is_rightly_short(self) -> bool:
+        """Whether somebody must wait, and it is not a floor or an open stream that need not."""
+        owed, coming = self._wants(with_new_requests=False), self._machines(is_coming=True)
+        return not self._could_be_content() and (
+            all(want.is_met(coming) for want in owed) or not can_all_be_met(owed, coming, self._in_stock())
+        )
+
     # The checks.
+
+    def _check_waits(
+        self, everything: list[Machine], serving: list[Machine]
+    ) -> dict[tuple[str, object], float]:
+        now_s, active = self.stage.clock.now_s, self._active_callers()
+        has_machines = {each.place.region for each in everything} if len(self._fleet.models) > 1 else set()
+        self._has_machines_s = {region: self._has_machines_s.get(region, now_s) for region in has_machines}
+        for caller in active:
+            since_s = min([self._has_machines_s.get(region, now_s) for region in caller.want.regions])
+            if caller.denied_a_wait_s > since_s + _NOTICE_S:
+                self._breach(f"turned away: {caller.want} on {everything}")
+        lacking = {each.model.name for each in active if not each.want._replace(tokens=0).is_met(serving)}
+        waiting = {
+            name for each in self.stage.schedulers() for name, pool in each.pools.items() if pool.unserved
+        }
+        return {("held", model): _NOTICE_S for model in waiting - lacking}
 
     def _check(self) -> None:
         everything, coming = self._machines(), self._machines(is_coming=True)
@@ -297,6 +336,7 @@ class _Trial:
         for caller in () if is_full else self._active_callers():
             if caller.want.is_met(machines):
                 holding["refused", (caller.want, caller.served_s)] = _SERVED_WITHIN_S
+        holding |= self._check_waits(everything, machines)
         now_s = self.stage.clock.now_s
         self._since_s = {key: self._since_s.get(key, now_s) for key in holding}
         for (check, what), most_s in holding.items():

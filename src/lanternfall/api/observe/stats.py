@@ -105,6 +105,7 @@ class StatsSnapshot(Struct, frozen=True):
         set()
     )  # Bound tenants' `geos` and `models`.
     unserved: dict[str, int] = {}  # By model: the requests that wait for it to get a pod.
+    missing_notices: list[str] = []  # The pods that cannot read their cloud's notices.
 
 
 def stats(
@@ -159,6 +160,7 @@ def stats(
         list(scheduler.demand.needed_s) if ask.with_needs else [],
         {(each.geos, each.models) for each in tenants if each.geos},
         {name: len(pool.unserved) for name, pool in scheduler.pools.items() if pool.unserved},
+        scheduler.demand.pods_that_miss_notices(),
     )
 
 

@@ -146,7 +146,12 @@ class PlanSearch(Planner):
                 untried = [pod for pod in untried if pod.name not in routing.avoid]
             if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
                 untried = [pod for pod in region.pods if not _is_hindered(pod, routing.now_s)]
-            pods += self._some(untried or region.pods)
+            pods += (drawn := self._some(untried or region.pods))
+            if (
+                self.cluster_state.fleet.has_pools
+            ):  # No cache passes between kinds, so each needs its own prefill.
+                kinds = {pod.kv_kind for pod in drawn}
+                pods += self._some([pod for pod in region.light_decoders if pod.kv_kind not in kinds])
         return pods
 
     def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:
