@@ -95,3 +95,11 @@ def test_schedulers_expect_no_pod_in_an_empty_region_that_can_rent_none():
         stage = Stage(fleet, Cores(controller=controller_for(sizer)), 0)
         stage.run_for(20)
         assert stage.cluster.hosts["controller-0"].node._leader.changing_in() == expected
+
+
+def test_a_scheduler_knows_which_pods_cannot_read_their_notices_until_they_can():
+    stage = Stage(fleet_of(LARGE), Cores(), 0)
+    [scheduler], [(host, pod)] = stage.schedulers(), stage.world.pods()
+    for pod.misses_notices, expected in ((True, [host.me.name]), (False, [])):
+        stage.run_for(10)
+        assert scheduler.demand.pods_that_miss_notices() == expected

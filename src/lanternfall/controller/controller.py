@@ -28,12 +28,12 @@ from lanternfall.controller.policy import (
     State,
 )
 from lanternfall.controller.provider import EmulatedProvider, Provider, owned_pods
-from lanternfall.controller.provision import Provisioner
+from lanternfall.controller.provision import History, Provisioner
 from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.sharing import Weights
 from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
-from lanternfall.protocol.needs import Need, may_run
+from lanternfall.protocol.needs import may_run
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
 from lanternfall.protocol.sizing import (
     Demand,
@@ -96,7 +96,7 @@ class Leader:
         self._dealt_s = -math.inf
         self._may_deal = False  # Until the sizer has shown that it leaves models to the dealer.
         self._may_rent = False  # Likewise, that pods may be rented beyond its plan.
-        self._lacking: set[Need] = set()  # At the last decision.
+        self._history = History(self._io.now_s)
 
     @property
     def _fleet(self) -> Fleet:
@@ -208,7 +208,7 @@ class Leader:
             parts = cover, reconciler, self._inventory, observation.regions, sizes
             in_place = isinstance(self._provider, EmulatedProvider)
             provisioner = Provisioner(*parts, may_rent=self._may_rent, changes_in_place=in_place)
-            self._lacking = provisioner.provide(self._lacking)
+            provisioner.provide(self._history)
         for region in regions:
             name = region.name
             shares = {model: pods[name] for model, pods in pools.items()}

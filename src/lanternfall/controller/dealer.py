@@ -266,7 +266,8 @@ class Dealer:
             claim_s = max(claims.get(row, np.inf), waits_s.get((row, *inside.tolist()), 0.0))
             large_pods = large_share * float(forecast.recent_demand_pods.sum())
             work = Work(load_pods, stalled_pods, large_pods, forecast.is_refusing)
-            table += [Owed(need, pods, kept, bool(has_turn), work, claim_s)] * (kept > 0)
+            floor = self._floors[row] if is_whole and row < self._listed else 0
+            table += [Owed(need, pods, kept, floor, bool(has_turn), work, claim_s)] * (kept > 0)
         return table
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:

@@ -36,6 +36,7 @@ class Owed:
     need: Need
     pods: int  # It is given so many.
     kept_pods: int  # It never gives up one of its last so many, unless needs must take turns.
+    floor_pods: int  # It keeps so many even then.
     is_in_turn: bool
     work: Work
     claim_s: float  # If there is not room for every need, the highest is rented for first.
@@ -61,6 +62,7 @@ class Cover:
     ) -> None:
         self.table = table
         self._fleet, self._sources = fleet, sources
+        self._yielding: set[Owed] = set()
         self._away_s = {name: now_s - since_s for name, since_s in inventory.unsettled_since_s.items()}
         self._of_model: dict[str, list[Owed]] = defaultdict(list)
         self._pods: dict[Owed, Counter[_State | None]] = {owed: Counter() for owed in table}
@@ -100,6 +102,16 @@ class Cover:
 
     def lacks(self, owed: Owed, most: float = math.inf) -> bool:
         return self._count(owed) < min(self._wanted[owed], most)
+
+    def is_served(self, owed: Owed) -> bool:
+        return self._pods[owed][_State.SERVING] > 0
+
+    def is_at_its_floor(self, owed: Owed) -> bool:
+        return self._pods[owed][_State.SERVING] <= owed.floor_pods
+
+    def end_turns(self, rows: Sequence[Owed]) -> None:
+        """For the rest of this decision, those needs rely on no pod."""
+        self._yielding.update(rows)
 
     def may_claim(self, owed: Owed) -> bool:
         """Whether it may be given a pod that is at work for another model. That is done one pod at a time."""
@@ -153,6 +165,8 @@ class Cover:
         return self._pods[owed][_State.SERVING] + self._pods[owed][_State.COMING]
 
     def _kept(self, owed: Owed) -> int:
+        if owed in self._yielding:
+            return owed.floor_pods
         return owed.kept_pods if owed.is_in_turn or not self._takes_turns else 0
 
     def _pods_for(self, owed: Owed) -> int:

@@ -1,18 +1,46 @@
 """Gets each need the pods that it lacks, before any other step may use the room.
 
 It rents one where it can. Where it cannot, it takes a pod that no need relies on. If every pod that would do is
-relied on, it first gets one of those a successor in the same way, and takes it at a later decision.
+relied on, it first gets one of those a successor in the same way, and takes it at a later decision. If
+that cannot be done either, the needs take long turns on the pod.
 """
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from lanternfall.controller.inventory import Inventory, Rented
 from lanternfall.controller.needs import Cover, Owed
 from lanternfall.controller.policy import RegionObservation, Source
 from lanternfall.controller.reconciler import Reconciler
-from lanternfall.protocol.needs import Need
+from lanternfall.protocol.needs import WANTED_S, Need
+
+_TURN_S = WANTED_S  # A need that has lacked a pod for longer is still being asked for.
+_RETRY_S = 3600.0  # So seldom does a need give up its pod for a start in a pool that has failed.
+
+
+class History:
+    """What one term's earlier decisions have seen of each need."""
+
+    def __init__(self, now_s: Callable[[], float]) -> None:
+        self.claiming: set[Need] = set()  # Those that could claim a pod at the last decision.
+        self._now_s = now_s
+        self._served_s: dict[Need, float] = {}  # Since when each has had a pod that serves,
+        self._lacked_s: dict[Need, float] = {}  # or none even on its way.
+
+    def note(self, cover: Cover) -> None:
+        now_s, rows = self._now_s(), cover.table
+        self._served_s = {o.need: self._served_s.get(o.need, now_s) for o in rows if cover.is_served(o)}
+        self._lacked_s = {o.need: self._lacked_s.get(o.need, now_s) for o in rows if cover.lacks(o, 1)}
+
+    def overdue_s(self, owed: Owed) -> float:
+        return max(self._now_s() - self._lacked_s.get(owed.need, math.inf) - _TURN_S, 0.0)
+
+    def may_try(self, source: Source) -> bool:
+        return self._now_s() - source.failed_s > _RETRY_S
+
+    def turn_s(self, owed: Owed) -> float:
+        return self._now_s() - self._served_s.get(owed.need, math.inf)
 
 
 class Provisioner:
@@ -35,34 +63,55 @@ class Provisioner:
         self._ordered_in: Counter[str] = Counter()  # By region, from pools that are not reserved.
         self._taken: set[str] = set()
 
-    def provide(self, lacked_before: Collection[Need]) -> set[Need]:
-        """Returns the needs that still lack a pod. The dealer has a slot to find one, before one is taken here."""
+    def provide(self, history: History) -> None:
+        """The dealer has a slot to find a need its pod, before one is taken here."""
         cover, mistaken = self._cover, set(self._inventory.mistaken.values())
+        history.note(cover)
         table = [
             owed
             for owed in sorted(cover.table, key=lambda owed: len(cover.sources_of(owed)))
             if owed.need.model not in mistaken
             and all(each.region.name in self._sizes for each in cover.sources_of(owed))
         ]
-        # Otherwise the place that a model has given up for another's turn could be rented for it again.
-        is_short = sum([cover.lacks(owed, 1) for owed in table]) > self._room()
-        for most in (1, math.inf):
-            for owed in sorted(table, key=lambda owed: -owed.claim_s) if is_short else table:
-                while cover.lacks(owed, most) and self._rent(owed):
-                    pass
+        # An order that will probably fail must not hold the only place, and keep out one that would not.
+        hopeful = [owed for owed in table if any(each.is_sound for each in cover.sources_of(owed))]
+        hopeless = [owed for owed in table if not any(each.is_sound for each in cover.sources_of(owed))]
+        for rows in *(self._by_claim(hopeful, history) if self._is_short(table) else [hopeful]), hopeless:
+            for most in (1, math.inf):
+                for owed in rows:
+                    while cover.lacks(owed, most) and self._rent(owed):
+                        pass
         lacking = [owed for owed in table if cover.may_claim(owed)]
-        for owed in lacking:
-            if owed.need in lacked_before and cover.may_claim(owed):
-                self._take(owed, set())
-        return {owed.need for owed in lacking}
+        for owed in sorted(lacking, key=history.overdue_s, reverse=True):
+            is_due = owed.need in history.claiming and cover.may_claim(owed)
+            if is_due and not self._take(owed, set()) and history.overdue_s(owed):
+                self._take_a_turn(owed, history)
+        history.claiming = {owed.need for owed in lacking}
 
-    def _room(self) -> int:
-        """How many pods could be ordered now, in the pools that some need can use."""
-        sources = {each.key: each for owed in self._cover.table for each in self._cover.sources_of(owed)}
+    def _by_claim(self, table: Sequence[Owed], history: History) -> list[list[Owed]]:
+        """Without this order, a place that one need has given up for another's turn could be rented for it again."""
+        ranked = sorted(table, key=lambda owed: (-history.overdue_s(owed) * owed.is_in_turn, -owed.claim_s))
+        return [[owed for owed in ranked if owed.is_in_turn is side] for side in (True, False)]
+
+    def _is_short(self, table: Sequence[Owed]) -> bool:
+        """Whether some set of pools has too little room for the needs that can use no other."""
+        cover = self._cover
+        lacking = {
+            owed: frozenset([s.key for s in cover.sources_of(owed)]) for owed in table if cover.lacks(owed)
+        }
+        sources = {each.key: each for owed in lacking for each in cover.sources_of(owed)}
+        return any(
+            len({owed.need.model for owed, own in lacking.items() if own and own <= keys})
+            > self._room([sources[key] for key in keys])
+            for keys in {*lacking.values(), frozenset(sources)}
+        )
+
+    def _room(self, sources: Sequence[Source]) -> int:
+        """How many pods could be ordered from those now."""
         rooms: Counter[str] = Counter()
-        for each in sources.values():
+        for each in sources:
             rooms[each.region.name] += each.room * (not each.pool.is_reserved)
-        reserved = sum([each.room for each in sources.values() if each.pool.is_reserved])
+        reserved = sum([each.room for each in sources if each.pool.is_reserved])
         return reserved + sum([min(rooms[name], seen.room_pods) for name, seen in self._seen.items()])
 
     def _rent(self, owed: Owed) -> bool:
@@ -119,6 +168,19 @@ class Provisioner:
                 if all(self._gets_spare(other, tried) for other in others):
                     return True
         return False
+
+    def _take_a_turn(self, owed: Owed, history: History) -> None:
+        """The dealer's turns go by models and regions. These settle whatever those leave, such as large pods."""
+        cover, options = self._cover, []
+        for pod, source in self._in_the_way(owed):
+            holders = cover.relying_on(pod)
+            may_work = self._can_change(pod, source) or history.may_try(source)
+            if may_work and holders and not any(map(cover.is_at_its_floor, holders)):
+                options.append((min(map(history.turn_s, holders)), pod, source, holders))
+        if options and (longest := max(options, key=lambda each: each[0]))[0] > _TURN_S:
+            _, pod, source, holders = longest
+            cover.end_turns(holders)
+            self._give_way(pod, source, owed)
 
     def _gets_spare(self, owed: Owed, tried: set[tuple[str, str, str]]) -> bool:
         is_seen = all(each.region.name in self._sizes for each in self._cover.sources_of(owed))

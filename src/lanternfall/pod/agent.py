@@ -254,6 +254,7 @@ class StatusReporter:
             held_fraction=min(occupancy.held, 1.0),
             cached_fraction=occupancy.cached,
             has_notice=pod.has_notice,
+            misses_notices=pod.misses_notices,
             term=term,
             model=pod.model.name,
             cell=self._io.me.cell,

@@ -218,6 +218,7 @@ class PodNode(Node):
         self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
         self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
         self.has_notice = False  # Its cloud is taking it back, so it will not return as after a restart.
+        self.misses_notices = False  # It was told to read its cloud's notices, and cannot.
         self.gone_s = float("inf")  # When it will be stopped, with whatever streams it still has.
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.

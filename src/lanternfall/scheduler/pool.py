@@ -95,6 +95,8 @@ class Pool:
         self.rules = RECOVERY_RULES[model.abilities.recovery](model.name, state.models)
         self.availability = Availability(node.io, state)
         self.unserved = UnservedQueue(node.io, self.availability, shared.fleet_state.regions)
+        promises_s = [each.unserved.promised_until_s for each in shared.pools.values()]
+        self.unserved.promised_until_s = max(promises_s, default=-inf)  # A new model is dealt pods too.
         self.reachability = shared.reachability
         self._io = node.io
         self.replica_holders = self.replica_holders_kind(state, node.io)

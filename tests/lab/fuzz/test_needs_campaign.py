@@ -34,7 +34,7 @@ def test_a_model_outside_its_regions_is_caught(monkeypatch):
 
 
 def test_a_need_for_which_nothing_is_rented_is_caught(monkeypatch):
-    monkeypatch.setattr(provision.Provisioner, "provide", lambda *_: set())
+    monkeypatch.setattr(provision.Provisioner, "provide", lambda *_: None)
     assert is_caught("unordered", "unmet")
 
 

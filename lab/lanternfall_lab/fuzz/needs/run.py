@@ -7,7 +7,8 @@
 | `unordered` | A want has lacked a pod for two slots and the time to notice, while a sound pool had room for one |
 | `refused` | A kind of request goes unserved beside an open pod that could serve it |
 | `unmet` | In the end a request, a floor or an open stream has no pod, though some fleet would give each its own |
-| `outranked` | No fleet would serve everybody, and a floor goes unmet for the sake of requests that can take turns |
+| `starved` | No fleet would serve everybody, and a kind of request never has its turn, though the floors leave it one |
+| `churn` | Machines of one pool and model are started again and again |
 | `turned away` | Among several models, a request may not wait for a pod, though its regions have a machine |
 | `held` | A request is said to wait for a pod, though one that could serve it has long been open |
 | `unreplaced` | Under `fixed`, a pod has had its notice for two slots, and its pool has room and no successor |
@@ -31,7 +32,7 @@ from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.fuzz.clients import StrictClient
 from lanternfall_lab.fuzz.needs.draw import PROMPT_TOKENS, draw_needs_fleet, places_of
 from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met, has_room
-from lanternfall_lab.fuzz.needs.site import VirtualSite
+from lanternfall_lab.fuzz.needs.site import TIMEOUTS, VirtualSite
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask, words
@@ -40,6 +41,9 @@ from lanternfall_lab.sim.host import Host
 _FAULTS_S = 20.0, 45.0
 _CALM_S = 75.0  # No seed ends sooner, so that the sizer has had time to retire what it wants to.
 _LAST_S = 700.0  # Enough for a few changes of model, each of two minutes, one after another.
+_TURNS_S = 500.0  # With that, enough for three kinds of request to have a turn each.
+_PATIENT_SHARE = 0.3  # Of the seeds. Only those wait to see the turns, which takes ten times as long.
+_MOST_STARTS_IN_A_MINUTE = 5
 _NOTICE_S = 8.0  # For a request or a pod's death to reach the controller.
 _SERVED_WITHIN_S = 15.0
 _JOINS_WITHIN_S = 60.0  # As docs/engines.md has it, for such short boots.
@@ -79,7 +83,7 @@ class _Caller:
 class _Trial:
     def __init__(self, seed: int, report: SeedReport) -> None:
         self._rng = rng = Random(f"needs {seed}")
-        self._report = report
+        self._report, self._is_patient = report, Random(f"patience {seed}").random() < _PATIENT_SHARE
         self._whole = whole = draw_needs_fleet(rng)
         change = rng.choice(("", "add", "remove")) if len(whole.models) > 1 else ""
         self._fleet = replace(whole, models=whole.models[:-1]) if change == "add" else whole
@@ -102,6 +106,7 @@ class _Trial:
         self._lost_boots: dict[str, float] = {}  # Until it is overdue, nothing tells one from a slow boot.
         self._refusals: set[str] = set()
         self._since_s: dict[tuple[str, object], float] = {}  # How long each check's condition has held.
+        self._started_s: dict[LaunchOrder, float] = {}
         self._has_machines_s: dict[str, float] = {}  # By region: since when, in a fleet of several models.
         self._callers = [self._draw_caller() for _ in range(rng.choice((1, 2, 3)))]
         for _ in range(rng.choice((0, 1, 2, 4))):
@@ -131,9 +136,12 @@ class _Trial:
             if now_s > _CALM_S and (self._is_content() or self._is_fixed or self._is_rightly_short()):
                 self._report.seen["all served" if self._is_content() else "too few pods"] += 1
                 break
-            if now_s > _LAST_S:
-                check = "unmet" if self._could_be_content() else "outranked"
-                self._breach(f"{check}: {self._wants()} on {self._machines(is_open=True)}")
+            # A machine that died as it booted keeps its place until `boot_timeout_s`.
+            overtime_s = now_s - _LAST_S - TIMEOUTS.boot_s * bool(self._lost_boots)
+            if overtime_s > 0 and self._could_be_content():
+                self._breach(f"unmet: {self._wants()} on {self._machines(is_open=True)}")
+            elif overtime_s > _TURNS_S:
+                self._breach(f"starved: {self._starved()} on {self._machines(is_open=True)}")
         self._report.breaches += stage.clients.breaches + stage.clients.borders.breaches
 
     # Traffic.
@@ -171,7 +179,7 @@ class _Trial:
 
     def _send_batch(self, caller: _Caller, streams: int) -> None:
         for _ in range(streams * (caller in self._active_callers())):
-            caller.batch += self._send(caller, _BATCH_TOKENS, 2 * _LAST_S)
+            caller.batch += self._send(caller, _BATCH_TOKENS, 4 * _LAST_S)
 
     # Faults.
 
@@ -215,7 +223,9 @@ class _Trial:
         else:
             spot = [each for each in places if region.pool_named[each.pool].market == "spot"]
             self._failing |= dict.fromkeys(spot, "stock-out")
-            self.stage.world.cloud.apply(Reclaim(region=region.name, fraction=0, notice_s=0, for_s=_LAST_S))
+            self.stage.world.cloud.apply(
+                Reclaim(region=region.name, fraction=0, notice_s=0, for_s=4 * _LAST_S)
+            )
         self._log(f"starts fail in {list(self._failing)}")
         self._kill()
 
@@ -288,13 +298,27 @@ class _Trial:
         return can_all_be_met(self._wants(), self._machines(is_coming=True), self._in_stock())
 
     def _is_rightly_short(self) -> bool:
-        """Whether somebody must wait, and it is not a floor or an open stream that need not."""
+        return not (self._could_be_content() or (self._is_patient and self._starved()))
+
+    def _starved(self) -> list[Want]:
+        """Those that have not been served since the faults, though the floors and open streams leave them a pod."""
         owed, coming = self._wants(with_new_requests=False), self._machines(is_coming=True)
-        return not self._could_be_content() and (
-            all(want.is_met(coming) for want in owed) or not can_all_be_met(owed, coming, self._in_stock())
-        )
+        unserved = [each.want for each in self._active_callers() if each.served_s < _FAULTS_S[1]]
+        return [want for want in unserved if can_all_be_met([*owed, want], coming, self._in_stock())]
 
     # The checks.
+
+    def _check_churn(self) -> None:
+        now_s, orders = (
+            self.stage.clock.now_s,
+            [each.order for each in self.stage.world.cloud.listing().instances],
+        )
+        self._started_s = dict.fromkeys(orders, now_s) | self._started_s
+        recent = Counter(
+            [(self._place_of(o), o.model) for o, at_s in self._started_s.items() if now_s - at_s < 60]
+        )
+        if churned := [kind for kind, starts in recent.items() if starts > _MOST_STARTS_IN_A_MINUTE]:
+            self._breach(f"churn: {churned}")
 
     def _check_waits(
         self, everything: list[Machine], serving: list[Machine]
@@ -322,7 +346,11 @@ class _Trial:
             self._breach(f"quota: {[name for name, why in endings.items() if why == 'quota']}")
         refused = {name for name, why in endings.items() if why == "stock-out"} | self._refusals
         tried = len(refused)  # A refused order starts the wait again, since nothing could have foretold it.
-        free = [place for place in self._in_stock() if has_room(place, everything)]
+        # A start that failed may have left a machine, so it holds its place until its `stop` has ended.
+        stopping = self._site.being_stopped() if self._site else ()
+        failed = [Machine(self._place_of(o), o.model) for o in stopping if o.name in self._refusals]
+        free = [place for place in self._in_stock() if has_room(place, everything + failed)]
+        self._check_churn()
         order_s = 2 * self._fleet.sizing.slot_s + _NOTICE_S
         holding: dict[tuple[str, object], float] = {}
         for want in () if self._is_fixed else self._wants():

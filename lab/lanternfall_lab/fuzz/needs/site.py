@@ -9,7 +9,7 @@ from lanternfall.protocol.sizing import Ending, LaunchOrder, Listing
 from lanternfall.providers.commands import DesiredEngines, EngineFindings, Timeouts
 from lanternfall_lab.sim.emulation import VirtualEmulation
 
-_TIMEOUTS = Timeouts(300.0, 900.0)
+TIMEOUTS = Timeouts(300.0, 900.0)
 
 
 class VirtualSite:
@@ -40,9 +40,9 @@ class VirtualSite:
         fleet, members, clock = node.config.fleet, node.members, self.world.cluster.clock
         found = EngineFindings(members, node.silence_of, (), members, self._starts, self._stopped)
         self._starts, self._stopped = {}, set()
-        desired.observe(found, _TIMEOUTS, now_s)
+        desired.observe(found, TIMEOUTS, now_s)
         desired.adopt(fleet, members, now_s, 0.0)
-        desired.begin_starts(fleet, 1, _TIMEOUTS, now_s)
+        desired.begin_starts(fleet, 1, TIMEOUTS, now_s)
         for order in desired.due_to_start(1):
             self._starts[order.name] = failure = self._failure_of(order)
             if not failure:
@@ -58,6 +58,9 @@ class VirtualSite:
                 0, term, instances, desired.endings, self.world.cloud.quotes(), stopping=desired.stopping()
             )
         )
+
+    def being_stopped(self) -> tuple[LaunchOrder, ...]:
+        return self._desired.stopping()
 
     def is_booting(self, pod: str) -> bool:
         return pod in self._desired.booting()
