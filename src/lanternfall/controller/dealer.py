@@ -264,7 +264,7 @@ class Dealer:
             has_turn &= not need.regions or row >= self._listed or (row, *inside.tolist()) in in_turn
             load_pods = float(forecast.recent_demand_pods @ inside)
             claim_s = max(claims.get(row, np.inf), waits_s.get((row, *inside.tolist()), 0.0))
-            large_pods = large_share * float(forecast.recent_demand_pods.sum())
+            large_pods = large_share * float(forecast.recent_demand_pods.sum()) * (row < self._listed)
             work = Work(load_pods, stalled_pods, large_pods, forecast.is_refusing)
             floor = self._floors[row] if is_whole and row < self._listed else 0
             table += [Owed(need, pods, kept, floor, bool(has_turn), work, claim_s)] * (kept > 0)

@@ -89,7 +89,7 @@ class Provisioner:
         history.claiming = {owed.need for owed in lacking}
 
     def _by_claim(self, table: Sequence[Owed], history: History) -> list[list[Owed]]:
-        """Without this order, a place that one need has given up for another's turn could be rented for it again."""
+        """Otherwise the place that a need has given up for another's turn could be rented for it again."""
         ranked = sorted(table, key=lambda owed: (-history.overdue_s(owed) * owed.is_in_turn, -owed.claim_s))
         return [[owed for owed in ranked if owed.is_in_turn is side] for side in (True, False)]
 

@@ -91,7 +91,7 @@ class Roster(Message, tag="Roster"):
 
 
 class BoundDemand(Struct, frozen=True, array_like=True, gc=False):
-    """A model's requests that only some pods can serve, or that find none. It is sent for `WANTED_S` after the last."""
+    """A model's requests that only some pods can serve, or that find none. It is repeated for `WANTED_S`."""
 
     model: str
     regions: tuple[str, ...]  # With `model` and `memory_blocks`, this is a `Need`.

@@ -66,6 +66,13 @@ def can_all_be_met(wants: Sequence[Want], machines: Sequence[Machine], in_stock:
     return False
 
 
+def could_have_a_turn(
+    want: Want, owed: Sequence[Want], machines: Sequence[Machine], in_stock: Collection[Place]
+) -> bool:
+    """Whether one step would meet it, if only the wants that are owed may rely on a pod."""
+    return any(map(want.is_met, [machines, *_steps([*owed, want], tuple(machines), in_stock)]))
+
+
 def _steps(
     wants: Sequence[Want], fleet: tuple[Machine, ...], in_stock: Collection[Place]
 ) -> Iterator[tuple[Machine, ...]]:

@@ -7,7 +7,7 @@
 | `unordered` | A want has lacked a pod for two slots and the time to notice, while a sound pool had room for one |
 | `refused` | A kind of request goes unserved beside an open pod that could serve it |
 | `unmet` | In the end a request, a floor or an open stream has no pod, though some fleet would give each its own |
-| `starved` | No fleet would serve everybody, and a kind of request never has its turn, though the floors leave it one |
+| `starved` | Somebody must wait, and a kind of request never has its turn on a pod that no floor needs |
 | `churn` | Machines of one pool and model are started again and again |
 | `turned away` | Among several models, a request may not wait for a pod, though its regions have a machine |
 | `held` | A request is said to wait for a pod, though one that could serve it has long been open |
@@ -15,6 +15,7 @@
 """
 
 import dataclasses
+import math
 import traceback
 from collections import Counter
 from dataclasses import dataclass, field
@@ -31,7 +32,14 @@ from lanternfall.runtime.cores import Cores, controller_for
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.fuzz.clients import StrictClient
 from lanternfall_lab.fuzz.needs.draw import PROMPT_TOKENS, draw_needs_fleet, places_of
-from lanternfall_lab.fuzz.needs.oracle import Machine, Place, Want, can_all_be_met, has_room
+from lanternfall_lab.fuzz.needs.oracle import (
+    Machine,
+    Place,
+    Want,
+    can_all_be_met,
+    could_have_a_turn,
+    has_room,
+)
 from lanternfall_lab.fuzz.needs.site import TIMEOUTS, VirtualSite
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
 from lanternfall_lab.fuzz.stage import Stage
@@ -106,7 +114,7 @@ class _Trial:
         self._lost_boots: dict[str, float] = {}  # Until it is overdue, nothing tells one from a slow boot.
         self._refusals: set[str] = set()
         self._since_s: dict[tuple[str, object], float] = {}  # How long each check's condition has held.
-        self._started_s: dict[LaunchOrder, float] = {}
+        self._started_s = {each.order: -math.inf for each in stage.world.cloud.listing().instances}
         self._has_machines_s: dict[str, float] = {}  # By region: since when, in a fleet of several models.
         self._callers = [self._draw_caller() for _ in range(rng.choice((1, 2, 3)))]
         for _ in range(rng.choice((0, 1, 2, 4))):
@@ -304,7 +312,7 @@ class _Trial:
         """Those that have not been served since the faults, though the floors and open streams leave them a pod."""
         owed, coming = self._wants(with_new_requests=False), self._machines(is_coming=True)
         unserved = [each.want for each in self._active_callers() if each.served_s < _FAULTS_S[1]]
-        return [want for want in unserved if can_all_be_met([*owed, want], coming, self._in_stock())]
+        return [want for want in unserved if could_have_a_turn(want, owed, coming, self._in_stock())]
 
     # The checks.
 
