@@ -12,7 +12,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Region, Sizing
 from lanternfall.config.loader import checked
 from lanternfall.config.pools import Pool
-from lanternfall.controller.bounds import BoundRates
+from lanternfall.controller.bounds import BoundRates, Reported
 from lanternfall.dashboard import snapshot
 from lanternfall.protocol.needs import Need
 from lanternfall.protocol.tokens import memory_blocks
@@ -104,7 +104,7 @@ def test_a_pool_whose_quota_is_lowered_is_replaced_before_it_goes():
 @pytest.mark.parametrize("successor_bytes", [10**12, 10**13])
 def test_a_pool_with_no_quota_is_emptied_though_long_prompts_need_its_pod(successor_bytes, monkeypatch):
     need = Need("lanternfall", (), memory_blocks(Profile()))
-    monkeypatch.setattr(BoundRates, "needs", lambda *_: {need: (0.0, 0.0)})
+    monkeypatch.setattr(BoundRates, "needs", lambda *_: {need: Reported()})
     rig = rig_of(LARGE, demand_pods=0.1)
     successor = Profile(memory_bytes=successor_bytes)
     rig.fleet = replace(rig.fleet, profiles=rig.fleet.profiles | {"third": successor})
