@@ -172,7 +172,7 @@ def _share_of_a_pod(stream: Stream, need: Need, made_tokens: int) -> float:
     return min(max(blocks_for(tokens) / max(blocks, 1), profile.decode_load_s(1, tokens) / room_s), 1.0)
 
 
-def _demand_for(pool: Pool, open_requests: int, has_only_bound_rows: bool) -> ModelDemand:
+def _demand_for(pool: Pool, open_requests: int, has_only_bound_rows: bool = False) -> ModelDemand:
     """Floods are left out. They fill whatever their model is given, so it would gain the other models' pods."""
     deferred = pool.flex.counters
     pool.reported_demand = max(pool.offered - deferred.offered - pool.offered_floods, pool.reported_demand)

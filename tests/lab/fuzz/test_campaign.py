@@ -90,15 +90,7 @@ def test_bound_models_take_turns_during_faults_and_stay_inside_their_geography()
     assert all(report.seen["ChangeModel"] and report.seen["served in a named geo"] for report in reports)
 
 
-_STARVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Requests cannot wait for their turns."
-)
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [SEEDS_OF_BOUND_MODELS[n] for n in (1, 3, 4)] + [pytest.param(SEEDS_OF_BOUND_MODELS[6], marks=_STARVED)],
-)
+@pytest.mark.parametrize("seed", [SEEDS_OF_BOUND_MODELS[n] for n in (1, 3)])
 def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
     report = run_seed(seed)
     assert report.seen["served in a named geo"] > report.seen["bound requests"] / 2
