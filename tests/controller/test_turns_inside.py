@@ -18,7 +18,9 @@ from lanternfall_lab.policies import cores_for
 from tests.known_issues import failing
 
 
-@pytest.mark.parametrize("seed", [SEEDS_OF_BOUND_MODELS[4], failing(SEEDS_OF_BOUND_MODELS[6])])
+@pytest.mark.parametrize(
+    "seed", [*[SEEDS_OF_BOUND_MODELS[n] for n in (1, 3, 4)], failing(SEEDS_OF_BOUND_MODELS[6])]
+)
 def test_most_bound_requests_are_served_while_their_models_take_turns(seed):
     fleet = draw_bound_models_fleet(Random(f"fleet {seed}"))
     stage, clients = Stage(fleet, cores_for("lanternfall"), seed), []
