@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import signal
-import subprocess
 from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,6 +14,7 @@ import anthropic
 import httpx2
 import openai
 import pytest
+from huggingface_hub import snapshot_download
 from msgspec import Raw
 from msgspec.structs import replace
 from PIL import Image, ImageDraw
@@ -33,7 +33,7 @@ from lanternfall.protocol.serving import Render
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S
 from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from lanternfall_lab.emulation.fake_images import data_url
-from lanternfall_lab.studies.peers.processes import free_port, kill, program, running
+from lanternfall_lab.studies.peers.processes import free_port, kill, running
 from tests.api.rig import eventually
 from tests.cluster.live import fetch
 from tests.engine.vllm.rig import await_engines, counted, wrapping
@@ -41,10 +41,6 @@ from tests.real.servers import CPU_ENGINE, LANTERNFALL, vllm_servers
 
 pytestmark = pytest.mark.timeout(1800)
 
-DOWNLOAD = """
-from huggingface_hub import snapshot_download
-print(snapshot_download("HuggingFaceTB/SmolVLM-256M-Instruct", allow_patterns=["*.json", "*.safetensors", "*.txt"]))
-"""
 # One tile for each image, since each takes seconds on a core.
 FLAGS = [
     "--enable-scale-out",
@@ -81,8 +77,9 @@ def openai_at(url: str, key: str = "none") -> openai.OpenAI:
     return openai.OpenAI(base_url=f"{url}/v1", api_key=key, max_retries=0)
 
 
-def smol_vlm(tools: Path) -> Path:
-    return Path(subprocess.check_output([program(tools, "vllm"), "-c", DOWNLOAD], text=True).strip())
+def smol_vlm() -> Path:
+    files = ["*.json", "*.safetensors", "*.txt"]
+    return Path(snapshot_download("HuggingFaceTB/SmolVLM-256M-Instruct", allow_patterns=files))
 
 
 def flags_with_events_at(port: int) -> list[str]:
@@ -94,7 +91,7 @@ def flags_with_events_at(port: int) -> list[str]:
 def start(tools, tmp_path, start_cluster):
     @contextmanager
     def start(engines: int, with_plugin: range = range(0)) -> Iterator:
-        folder, ports = smol_vlm(tools), [free_port() for _ in range(engines)]
+        folder, ports = smol_vlm(), [free_port() for _ in range(engines)]
         flags = map(flags_with_events_at, ports)
         with vllm_servers(tools, folder, tmp_path / "log", *flags, with_plugin=with_plugin) as pids:
             urls = [f"{url}?device=cpu&kv_events={port}" for url, port in zip(pids, ports, strict=True)]
@@ -196,7 +193,7 @@ def test_a_stream_through_the_front_moves_off_a_draining_pod(start, tmp_path):
 
 async def test_the_engines_cache_events_name_the_blocks_that_a_scheduler_would(tools, tmp_path):
     port, hasher = free_port(), PrefixHasher(b"secret")
-    with vllm_servers(tools, smol_vlm(tools), tmp_path / "log", flags_with_events_at(port)) as (url,):
+    with vllm_servers(tools, smol_vlm(), tmp_path / "log", flags_with_events_at(port)) as (url,):
         publisher = KvEventPublisher("pod", "us-east", wrapping([url], PROFILE))
         cache, root, client = CacheIndex(publisher, 100), hasher.root("ours"), VllmClient(url)
         events = EventSubscriber(endpoints_in(f"{url}?kv_events={port}"), BlockIndex(cache, hasher, 1).apply)
