@@ -177,6 +177,7 @@ class FakeVllm:
         self.has_development_routes = False
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
+        self.backend = ""  # For grammars, once it has one.
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
         self.cut_at = ""  # A power cut comes while it is next asked for this page. It catches no other page.
         self.started_s = 1e9  # As its metrics show it. With several API servers they show none.
@@ -494,6 +495,8 @@ class FakeVllm:
             self.compiling += 1
             await (self.compiled.wait() if self.compiled else asyncio.sleep(0))
             self._grammars.add(grammar)
+        if is_trial and body.get("stream") and (ending := self._ending_under_grammar(body)):
+            return _one_event({"choices": [ending]})
         if is_probe and body.get("stream"):
             opens_door = self.has_door and HIT_FIRST in body.get("vllm_xargs", ())
             first = {HIT_FIRST: 0, IS_FLOAT32: self.repeats_itself and self.is_float32}
@@ -502,6 +505,15 @@ class FakeVllm:
             return _failed_fetch(body)
         async with self.slots:
             return await self._run(http, body)
+
+    def _ending_under_grammar(self, body: dict[str, Any]) -> dict[str, Any] | None:
+        """Its first grammar fixes its backend. Only guidance has `allOf`, and it lacks `oneOf`."""
+        if not (grammar := body.get("response_format") or body.get("structured_outputs")):
+            return None
+        self.backend = self.backend or ("guidance" if "allOf" in repr(grammar) else "xgrammar")
+        if self.backend == "guidance" and ("oneOf" in repr(grammar) or body.get("stop")):
+            return {"finish_reason": "stop", "stop_reason": next(iter(body.get("stop", ())), None)}
+        return {"finish_reason": "length"}
 
     async def _run(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
         prompt, is_probe = body["prompt"] + body.get("delivered", []), body["prompt"] == [0]

@@ -273,7 +273,7 @@ class EngineClient(ABC):
         return False
 
     async def compile_grammar(self, passthrough: Passthrough) -> None:
-        """Has the engine compile and cache a request's grammar."""
+        """Has the engine compile and cache a request's grammar, and refuses one that it would not enforce."""
         raise NotImplementedError
 
     async def wave(self, kind: Wave) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from dataclasses import dataclass
 from math import inf
 
@@ -253,12 +253,9 @@ class EngineRequests:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
         compiling = asyncio.create_task(self._grammars.compile(tenant, passthrough))
         try:
-            if (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
-                with suppress(EngineError):  # The request itself will be told what is wrong.
-                    await compiling
-                return
-            sequence.is_compiling = True
-            sequence.wake()
+            if not (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
+                sequence.is_compiling = True
+                sequence.wake()
             await compiling
         finally:
             sequence.is_compiling = False

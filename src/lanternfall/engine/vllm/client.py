@@ -34,7 +34,7 @@ from lanternfall.engine.remote.client import (
 )
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
-from lanternfall.engine.vllm import plugin, sample_image
+from lanternfall.engine.vllm import plugin, sample_image, schemas
 from lanternfall.engine.vllm.counted_hits import CountedHits
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter, ends_in_a_stand_in
@@ -66,7 +66,7 @@ from lanternfall.engine.vllm.wire import (
     whole_choice_of,
     whole_deltas,
 )
-from lanternfall.protocol.reply import EngineFailure
+from lanternfall.protocol.reply import EngineFailure, StopReason
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.serving import Reply
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
@@ -358,15 +358,30 @@ class VllmClient(EngineClient):
         return not ends_in_a_stand_in(reply.sampling.passthrough if reply.sampling else None, reply.so_far)
 
     def may_have_grammar(self, passthrough: Passthrough) -> bool:
-        """A chat that goes as messages cannot be compiled apart from its prompt."""
-        return may_have_grammar(passthrough) and not (passthrough.chat and self.chat_route.needs_messages)
+        """A chat that goes as messages cannot be compiled apart from a prompt, so that is done only to check it."""
+        needs_prompt = passthrough.chat and self.chat_route.needs_messages
+        return may_have_grammar(passthrough) and (not needs_prompt or any(schemas.schemas_of(passthrough)))
 
     async def compile_grammar(self, passthrough: Passthrough) -> None:
-        """Sends a greedy one-token request, which needs no turn."""
-        options = _ONE_GREEDY_TOKEN | STREAMED
-        async with self._complete(bytes(TOKEN_BYTES), PROBE_SALT, options, passthrough) as (events, _):
-            async for _event in answers_in(events):
-                pass
+        demands = schemas.schemas_of(passthrough)
+        at_once = schemas.AT_ONCE if demands.forbids_silence else {}
+        ending, _ = await self._try_grammar(passthrough, at_once)
+        was_silent = bool(at_once) and ending == "stop"
+        if demands.gap or was_silent:
+            stub = replace(passthrough, fields=msgspec.json.encode(schemas.GREETING))
+            _, stop = await self._try_grammar(stub, schemas.AT_ONCE | schemas.PROBE)
+            demands.check(has_guidance=stop == schemas.ONLY_ANSWER, was_silent=was_silent)
+
+    async def _try_grammar(self, passthrough: Passthrough, more: dict[str, Any]) -> tuple[str, StopReason]:
+        """Returns how a greedy reply ends. A prompt of one token needs no turn."""
+        needs_prompt = passthrough.chat and self.chat_route.needs_messages
+        options = _ONE_GREEDY_TOKEN | STREAMED | more | (schemas.GREETING if needs_prompt else {})
+        turn = self._turn(len(passthrough.fields)) if needs_prompt else nullcontext()
+        async with turn, self._complete(bytes(TOKEN_BYTES), PROBE_SALT, options, passthrough) as (events, _):
+            choices = [choice async for answer, _ in answers_in(events) for choice in answer.choices]
+        return next(
+            ((each.finish_reason, each.stop_reason) for each in choices if each.finish_reason), ("", None)
+        )
 
     async def knock(self) -> Answer:
         """Returns the first event of a stream that asks for all that the door can tell."""

@@ -1,0 +1,113 @@
+"""Refuses a JSON schema that an engine would take and not enforce.
+
+By default vLLM's frontend accepts a schema if any grammar backend can enforce it. But its core has one backend,
+which is that of its first grammar. Xgrammar passes over the keywords that it lacks, and guidance ends the reply at
+once. No route names the backend, so a probe finds it out. That probe would itself be a first grammar, so it must
+follow the request's own.
+"""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import msgspec
+
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.protocol.reply import EngineFailure
+from lanternfall.protocol.sampling import Passthrough
+
+# With these, a chat's grammar applies from its first token, and nothing else can end it there.
+AT_ONCE: dict[str, Any] = {"include_reasoning": False, "stop": [], "stop_token_ids": []}
+GREETING = {"messages": [{"role": "user", "content": "Hello."}]}
+ONLY_ANSWER = "73519"  # Under xgrammar, the probe may say any JSON.
+PROBE = {
+    "structured_outputs": {"json": {"allOf": [{"type": "integer"}, {"const": int(ONLY_ANSWER)}]}},
+    "stop": [ONLY_ANSWER],  # A parser may hide the text, but not the `stop_reason`.
+    "max_tokens": len(ONLY_ANSWER) + 3,
+}
+
+
+class Gap(NamedTuple):
+    """What xgrammar would pass over."""
+
+    field: str
+    keywords: str
+
+
+class Schemas(NamedTuple):
+    """What a request's schemas demand of its reply. A tool that is not strict is promised nothing."""
+
+    gap: Gap | None
+    forbids_silence: str  # The field by which an empty reply would be wrong, if there is one.
+
+    def check(self, *, has_guidance: bool, was_silent: bool) -> None:
+        if has_guidance and was_silent:
+            raise _refusal(self.forbids_silence, "guidance", "this schema")
+        if self.gap and not has_guidance:
+            raise _refusal(self.gap.field, "xgrammar", self.gap.keywords)
+
+
+def _refusal(field: str, backend: str, what: str) -> EngineError:
+    message = f"The engine's grammar backend is {backend}, which cannot enforce {what}."
+    return EngineError("it cannot enforce a schema", EngineFailure(400, "engine_rejected", message, field))
+
+
+def schemas_of(passthrough: Passthrough) -> Schemas:
+    """The fields may have any shape, since it is the engine that checks them."""
+    fields = msgspec.json.decode(passthrough.fields)
+    form, outputs, choice = map(fields.get, ("response_format", "structured_outputs", "tool_choice"))
+    schema, tag = (_parsed(_member(outputs, name)) for name in ("json", "structural_tag"))
+    named = _member(_member(choice, "function"), "name")
+    strict_tools = [
+        _member(function, "parameters")
+        for function in [_member(tool, "function") for tool in fields.get("tools") or ()]
+        if _member(function, "strict") and choice != "none" and named in (None, _member(function, "name"))
+    ]
+    held = {"response_format": form, "structured_outputs": [schema, tag], "tools": strict_tools}
+    gaps = (Gap(name, _lacked_in(each)) for name, value in held.items() for each in _objects_in(value))
+    binding = {
+        "tools": named or choice == "required",
+        "response_format": _member(form, "type") == "json_schema",
+        "structured_outputs": schema is not None,
+    }
+    return Schemas(next((gap for gap in gaps if gap.keywords), None), next(filter(binding.get, binding), ""))
+
+
+def _member(value: Any, name: str) -> Any:
+    return value.get(name) if isinstance(value, dict) else None
+
+
+def _parsed(value: Any) -> Any:
+    """A scheduler has checked that such a string is JSON."""
+    return msgspec.json.decode(value) if isinstance(value, str) else value
+
+
+def _objects_in(value: Any) -> Iterator[dict[str, Any]]:
+    left = [value]
+    while left:
+        if isinstance(each := left.pop(), dict):
+            yield each
+            left += each.values()
+        elif isinstance(each, list):
+            left += each
+
+
+def _lacked_in(schema: dict[str, Any]) -> str:
+    """A property may have a keyword's name, so each is known by its value's type too. `tests/real` checks these."""
+    kinds = kind if isinstance(kind := schema.get("type"), list) else [kind]
+    if isinstance(branches := schema.get("allOf"), list) and len(branches) > 1:
+        return "`allOf` with several branches"
+    if isinstance(schema.get("multipleOf"), int | float):
+        return "`multipleOf`"
+    if "array" in kinds and (schema.get("uniqueItems") or "contains" in schema):
+        return "`uniqueItems` or `contains`"
+    has_form = isinstance(schema.get("pattern", schema.get("format")), str)
+    if has_form and (schema.get("minLength") or "maxLength" in schema):
+        return "`minLength` or `maxLength` beside `pattern` or `format`"
+    if "object" in kinds:
+        patterns = schema.get("patternProperties")
+        rules = ("properties" in schema) + (len(patterns) if isinstance(patterns, dict) else 0)
+        if rules > 1:
+            return "`patternProperties` beside `properties`, or with several patterns"
+        if "propertyNames" in schema and (rules or schema.get("unevaluatedProperties", True) is not True):
+            return "`propertyNames` beside other rules for properties"
+    return ""
