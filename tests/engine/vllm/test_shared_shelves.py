@@ -8,10 +8,9 @@ import pytest
 from lanternfall.engine.remote.shelf import RemoteShelf
 from lanternfall.engine.remote.shelf_files import ShelfSpec
 from lanternfall.protocol.tokens import BLOCK_TOKENS
-from tests.known_issues import failing
 
 
-@pytest.mark.parametrize("pods", [1, failing(2)])
+@pytest.mark.parametrize("pods", [1, 2])
 async def test_the_transfers_that_pods_take_fit_in_their_file_system_together(tmp_path, pods):
     spec = ShelfSpec(str(tmp_path), 10**6, "a layout", BLOCK_TOKENS, layers=1, record_bytes=300_000)
     client = SimpleNamespace(trial=SimpleNamespace(shelf=spec))
@@ -22,3 +21,14 @@ async def test_the_transfers_that_pods_take_fit_in_their_file_system_together(tm
                 files.callback(file.close)
                 taken_bytes += file.size_bytes
     assert 0 < taken_bytes <= spec.capacity_bytes
+
+
+async def test_the_room_of_a_pod_that_died_is_taken_back(tmp_path):
+    spec = ShelfSpec(str(tmp_path), 10**6, "a layout", BLOCK_TOKENS, layers=1, record_bytes=900_000)
+    shelf = RemoteShelf(SimpleNamespace(trial=SimpleNamespace(shelf=spec)), lambda *_: True)
+    offer = SimpleNamespace(context_tokens=BLOCK_TOKENS, root=b"ada", first_block=0)
+    lost = shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1)
+    assert not shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1)
+    lost._file.close()  # Its lock goes, and its name stays.
+    shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1).close()
+    assert not list(tmp_path.iterdir())

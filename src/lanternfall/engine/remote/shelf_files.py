@@ -11,6 +11,7 @@ A record starts with its size and a CRC-32 of the rest. What follows is the plug
 import asyncio
 import fcntl
 import os
+import re
 import struct
 import threading
 import time
@@ -33,6 +34,7 @@ FIELD = "lanternfall_shelf"  # Of `kv_transfer_params`.
 _HEADER = struct.Struct("<II")
 _EXPORT_MARK = b"\xff\xff\xff\xff"  # In place of a block's number.
 _EXPORT_BYTES = 512  # For its record, beyond the tokens in it.
+_SIZED_NAME = re.compile(r"0000([0-9a-f]{12})[0-9a-f]{16}\.kv")
 _POLL_S = 0.004
 _STALL_S = 4.0  # An engine that has answered may still be writing.
 
@@ -51,7 +53,10 @@ class ShelfSpec(Struct, frozen=True):
 
 
 class ShelfFile:
-    """One end of a transfer. It is locked while it is open, which tells it from one that a dead pod left."""
+    """One end of a transfer. It is locked while it is open, which tells it from one that a dead pod left.
+
+    Its name begins with the size that it will grow to, so that all the pods which share its folder can count it.
+    """
 
     def __init__(self, spec: ShelfSpec, domain: bytes, tokens: range, omitted_bytes: int) -> None:
         """It is for the whole blocks that end among those tokens. `omitted_bytes` is as in `Export`."""
@@ -60,7 +65,7 @@ class ShelfFile:
         self._export_bytes = _EXPORT_BYTES + omitted_bytes
         self.size_bytes = self._pages_bytes + self._export_bytes
         self._spec, self._domain = spec, domain.hex()
-        self._path = Path(spec.folder, f"{os.urandom(16).hex()}.kv")
+        self._path = Path(spec.folder, f"{self.size_bytes:016x}{os.urandom(8).hex()}.kv")
         self._file = open(self._path, "x+b", 0, opener=lambda path, flags: os.open(path, flags, 0o600))  # noqa: SIM115
         fcntl.flock(self._file, fcntl.LOCK_EX)
         self.is_closed = False
@@ -163,6 +168,12 @@ class IncomingFile(ShelfFile):
         # This pod keeps the file for as long as it likes. With no whole block, there is nothing to fetch.
         lease_s = inf if export.end_tokens >= self._spec.block_tokens else 0.0
         return len(data), replace(export, transfer_params=self._order("load"), lease_s=lease_s)
+
+
+def is_overbooked(spec: ShelfSpec) -> bool:
+    """Counts every pod's files in the folder. Each makes its file first, so two cannot both take the last room."""
+    names = map(_SIZED_NAME.fullmatch, os.listdir(spec.folder))
+    return sum([int(name[1], 16) for name in names if name]) > spec.capacity_bytes
 
 
 def sweep(spec: ShelfSpec) -> None:
