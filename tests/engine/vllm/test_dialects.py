@@ -377,6 +377,17 @@ CLOSED_OR_CUT = {
             ("is in a fence", '```json\n[{"arguments": {"city": 1}}]\n```', '{"city":1}', True),
             ("has words after its fence", '```\n{"arguments": {"city": 1}}\n``` There.', '{"city":1}', True),
             ("has a number last", '{"arguments": {"city": 1}, "id": 1}', '{"city":1}', True),
+            ("has its arguments in a string", r'{"arguments": "{\"city\": 1}"}', '{"city":1}', True),
+            ("has no arguments in a string", r'{"arguments": "\n {}"}', "{}", True),
+            (
+                "has braces in that string",
+                r'{"arguments": "{\"city\": {\"a\": \"{\"}}"}',
+                '{"city":{"a":"{"}}',
+                True,
+            ),
+            ("is cut in that string", r'{"arguments": "{\"city\": 1', '{"city":1}', False),
+            ("is cut after an object in that string", r'{"arguments": "{\"city\": {}', "{}", False),
+            ("is cut after a value that looks like them", '{"arguments": {"city": "{}"}', "{}", False),
             ("is cut in a number", '{"arguments": {"city": 1}, "id": 1', '{"city":1}', False),
             ("is cut in its name", '{"arguments": {"city": 1}, "name": "weather', '{"city":1}', False),
             ("is cut after an empty value", '{"arguments": {"city": {}', "{}", False),
@@ -395,20 +406,7 @@ CLOSED_OR_CUT = {
 
 @both
 @pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize(
-    ("text", "stop", "arguments", "is_run"),
-    [
-        *(pytest.param(*case, id=name) for name, case in CLOSED_OR_CUT.items()),
-        pytest.param(
-            '{"arguments": "{\\"city\\": 1}"} Done',
-            "Done",
-            '{"city":1}',
-            True,
-            id="in plain JSON, its arguments are a string",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only an object is read."),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("text", "stop", "arguments", "is_run"), CLOSED_OR_CUT.values(), ids=CLOSED_OR_CUT)
 async def test_after_a_stop_sequence_a_call_is_run_if_the_model_closed_it(
     rig, monkeypatch, path, stream, text, stop, arguments, is_run
 ):

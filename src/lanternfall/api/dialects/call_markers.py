@@ -30,6 +30,8 @@ _QUOTED = (
 _TAG = re.compile("|".join([*map(re.escape, [*_MARKERS, *_MARKERS.values()]), _VALUE_TAG]))
 _TAG_OR_QUOTED = re.compile(f"{_TAG.pattern}|{_QUOTED}")
 _KEY_OF_ARGUMENTS = re.compile(r'"(arguments|parameters)"\s*:\s*\Z')
+_QUOTED_ARGUMENTS = re.compile(r'"(arguments|parameters)"\s*:\s*(?P<quote>")( |\\[nrt])*\Z')
+_MAX_KEY_CHARACTERS = 200  # With the space around it.
 _REST_OF_A_CALL = re.compile(r'(\s*,\s*"\w+"\s*:\s*("[^"]*"|[\w.+-]+(?=\s*[,}])))*[\s}\]]*(```[^\[]*)?')
 
 
@@ -61,7 +63,10 @@ def ends_with_arguments(text: str, stop: str, arguments: str) -> bool:
         given = json.loads(arguments)
         # The parser may spell them otherwise, but with as many braces, and no brace opens after them.
         start = len(written.rsplit("{", json.dumps(given).count("{"))[0])
+        if quoted := _QUOTED_ARGUMENTS.search(written, max(start - _MAX_KEY_CHARACTERS, 0), start):
+            start = quoted.start("quote")
         value, end = json.JSONDecoder().raw_decode(written, start)
+        value = json.loads(value) if quoted else value
     except (ValueError, RecursionError):
         return False
     # A parser also gives no arguments for a call that was cut before them.
