@@ -17,6 +17,8 @@ Fields = dict[str, Any]  # A JSON object.
 # msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
 _NEVER_READ = ("user", "metadata", "client_metadata", "safety_identifier", "session_id", "prompt_cache_key")
+NO_CACHE_LIFETIME = "a prefix stays cached until its room is needed, however long that is"
+_HOLDING_BLOCKS = ("system", "tools", "messages", "input", "content", "source", "output")
 
 
 class Refused(NamedTuple):
@@ -39,7 +41,23 @@ def read_fields(body: bytes | bytearray, window_tokens: int = 0) -> Fields:
         raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
     if not isinstance(fields, dict):
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
+    if b'"ttl"' in body:  # Few bodies have that, so few are walked.
+        _refuse_cache_lifetimes(fields)
     return without_nulls(fields) if None in fields.values() else fields
+
+
+def _refuse_cache_lifetimes(fields: Fields) -> None:
+    """In any dialect, the body or any of its blocks may have a `cache_control`. A tool's input is only data."""
+    left: list[tuple[str, Any]] = [("", fields)]
+    while left:
+        place, value = left.pop()
+        if isinstance(value, list):
+            left += [(f"{place}[{index}]", each) for index, each in enumerate(value) if type(each) is dict]
+        elif isinstance(value, dict):
+            if isinstance(control := value.get("cache_control"), dict) and control.get("ttl") is not None:
+                raise unsupported(f"{place}.cache_control.ttl"[1:][:200], NO_CACHE_LIFETIME)
+            names = [name for name in _HOLDING_BLOCKS if name in value and not (place and name == "input")]
+            left += [(f"{place}.{name}", value[name]) for name in names]
 
 
 def _read_as_vllm_does(body: bytes | bytearray) -> Any:

@@ -15,8 +15,16 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from lanternfall.api.errors import invalid
-from lanternfall.api.options.body import Fields, Refused, check_refused, convert, is_neutral, read_json
+from lanternfall.api.errors import invalid, unsupported
+from lanternfall.api.options.body import (
+    NO_CACHE_LIFETIME,
+    Fields,
+    Refused,
+    check_refused,
+    convert,
+    is_neutral,
+    read_json,
+)
 from lanternfall.api.options.conversation import ChatMessage, arguments_of
 from lanternfall.api.options.schemas import holds_a_slash, refers_elsewhere
 from lanternfall.api.options.sizes import check_structure
@@ -56,10 +64,12 @@ _LIMITS_ON_REASONING = {"include_reasoning", "reasoning_effort", "thinking_token
 _PROMPT_LOGPROBS = "the logprobs of a prompt take memory that no pod has reserved, and can kill its engine"
 _NO_SEARCH = "tokens are sent as they are made, so no reply is chosen from several"
 _OTHER_GEO_NAMES = "data_residency", "allowed_model_region"  # In OpenAI's SDKs, and in LiteLLM.
-_NOT_THE_GEO = Refused("use `inference_geo`", (ANY_GEO,))
-# To drop a geography would send content outside it, so one is known in any case and with any separator.
-_ANY_GEO_NAME = re.compile(
-    "|".join(("inference_geo", *_OTHER_GEO_NAMES)).replace("_", "[-_. ]?"), re.IGNORECASE
+_NOT_THE_GEO = Refused("a geography must be `inference_geo`, at the top of the body", (ANY_GEO,))
+# To drop a geography would send content outside it. So one is found at any depth of an unknown field, with any
+# separator, and also in JSON that is in a string.
+_ANY_GEO = re.compile(
+    rb'(%b)\\*"\s*:(?!\s*(null|\\*"%b\\*"))'
+    % ("|".join(("inference_geo", *_OTHER_GEO_NAMES)).replace("_", "[-_. ]?").encode(), ANY_GEO.encode())
 )
 _REFUSED = {
     **dict.fromkeys(("use_beam_search", "early_stopping"), Refused(_NO_SEARCH, (False,))),
@@ -97,7 +107,7 @@ _REFUSED = {
         "tenants' shares decide the order. Work that can wait may use `service_tier: flex`", (0,)
     ),
     "prompt_cache_options": Refused("every prefix is cached", ({}, {"mode": "implicit"})),
-    "prompt_cache_retention": Refused("a prefix stays cached until its room is needed, however long that is"),
+    "prompt_cache_retention": Refused(NO_CACHE_LIFETIME),
     "prompt_logprobs": Refused(_PROMPT_LOGPROBS),
     "sampling_seed": Refused("use `seed`"),
     "stop_regex": Refused("use `stop`", ([],)),
@@ -238,8 +248,9 @@ def read_options(fields: Fields, size_bytes: int, *, samples: bool = False) -> R
     if "best_of" in given and given["best_of"] == given.get("n"):
         del given["best_of"]
     check_refused(given, _REFUSED)
-    if unknown := given.keys() - KNOWN_FIELDS:
-        check_refused(given, dict.fromkeys(filter(_ANY_GEO_NAME.fullmatch, unknown), _NOT_THE_GEO))
+    if unknown := fields.keys() - KNOWN_FIELDS:
+        _refuse_geographies(fields, unknown)
+        unknown -= _DERIVED
     asking = [
         name
         for name in sorted(given.keys() & _PASSED_ON.keys())
@@ -287,6 +298,12 @@ def _in_its_type(name: str, value: Any) -> Any:
         with suppress(msgspec.ValidationError):
             return msgspec.convert(value, _TYPES[name], strict=False)
     return int(value) if type(value) is float and value.is_integer() and abs(value) < 2**53 else value
+
+
+def _refuse_geographies(fields: Fields, unknown: Collection[str]) -> None:
+    for name in sorted(unknown):
+        if _ANY_GEO.search(msgspec.json.encode({name: fields[name]}).lower()):
+            raise unsupported(name[:100], _NOT_THE_GEO.why)
 
 
 def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:

@@ -1,0 +1,75 @@
+"""A limit on where content goes, or on how long it is kept, is refused wherever it cannot be honoured."""
+
+import json
+
+import pytest
+
+from tests.api.rig import FLEET
+
+pytestmark = pytest.mark.virtual_time
+
+CHAT, MESSAGES, RESPONSES = "/v1/chat/completions", "/v1/messages", "/v1/responses"
+HI = [{"role": "user", "content": "Hi"}]
+BODIES = {
+    "/v1/completions": {"prompt": "Hi", "max_tokens": 1},
+    CHAT: {"messages": HI, "max_tokens": 1},
+    MESSAGES: {"messages": HI, "max_tokens": 1},
+    RESPONSES: {"input": HI, "max_output_tokens": 1},
+}
+
+
+async def refused_field(site, path, fields):
+    response = (await site.open({"model": FLEET.model} | BODIES[path] | fields, path=path)).response
+    await response.aread()
+    assert (response.status_code, site.core.last is None) in ((200, False), (400, True))
+    return response.json()["error"]["param"] if response.is_error else None
+
+
+GEOGRAPHIES = {
+    "model_kwargs": lambda geo: {"inference_geo": geo},
+    "ExtraBody": lambda geo: {"InferenceGeo": geo},
+    "options": lambda geo: [{"provider": {"data-residency": geo}}],
+    "kwargs": lambda geo: json.dumps({"allowed_model_region": geo}),
+    "extra_body.inference_geo": lambda geo: geo,
+    "passed_on": lambda geo: {"inference_geo": geo},
+}
+
+
+@pytest.mark.parametrize("path", BODIES)
+async def test_a_geography_under_any_unknown_key_is_refused_unless_it_asks_for_nothing(site, path):
+    for key, holding in GEOGRAPHIES.items():
+        assert await refused_field(site, path, {key: holding("asia")}) == key
+    for key, holding in GEOGRAPHIES.items():
+        for value in holding(None), holding("global"):
+            assert await refused_field(site, path, {key: value}) is None
+    assert await refused_field(site, path, {"note": "inference_geo: asia"}) is None
+
+
+def saying(*blocks, role="user"):
+    return [{"role": role, "content": list(blocks)}]
+
+
+def places_for(control):
+    text = {"type": "text", "text": '"ttl"'} | control
+    result = {"type": "tool_result", "tool_use_id": "a", "content": [text]}
+    return [
+        *[(path, control, "") for path in BODIES],
+        *[(path, {"messages": saying(text)}, "messages[0].content[0].") for path in (CHAT, MESSAGES)],
+        (MESSAGES, {"system": [text]}, "system[0]."),
+        (MESSAGES, {"tools": [{"name": "a", "input_schema": {}} | control]}, "tools[0]."),
+        (MESSAGES, {"messages": saying(result)}, "messages[0].content[0].content[0]."),
+        (RESPONSES, {"input": saying(text | {"type": "input_text"})}, "input[0].content[0]."),
+    ]
+
+
+async def test_a_ttl_that_no_cache_keeps_to_is_refused_and_a_plain_mark_is_not(site):
+    for path, fields, place in places_for({"cache_control": {"type": "ephemeral", "ttl": "5m"}}):
+        assert await refused_field(site, path, fields) == f"{place}cache_control.ttl"
+    for path, fields, _ in places_for({"cache_control": {"type": "ephemeral", "ttl": None}}):
+        assert await refused_field(site, path, fields) is None
+
+
+async def test_a_tools_input_is_only_data(site):
+    data = {"cache_control": {"ttl": 60}, "inference_geo": "asia"}
+    call = {"type": "tool_use", "id": "a", "name": "configure", "input": data}
+    assert await refused_field(site, MESSAGES, {"messages": HI + saying(call, role="assistant")}) is None
