@@ -22,7 +22,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.protocol import reference
 from lanternfall.protocol.node import ClusterConfig
-from tests.api.rig import FLEET, TOKENIZER, completion
+from tests.api.rig import FLEET, TOKENIZER, completion, tenant
 
 OLD, NEW = Model(name="lanternfall"), Model(name="maker/v2")
 
@@ -219,3 +219,35 @@ async def test_a_removed_models_stream_is_resumed_at_a_scheduler_that_started_la
             await asyncio.sleep(0.05)
     assert (await resumed.until()).tokens == reply_of(NEW.name)[position:]
     assert (await later.open(body)).response.status_code == 404
+
+
+@pytest.mark.parametrize("first", ["a", "▁a"])
+async def test_a_prompt_of_ids_is_echoed_as_its_sentencepiece_tokenizer_decodes_it(site, small, first):
+    """A Metaspace decoder that prepends a space to every text drops that of the first token."""
+    await site.publish(models=(OLD, small))
+    vocabulary = json.loads(Path(small.tokenizer).read_text())["model"]["vocab"]
+    body = completion(1, model="small", prompt=[vocabulary[first], vocabulary["▁b"]])
+    reply = (await site.run(body)).text
+    assert (await site.run(body | {"echo": True})).text == "a b" + reply
+
+
+@pytest.mark.parametrize(
+    ("adas", "public"),
+    [(None, {OLD.name, "secret"}), ((OLD.name, "secret"), {OLD.name}), (("secret",), set())],
+)
+async def test_a_stranger_cannot_tell_a_private_model_from_none(site, adas, public):
+    async def answer_to(name, **headers):
+        answer = await site.http.post(
+            f"{site.url}/tokenize", json={"model": name, "prompt": "a"}, headers=headers
+        )
+        return answer.status_code, answer.text
+
+    models = (OLD, Model(name="secret"))
+    await site.publish(
+        models=models, tenants=(tenant("ada", models=("secret",)), tenant("bob", models=(OLD.name,)))
+    )
+    await site.publish(models=models, tenants=(tenant("ada", models=adas),))
+    wrong = await answer_to("secreu")
+    assert {name for name in (OLD.name, "secret") if await answer_to(name) != wrong} == public
+    assert (wrong[0], (await answer_to(None))[0]) == (404, 200)
+    assert (await answer_to("secret", authorization="Bearer ada"))[0] == 200

@@ -35,6 +35,7 @@ from lanternfall.protocol.residency import Residency, residency_of
 _OPENING_CHARACTERS = 2048
 _OPENING_TOKENS = 512
 _MAX_NAMES_IN_ERROR = 8
+_NOT_PUBLIC = ApiError(404, "model_not_found", "Send a key, and a `model` that /v1/models lists.", "model")
 
 
 @dataclass(slots=True)
@@ -134,7 +135,9 @@ class ModelDirectory:
         fleet: Fleet,
         engine_window_tokens: Callable[[str], int] = lambda model: MAX_CONTEXT_TOKENS,
         served: Callable[[str], ServedModel | None] = lambda model: None,
+        is_public: Callable[[str, bool], bool] = lambda name, is_first: True,
     ) -> None:
+        self._is_public = is_public
         self._served = served
         self._engine_window_tokens = engine_window_tokens
         self._created_s = int(time.time())
@@ -169,7 +172,10 @@ class ModelDirectory:
     ) -> ApiModel:
         """`allowed` has the only names that the tenant may ask for, here and below. No tenant is told of none."""
         named, aliases, fleet = self._offering
-        name = next(iter(named)) if options.model is None else options.model
+        first = next(iter(named))
+        name = first if options.model is None else options.model
+        if not (tenant or options.model is None or self._is_public(name, name == first)):
+            raise replace(_NOT_PUBLIC)
         if allowed and name not in allowed:
             raise self._not_found(allowed)
         if weights := aliases.get(name):
@@ -183,7 +189,7 @@ class ModelDirectory:
                 }
                 name = model_for(conversation, inside) if inside and name not in inside else name
         if name not in named:
-            raise self._not_found(allowed) if tenant else _not_found_among([])
+            raise self._not_found(allowed) if tenant else replace(_NOT_PUBLIC)
         return named[name]
 
     def still_allows(
@@ -278,12 +284,9 @@ class ModelDirectory:
         return [name for name in names if not allowed or name in allowed]
 
     def _not_found(self, allowed: Collection[str] | None) -> ApiError:
-        return _not_found_among(self._names(allowed))
-
-
-def _not_found_among(names: list[str]) -> ApiError:
-    choices = " or ".join(names) if 0 < len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
-    return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
+        names = self._names(allowed)
+        choices = " or ".join(names) if 0 < len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
+        return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
 
 
 def _opening_of(options: RequestOptions) -> object:

@@ -115,7 +115,10 @@ class ApiServer:
         """Takes a second or two, to load each tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
         self._models = ModelDirectory(
-            fleet, scheduler.engine_window_tokens, partial(_served_model, scheduler)
+            fleet,
+            scheduler.engine_window_tokens,
+            partial(_served_model, scheduler),
+            scheduler.tenants.is_public,
         )
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(_connection_limit())

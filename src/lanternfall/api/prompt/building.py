@@ -120,4 +120,4 @@ def text_to_echo(model: ApiModel, options: RequestOptions, tokens: bytes) -> str
         last = options.messages[-1]
         return last.text if last.role == "assistant" or not options.add_generation_prompt else ""
     prompt = one_prompt(options.prompt)
-    return prompt if isinstance(prompt, str) else model.tokenizer.decode(array("I", tokens).tolist())
+    return prompt if isinstance(prompt, str) else model.tokenizer.decode_prompt(array("I", tokens).tolist())

@@ -200,6 +200,9 @@ class PacedEncoder:
     def encode_untrusted(self, texts: list[str], scope: bytes = b"") -> list[bytes]:
         return [self._history.encode(text, scope) for text in texts]
 
+    def decode(self, tokens: list[int]) -> str:
+        return str(self._library.decode(tokens, skip_special_tokens=False))
+
     def _encode(self, text: str, add_special_tokens: bool, is_untrusted: bool) -> bytes:
         def encode_with(library: Any) -> bytes:
             ids = library.encode(

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from lanternfall.api.prompt.encoder import Encoder, build_encoder, from_byte_level, steps_of
+from lanternfall.api.prompt.encoder import Encoder, PacedEncoder, build_encoder, from_byte_level, steps_of
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.added_tokens import added_tokens_checksum
@@ -294,6 +294,10 @@ class Tokenizer:
     def decode(self, tokens: Iterable[int]) -> str:
         """Has the special tokens too."""
         return IncrementalDetokenizer(self.texts, self._spelling.fragments).text(list(tokens))
+
+    def decode_prompt(self, tokens: list[int]) -> str:
+        """Unlike a reply, it starts a text, and there a decoder such as SentencePiece's drops a space."""
+        return (self.encoder if isinstance(self.encoder, PacedEncoder) else self).decode(tokens)
 
     def names_of(self, tokens: Iterable[int]) -> list[str]:
         """As the vocabulary spells them."""
