@@ -153,6 +153,7 @@ class FakeVllm:
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits, self._trial_salts = True, set[str]()
+        self.responses_status = 200  # That route always reports the hit.
         self.counts_hits, self.prompt_tokens, self.hit_tokens = False, 0, 0  # In its metrics.
         self.reports_misses = self.takes_chat_tokens = True  # The Rust frontend does neither.
         self.chats_fail_with, self.fails_trial_chats = 0, True  # The status of its chat route, if that fails.
@@ -243,6 +244,7 @@ class FakeVllm:
         app.add_routes(
             [
                 web.post("/detokenize", self._detokenize),
+                web.post("/v1/responses", self._respond),
                 web.post("/v1/completions/render", self._show_defaults),
             ]
         )
@@ -393,7 +395,22 @@ class FakeVllm:
         self.prompt_tokens += len(body["prompt"])
         self.hit_tokens += cached_tokens
         is_shown = self.reports_hits and (cached_tokens or self.reports_misses)
+        is_shown = is_shown or "input" in body
         return {"prompt_tokens_details": {"cached_tokens": cached_tokens} if is_shown else None}
+
+    async def _respond(self, http: web.Request) -> web.StreamResponse:
+        if self.responses_status != 200:
+            return web.json_response(_error("No responses."), status=self.responses_status)
+        body = await self.body_of(http)
+        prompt = body["kv_transfer_params"].pop("prompt_token_ids")
+        http.match_info["chat"] = ""
+        answer = await self._answer(http, body | {"prompt": prompt, "max_tokens": body["max_output_tokens"]})
+        if answer.status != 200 or not isinstance(answer, web.Response):
+            return answer
+        said = json.loads(answer.text or "")
+        usage = {"input_tokens": len(prompt), "output_tokens": 1}
+        usage["input_tokens_details"] = said["usage"]["prompt_tokens_details"]
+        return web.json_response(said | {"usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         if not self.generates:

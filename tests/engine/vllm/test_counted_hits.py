@@ -1,4 +1,4 @@
-"""A hit that is read off an engine's counters is the request's own, or else it stays unknown."""
+"""An engine that hides its hits shows them on one route, or in its counters. None is credited with another's."""
 
 import asyncio
 from array import array
@@ -8,13 +8,23 @@ from random import Random
 import pytest
 
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall_lab.emulation.fake_vllm import BLOCK_TOKENS, FakeVllm
+from lanternfall_lab.emulation.fake_vllm import BLOCK_TOKENS, GPU_CONFIG, FakeVllm
+from tests.api.rig import completion
+from tests.engine.vllm.test_real_engine_paths import cached_tokens
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.known_issues import failing
 
 
-async def hits_of_rounds(seed: int, at_once: int) -> list[tuple[int | None, int]]:
-    """Returns each hit that was learned, with the true one. The engine has two clients."""
+async def hits_of_rounds(
+    seed: int, at_once: int, statuses: tuple[int, int] = (404, 404)
+) -> list[tuple[int | None, int]]:
+    """Returns each hit that was learned, with the true one. The engine has two clients.
+
+    Its Responses route has the first status while it is examined, and then the second.
+    """
     rng, engine = Random(seed), FakeVllm()
     engine.reports_hits, engine.counts_hits = False, True
+    engine.responses_status = statuses[0]
     url = await engine.start()
 
     async def ask(client: VllmClient, token: int) -> tuple[int | None, int]:
@@ -30,7 +40,7 @@ async def hits_of_rounds(seed: int, at_once: int) -> list[tuple[int | None, int]
             await client.check()
             client.block_tokens = BLOCK_TOKENS
             await client.learn_hits(await client.stats())
-        hits = []
+        hits, engine.responses_status = [], statuses[1]
         for first in range(1, 40, at_once):
             hits += await asyncio.gather(*[ask(rng.choice((one, other)), first + n) for n in range(at_once)])
     await engine.runner.cleanup()
@@ -46,6 +56,26 @@ async def test_none_is_credited_with_the_hit_of_another(seed):
     assert all(learned in (true, None) for learned, true in await hits_of_rounds(seed, at_once=3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stock engine counts all its hits together.")
-async def test_requests_that_are_prefilled_together_learn_theirs():
-    assert all(learned == true for learned, true in await hits_of_rounds(0, at_once=20))
+@pytest.mark.parametrize("status", [200, failing(404)], ids=["it has that route", "it has only counters"])
+async def test_requests_that_are_prefilled_together_learn_theirs(status):
+    assert all(learned == true for learned, true in await hits_of_rounds(0, 20, (status, status)))
+
+
+@pytest.mark.parametrize("status", [400, 500])
+async def test_a_prompt_on_which_that_route_fails_is_still_prefilled(status):
+    assert {learned for learned, _ in await hits_of_rounds(0, 20, (200, status))} == {None}
+
+
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1}])
+async def test_streams_that_start_together_are_each_credited_with_their_own_hit(rig, more):
+    def asking(number, blocks):
+        prompt = [1000 + number] * (blocks * BLOCK_TOKENS) + [7]
+        return completion(2, prompt=prompt, stream_options={"include_usage": True}, **more)
+
+    del rig.engines[1]
+    rig.set_all(reports_hits=False, counts_hits=True, cache_config=GPU_CONFIG, prefill_s=0.05)
+    site = await rig.start()
+    for number in range(4):
+        await site.run(asking(number, number))
+    heard = await asyncio.gather(*[site.run(asking(number, 4)) for number in range(4)])
+    assert list(map(cached_tokens, heard)) == [number * BLOCK_TOKENS for number in range(4)]

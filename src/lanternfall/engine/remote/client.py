@@ -12,6 +12,7 @@ from math import inf
 from typing import Any, ClassVar, Literal, NamedTuple
 
 import aiohttp
+from msgspec import Raw
 
 from lanternfall.engine.remote.errors import EngineAway, EngineError, EngineUnreached, error_from
 from lanternfall.engine.remote.leases import Handoff, Leases
@@ -124,6 +125,10 @@ class Trial(NamedTuple):
 class PrefillResult(NamedTuple):
     transfer_params: bytes | None  # An engine with no KV connector gives none.
     cached_tokens: int | None
+
+    @classmethod
+    def of(cls, transfer_params: Raw, cached_tokens: int | None) -> "PrefillResult":
+        return cls(None if (params := bytes(transfer_params)) in (b"null", b"{}") else params, cached_tokens)
 
 
 @dataclass

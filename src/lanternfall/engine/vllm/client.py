@@ -32,9 +32,9 @@ from lanternfall.engine.remote.client import (
     Wave,
     json_request,
 )
-from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError
+from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError, EngineFailed
 from lanternfall.engine.remote.leases import Handoff
-from lanternfall.engine.vllm import plugin, sample_image, schemas
+from lanternfall.engine.vllm import hit_route, plugin, sample_image, schemas
 from lanternfall.engine.vllm.counted_hits import CountedHits
 from lanternfall.engine.vllm.cpu import NO_LONG_SEEDED_PROMPTS, PrefillGuard, check_spare_slot, looks_like_cpu
 from lanternfall.engine.vllm.hidden_reasoning import ReasoningFilter, ends_in_a_stand_in
@@ -138,6 +138,7 @@ class VllmClient(EngineClient):
         self._has_looked_for_an_eos = False
         self._shows_misses = False  # As it does with `--enable-prompt-tokens-details`.
         self._omits_misses = False  # The Rust frontend leaves out a hit of 0.
+        self._has_hit_route = False  # It hides hits, but for `hit_route`.
         self._counted_hits = CountedHits(self)
         self._named_device = device_in(url)
         self._is_shared = bool(shared_name_in(url))
@@ -263,6 +264,24 @@ class VllmClient(EngineClient):
                 self.seen_block_tokens = hit - (shorter.cached_tokens or 0)
         has_counters = self.hides_hits and (await self.some_metrics(CACHED_TOKENS)).total(CACHED_TOKENS)
         self._counted_hits.is_on = bool(has_counters)  # They have just counted a hit.
+        has_one_rank = bool(has_counters) and stats.ranks == 1
+        self._has_hit_route = has_one_rank and await self._hit_route_works(body)
+        self.hides_hits &= not self._has_hit_route
+
+    async def _hit_route_works(self, cached: dict[str, Any]) -> bool:
+        """It must find that request's prompt in the cache, and must not under another salt."""
+        hits = []
+        for salt in cached["cache_salt"], new_probe_salt():
+            try:
+                answer = await self.post(
+                    hit_route.RESPONSES, hit_route.body_for(cached | {"cache_salt": salt}), Raw
+                )
+                hits.append(hit_route.result_of(bytes(answer), len(cached["prompt"])).cached_tokens)
+            except (EngineAway, EngineAborted):
+                raise
+            except (EngineError, ValueError):
+                return False
+        return bool(hits[0]) and not hits[1]
 
     def _hit_of(self, answer: Answer) -> int | None:
         is_miss = self._omits_misses and answer.usage and answer.cached_tokens is None
@@ -282,7 +301,7 @@ class VllmClient(EngineClient):
 
         Unless it `waits` for room, it raises `EngineFull` if the engine has none.
         """
-        queues = waits and path in (COMPLETIONS, CHAT_COMPLETIONS)
+        queues = waits and path in (COMPLETIONS, CHAT_COMPLETIONS, hit_route.RESPONSES)
         data = msgspec.json.encode({"model": self.model} | body)
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
         async with (
@@ -541,8 +560,11 @@ class VllmClient(EngineClient):
             warmed, may_hit = None, self.caches_prefixes and cold_tokens > self.block_tokens
             has_door = self.trial.has_door
             wants_hit_first = generation.wants_hit_first and not (has_door and not replayed_tokens)
+            asks_hit_first = (wants_hit_first and (self._shows_misses or self._omits_misses)) or (
+                self._has_hit_route and not (has_door or replayed_tokens or index or generation.image_chat)
+            )
             if (self.caches_prefixes and self._would_split(cold_tokens, generation.sampling)) or (
-                wants_hit_first and may_hit and (self._shows_misses or self._omits_misses)
+                asks_hit_first and may_hit
             ):
                 sent_tokens = cold_tokens - (cold_tokens - 1) % self.block_tokens  # The rest is not cached.
                 unfetched = generation._replace(handoff=None)
@@ -696,22 +718,39 @@ class VllmClient(EngineClient):
     async def _one_token(
         self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
     ) -> PrefillResult:
+        options, prompt_tokens = _ONE_GREEDY_TOKEN | options, len(prompt) // TOKEN_BYTES
+        if self._has_hit_route and prompt_tokens > self.block_tokens and not handoff:
+            if result := await self._by_hit_route(prompt, salt, options):
+                return result
+            prompt_tokens = 0  # It may have left the prompt in the cache, so the hit stays unknown.
         async with (
-            self._counted_hits.around(len(prompt) // TOKEN_BYTES) as counted_hit,
-            self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options, None, handoff) as (
-                response,
-                check_cache,
-            ),
+            self._counted_hits.around(prompt_tokens) as counted_hit,
+            self._complete(prompt, salt, options, None, handoff) as (response, check_cache),
         ):
             answer = checked_answer(await response.read())
             check_cache()
             hit = await counted_hit() if (said := self._hit_of(answer)) is None else said
         if not answer.choices:
             raise EngineError(f"{COMPLETIONS} answered with no choice")
-        self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
+        self.last_token_s = time.monotonic()
         if salt == PROBE_SALT:
             self._shows_misses = answer.cached_tokens is not None
-        return PrefillResult(None if params in (b"null", b"{}") else params, hit)
+        return PrefillResult.of(answer.kv_transfer_params, hit)
+
+    async def _by_hit_route(
+        self, prompt: bytes, salt: bytes, options: dict[str, Any]
+    ) -> PrefillResult | None:
+        """That route runs the engine's parsers, which may fail on a token that begins no reply."""
+        try:
+            async with self._complete(prompt, salt, options, by_hit_route=True) as (response, check_cache):
+                result = hit_route.result_of(await response.read(), len(prompt) // TOKEN_BYTES)
+                check_cache()
+        except EngineError as error:
+            if error.failure.is_permanent or (isinstance(error, EngineFailed) and not await self.has_died()):
+                return None
+            raise
+        self.last_token_s = time.monotonic()
+        return result
 
     @asynccontextmanager
     async def _complete(
@@ -722,6 +761,8 @@ class VllmClient(EngineClient):
         passthrough: Passthrough | None = None,
         handoff: Handoff | None = None,
         image_chat: bytes = b"",
+        *,
+        by_hit_route: bool = False,
     ) -> AsyncIterator[_Call]:
         """Asks for a completion of that prompt, and yields what `_guarded_call` does."""
 
@@ -738,10 +779,11 @@ class VllmClient(EngineClient):
                 body = passthrough_body(
                     passthrough, body, image_chat, needs_messages=self.chat_route.needs_messages
                 )
-            return msgspec.json.encode(body)
+            return msgspec.json.encode(hit_route.body_for(body) if by_hit_route else body)
 
         await self._takes_requests.wait()
         path = CHAT_COMPLETIONS if passthrough and passthrough.chat else COMPLETIONS
+        path = hit_route.RESPONSES if by_hit_route else path
         async with self._guarded_call(
             path, body_with, salt, options.get("model", ""), handoff, image_chat
         ) as answer:
