@@ -56,6 +56,7 @@ from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.resume.unread import UnreadResumes, last_event
 from lanternfall.api.tenants.accounts import BAD_KEY, NOT_ITS_TENANT, Account, Keyring
 from lanternfall.api.tenants.geos import Geographies
+from lanternfall.api.tenants.public_names import PublicNames
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.usage import read_query, usage_body
@@ -118,7 +119,7 @@ class ApiServer:
             fleet,
             scheduler.engine_window_tokens,
             partial(_served_model, scheduler),
-            scheduler.tenants.is_public,
+            PublicNames(scheduler.tenants).has,
         )
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(_connection_limit())

@@ -32,8 +32,6 @@ class TenantDirectory:
         self.serial = 0  # Of the publication that `listed` is from.
         self._owners: dict[str, tuple[str, ...]] = {}  # By a key's digest.
         self._shed_limits: Counter[float] = Counter()  # How many tenants have each as their own.
-        self._confined = 0  # How many tenants have `models`,
-        self._allowed: Counter[str] = Counter()  # and how many of those may name each.
         self.set_fleet(fleet)
 
     def owner_of(self, digest: str) -> Tenant | None:
@@ -75,10 +73,6 @@ class TenantDirectory:
     @property
     def has_several(self) -> bool:
         return len(self.in_force) > 1
-
-    def is_public(self, model: str, is_first: bool) -> bool:
-        """Whether a caller with no key may name it. Once any tenant has `models`, names are taken to be private."""
-        return not self._confined or (is_first and self._allowed[model] == self._confined)
 
     def set_fleet(self, fleet: Fleet) -> None:
         self._objectives = fleet.objectives
@@ -122,15 +116,11 @@ class TenantDirectory:
             for digest in set(old.key_sha256):
                 if others := tuple(owner for owner in self._owners.pop(digest) if owner != name):
                     self._owners[digest] = others
-            self._confined -= bool(old.models)
-            self._allowed.subtract(set(old.models or ()))
             if old.objectives.shed is not None:
                 self._shed_limits -= Counter([old.objectives.shed])
         if tenant:
             self.in_force[name] = tenant
             for digest in set(tenant.key_sha256):
                 self._owners[digest] = (*self._owners.get(digest, ()), name)
-            self._confined += bool(tenant.models)
-            self._allowed.update(set(tenant.models or ()))
             if tenant.objectives.shed is not None:
                 self._shed_limits[tenant.objectives.shed] += 1
