@@ -8,7 +8,7 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, aclosing, contextmanager, nullcontext, suppress
 from select import select
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 from threading import Event, Thread
@@ -18,11 +18,15 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.engine.remote.exact_answers import RETAKE_S
 from lanternfall.engine.remote.health import QUIET_S
+from lanternfall.engine.vllm import text_probes
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.metrics import READY, STARTED, Metrics
 from tests.cluster.live import eventually
 from tests.engine.vllm.rig import ask, counted, plan_of, wrapping
+from tests.real.cut_replies import with_qwens_template
 from tests.real.servers import CPU_ENGINE, prompt_of, up_with, vllm_servers
 
 pytestmark = pytest.mark.timeout(1200)
@@ -179,3 +183,21 @@ def test_up_refuses_an_unlike_engine_that_is_unproven(afar, tmp_path, trust):
     with up_with([afar[0], f"{afar[2]}&trust={trust}"], tmp_path / "state") as cluster:
         faults = verdicts(cluster)
     assert sorted("trust=1" in fault for fault in faults) == [False, not trust], faults
+
+
+async def test_probes_tell_engines_by_their_tool_parsers_and_added_tokens(tools, model, tmp_path):
+    own, other = [with_qwens_template(tools, model, tmp_path / name) for name in ("own", "other")]
+    vocabulary = (own / "tokenizer.json").read_text()
+    (other / "tokenizer.json").write_text(vocabulary.replace("fim▁hole", "fim▁gap"))
+    usual = ["--enable-scale-out", "--enable-auto-tool-choice", "--tool-call-parser=hermes"]
+    flags = usual, [*usual, "--tool-call-parser=qwen3_coder", f"--model={other}"]
+    taken = []
+    with vllm_servers(tools, own, tmp_path / "log", *flags) as urls:
+        for url in [*urls, *urls]:
+            async with aclosing(VllmClient(url)) as client:
+                await client.check()
+                taken.append(await text_probes.take(client, load_tokenizer().alphabet))
+    assert taken[:2] == taken[2:]
+    for name in "added tokens", "tool call":
+        one, another = taken[0][name], taken[1][name]
+        assert one.prompt == another.prompt and one.reply != another.reply

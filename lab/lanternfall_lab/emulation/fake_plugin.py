@@ -20,7 +20,7 @@ def fields_in(body: dict[str, Any]) -> dict[str, Any]:
 
 
 def is_a_trial(body: dict[str, Any]) -> bool:
-    return "vllm_xargs" in body and not body.get("stream")
+    return "vllm_xargs" in body and not (body.get("stream") or "messages" in body)
 
 
 def answer_to_trial(body: dict[str, Any], *, follows_seeds: bool, sureness: float) -> dict[str, Any]:

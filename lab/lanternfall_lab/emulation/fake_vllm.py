@@ -244,6 +244,7 @@ class FakeVllm:
         app.add_routes(
             [
                 web.post("/detokenize", self._detokenize),
+                web.post("/v1/chat/completions/derender", self._derender),
                 web.post("/v1/responses", self._respond),
                 web.post("/v1/completions/render", self._show_defaults),
             ]
@@ -360,6 +361,11 @@ class FakeVllm:
     async def _show_defaults(self, _: web.Request) -> web.Response:
         shown = [{"sampling_params": self.defaults}]
         return web.json_response(shown) if self.has_render_route else web.Response(status=404)
+
+    async def _derender(self, _: web.Request) -> web.Response:
+        call = {"id": uuid4().hex, "function": {"name": self.whole_tool}}
+        parsed = {"choices": [{"message": {"tool_calls": [call]}}]}
+        return web.json_response(parsed, status=200 if self.has_render_route else 404)
 
     async def _render(self, http: web.Request) -> web.Response:
         if not self.has_render_route:

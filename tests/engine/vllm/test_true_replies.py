@@ -93,10 +93,13 @@ HIDDEN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("shows_reasoning", [True, pytest.param(False, marks=HIDDEN)])
-async def test_one_that_a_draining_engine_finished_is_delivered(rig, shows_reasoning):
+@pytest.mark.parametrize(
+    ("shows_reasoning", "has_plugin"),
+    [(True, False), (False, True), pytest.param(False, False, marks=HIDDEN)],
+)
+async def test_one_that_a_draining_engine_finished_is_delivered(rig, shows_reasoning, has_plugin):
     del rig.engines[1]
-    rig.set_all(cache_config=GPU_CONFIG)
+    rig.set_all(cache_config=GPU_CONFIG, has_plugin=has_plugin)
     rig.set_all(parses_reasoning=True, token_s=0.02, reply_to=lambda body, _: [*reply_to(body)[:30], EOS])
     site = await rig.start()
     rig.set_all(prefill_s=0.5)

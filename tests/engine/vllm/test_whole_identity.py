@@ -27,6 +27,7 @@ from tests.engine.vllm.test_identity import later as later
 from tests.engine.vllm.test_real_engine_paths import SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
+from tests.known_issues import failing
 
 OTHERS = [
     ("chat template", {"preamble": "You are a pirate."}),
@@ -313,8 +314,15 @@ async def test_kv_cache_passes_only_between_engines_that_are_shown_to_be_alike(
     assert [pod.engine.model().is_proven for pod in rig.pods] == [knows_files] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No route names an engine's parsers.")
-async def test_another_tool_parser_is_noticed_though_the_engines_flags_are_not_known(rig):
+async def test_other_added_tokens_are_noticed_though_the_engines_files_are_not_known(rig):
+    rig.engines[1].spell = lambda tokens: " word" * len(tokens) + "<tool>" * (128_100 in tokens)
+    await rig.start()
+    assert ["trust=1" in each for each in await refusals_in(rig)] == [True]
+
+
+@pytest.mark.parametrize("scales_out", [True, failing(False)])
+async def test_another_tool_parser_is_noticed_though_the_engines_flags_are_not_known(rig, scales_out):
+    rig.set_all(has_render_route=scales_out)
     rig.engines[1].whole_tool = "other"
     await rig.start()
     assert ["trust=1" in each for each in await refusals_in(rig)] == [True]

@@ -7,7 +7,15 @@ from lanternfall.config.engines import endpoints_in, flags_in, is_local
 from lanternfall.engine.remote.backend import Backend, BackendParts, Launch, Start
 from lanternfall.engine.remote.client import Stats, Trial
 from lanternfall.engine.remote.evidence import Evidence, ExactProbe
-from lanternfall.engine.vllm import chat_probes, fingerprint, launch, plugin, shelf_trial, text_handling
+from lanternfall.engine.vllm import (
+    chat_probes,
+    fingerprint,
+    launch,
+    plugin,
+    shelf_trial,
+    text_handling,
+    text_probes,
+)
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
 from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
@@ -91,7 +99,8 @@ class VllmBackend(Backend):
         return await fingerprint.exact_answers(self.client, self._alphabet, adapter)
 
     async def exact_probes(self) -> tuple[dict[str, ExactProbe], int]:
-        return await chat_probes.take(self.client, takes_images=self._takes_images)
+        probes, made_tokens = await chat_probes.take(self.client, takes_images=self._takes_images)
+        return probes | await text_probes.take(self.client, self._alphabet), made_tokens
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         return await fingerprint.with_long_prompts(self.client, self._alphabet, evidence)

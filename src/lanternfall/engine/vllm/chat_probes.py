@@ -5,7 +5,6 @@ the backend of its first one, which then ignores what it cannot enforce in clien
 """
 
 import time
-from hashlib import sha256
 
 import msgspec
 from msgspec import Struct
@@ -15,6 +14,7 @@ from lanternfall.engine.remote.errors import EngineAborted, EngineError
 from lanternfall.engine.remote.evidence import ExactProbe
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.sample_image import image_chat
+from lanternfall.engine.vllm.text_probes import probe_of
 from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS, Answer
 
 _ONE_LOGPROB = {
@@ -65,11 +65,7 @@ async def take(client: VllmClient, *, takes_images: bool) -> tuple[dict[str, Exa
         if any(each.finish_reason == "abort" for each in choices):
             raise EngineAborted("it aborted a request")
         made_tokens += (answer.usage and answer.usage.completion_tokens) or 0
-        return ExactProbe(_digest(answer.prompt_token_ids), _digest(choices))
+        return probe_of(answer.prompt_token_ids, choices)
 
     probe = await ask() if takes_images else None
     return {"image": probe} if probe and probe == await ask() else {}, made_tokens
-
-
-def _digest(value: object) -> str:
-    return sha256(msgspec.json.encode(value)).hexdigest()[:16]

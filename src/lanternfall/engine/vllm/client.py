@@ -495,9 +495,12 @@ class VllmClient(EngineClient):
         prompt, passthrough = generation.prompt, generation.sampling.passthrough
 
         async def ask() -> bytes:
-            reasoning = ReasoningFilter(passthrough)
+            reasoning = ReasoningFilter(passthrough, has_plugin=self.trial.continues)
             options = options_for(generation) | model | reasoning.options
+            options |= {"vllm_xargs": {plugin.GRAMMAR_FIRST: 1}} if reasoning.needs_plugin else {}
             async with self._ask(generation._replace(handoff=None), options) as (body, check_cache):
+                if reasoning.needs_plugin and not self.trial.continues:
+                    raise EngineError("it was restarted without its plugin")
                 data = reasoning.apply(bytes(await body.read()))
                 check_cache()
                 return data

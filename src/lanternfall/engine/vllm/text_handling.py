@@ -20,30 +20,31 @@ T = TypeVar("T")
 
 _ONE_TOKEN = {"max_tokens": 1, "temperature": 0, "return_token_ids": True, "cache_salt": PROBE_SALT.hex()}
 _TEXT = "Examination: 12345 + 6.7,\n\n\tnaïve  東京 isn't </s> <think>"
-_QUESTION = {"role": "user", "content": "Examination: what is the time?"}
+QUESTION = {"role": "user", "content": "Examination: what is the time?"}
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "clock", "arguments": "{}"}}
+CALLING = {"role": "assistant", "content": "", "tool_calls": [_CALL]}
 _FUNCTION = {"name": "clock", "description": "Tells it.", "parameters": {"type": "object", "properties": {}}}
-_TOOLS = {"tools": [{"type": "function", "function": _FUNCTION}]}
+TOOLS = {"tools": [{"type": "function", "function": _FUNCTION}]}
 _CHATS: tuple[dict[str, Any], ...] = (
-    {"messages": [_QUESTION]},
-    {"messages": [{"role": "system", "content": "Be brief."}, _QUESTION]},
+    {"messages": [QUESTION]},
+    {"messages": [{"role": "system", "content": "Be brief."}, QUESTION]},
     {
         "messages": [
-            _QUESTION,
+            QUESTION,
             {"role": "assistant", "content": "Noon.", "reasoning": "It is light."},
-            _QUESTION,
+            QUESTION,
         ]
     },
-    _TOOLS
+    TOOLS
     | {
         "messages": [
-            _QUESTION,
-            {"role": "assistant", "content": "", "tool_calls": [_CALL]},
+            QUESTION,
+            CALLING,
             {"role": "tool", "tool_call_id": _CALL["id"], "content": "Noon."},
         ]
     },
     *[
-        {"messages": [_QUESTION], "chat_template_kwargs": {"enable_thinking": thinks, "thinking": thinks}}
+        {"messages": [QUESTION], "chat_template_kwargs": {"enable_thinking": thinks, "thinking": thinks}}
         for thinks in (False, True)
     ],
 )
@@ -62,17 +63,17 @@ _NO_PROMPT = "its frontend ignores `return_token_ids`"
 
 
 async def added_to(evidence: Evidence, client: VllmClient, *, takes_images: bool) -> Evidence:
-    shown = {"tokenizer": await _outcome_of(_tokenized(client))}
+    shown = {"tokenizer": await outcome_of(_tokenized(client))}
     # Each has parsers of its own. With the same flags, they differ in their text and in when a grammar applies.
     shown["frontend"] = (await version_of(client)).frontend
     for number, chat in enumerate(_CHATS, 1):
-        shown[f"chat template's prompt {number}"] = await _outcome_of(_rendered(client, chat))
+        shown[f"chat template's prompt {number}"] = await outcome_of(_rendered(client, chat))
     if takes_images:
-        shown["prompt for an image"] = await _outcome_of(_rendered(client, image_chat()))
+        shown["prompt for an image"] = await outcome_of(_rendered(client, image_chat()))
     plain, with_tools, as_ids = await asyncio.gather(
         *[
-            _outcome_of(client.post(CHAT_COMPLETIONS, _CHATS[0] | _ONE_TOKEN | more, Answer))
-            for more in ({}, _TOOLS | {"tool_choice": "auto"}, _AS_TOKEN_IDS)
+            outcome_of(client.post(CHAT_COMPLETIONS, _CHATS[0] | _ONE_TOKEN | more, Answer))
+            for more in ({}, TOOLS | {"tool_choice": "auto"}, _AS_TOKEN_IDS)
         ]
     )
     client.chat_route = _chat_route(plain, as_ids)
@@ -100,7 +101,7 @@ def _chat_route(plain: Answer | str, as_ids: Answer | str) -> ChatRoute:
     return ChatRoute(needs_messages=True, failure="" if plain.prompt_token_ids else _NO_PROMPT)
 
 
-async def _outcome_of(probe: Awaitable[T]) -> T | str:
+async def outcome_of(probe: Awaitable[T]) -> T | str:
     """`NONE` if the engine rejects the probe. Empty if it lacks the route, or its template fails on that chat."""
     try:
         return await probe

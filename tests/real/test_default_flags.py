@@ -1,0 +1,54 @@
+"""Stock engines with vLLM's default flags, whose completions say nothing of a cache hit."""
+
+import json
+from array import array
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import aclosing
+
+import pytest
+
+from lanternfall.engine.vllm.client import VllmClient
+from tests.engine.vllm.rig import ask, await_engines, counted, wrapping
+from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
+from tests.real.test_vllm_cache import FETCHED, through
+from tests.real.test_vllm_relay import post
+
+pytestmark = pytest.mark.timeout(900)
+
+CLIENTS, BLOCK_TOKENS = 8, 128
+
+
+def test_prompts_that_are_prefilled_together_are_each_credited_with_their_own_hit(
+    tools, model, tmp_path, start_cluster
+):
+    def hit_of(client: int) -> int | None:
+        prompt = prompt_of(client, 5 * BLOCK_TOKENS + 9)
+        through(cluster, prompt[: client % 4 * BLOCK_TOKENS + 1])
+        reply = through(cluster, prompt, 8, temperature=0)
+        assert reply.tokens == ask(url, "", prompt, 8, temperature=0).tokens
+        return reply.cached_tokens
+
+    with vllm_servers(tools, model, tmp_path / "log", ["--reasoning-parser=deepseek_r1"]) as (url,):
+        await_engines(cluster := start_cluster(wrapping([url], CPU_ENGINE)))
+        with ThreadPoolExecutor(CLIENTS) as threads:
+            hits = list(threads.map(hit_of, range(3 * CLIENTS)))
+    assert hits == [client % 4 * BLOCK_TOKENS for client in range(3 * CLIENTS)]
+
+
+async def test_such_a_prefill_can_be_handed_off(tools, model, tmp_path):
+    prompt = array("I", prompt_of(0, 3 * BLOCK_TOKENS + 1)).tobytes()
+    with vllm_servers(tools, model, tmp_path / "log", [CONNECTOR], [CONNECTOR]) as urls:
+        async with aclosing(VllmClient(next(iter(urls)))) as client:
+            await client.check()
+            await client.learn_hits(stats := await client.stats())
+            client.block_tokens = stats.block_tokens
+            await client.prefill(prompt[: len(prompt) // 2], b"salt")
+            result = await client.prefill(prompt, b"salt", export=True)
+        assert (client.hides_hits, result.cached_tokens) == (False, BLOCK_TOKENS)
+        body = {"prompt": array("I", prompt).tolist(), "max_tokens": 8, "temperature": 0}
+        handoff = {"kv_transfer_params": json.loads(result.transfer_params)}
+        own, fetched = [
+            post(url, body | more).json()["choices"][0]["text"]
+            for url, more in zip(urls, ({}, handoff), strict=True)
+        ]
+        assert own == fetched and counted(list(urls)[1:], FETCHED) >= 3 * BLOCK_TOKENS
