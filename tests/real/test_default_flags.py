@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 
 import pytest
+from msgspec.structs import replace
 
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.vllm.client import VllmClient
 from tests.engine.vllm.rig import ask, await_engines, counted, wrapping
 from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
@@ -23,13 +25,14 @@ def test_prompts_that_are_prefilled_together_are_each_credited_with_their_own_hi
 ):
     def hit_of(client: int) -> int | None:
         prompt = prompt_of(client, 5 * BLOCK_TOKENS + 9)
-        through(cluster, prompt[: client % 4 * BLOCK_TOKENS + 1])
+        through(cluster, prompt[: client % 4 * BLOCK_TOKENS + 1], temperature=0)
         reply = through(cluster, prompt, 8, temperature=0)
         assert reply.tokens == ask(url, "", prompt, 8, temperature=0).tokens
         return reply.cached_tokens
 
     with vllm_servers(tools, model, tmp_path / "log", ["--reasoning-parser=deepseek_r1"]) as (url,):
-        await_engines(cluster := start_cluster(wrapping([url], CPU_ENGINE)))
+        roomy = Objectives(tpot_ms=2000, ttft_base_ms=60_000)  # A second try would hit on the first.
+        await_engines(cluster := start_cluster(replace(wrapping([url], CPU_ENGINE), objectives=roomy)))
         with ThreadPoolExecutor(CLIENTS) as threads:
             hits = list(threads.map(hit_of, range(3 * CLIENTS)))
     assert hits == [client % 4 * BLOCK_TOKENS for client in range(3 * CLIENTS)]
@@ -42,7 +45,7 @@ async def test_such_a_prefill_can_be_handed_off(tools, model, tmp_path):
             await client.check()
             await client.learn_hits(stats := await client.stats())
             client.block_tokens = stats.block_tokens
-            await client.prefill(prompt[: len(prompt) // 2], b"salt")
+            await client.prefill(prompt[: 4 * (BLOCK_TOKENS + 1)], b"salt")
             result = await client.prefill(prompt, b"salt", export=True)
         assert (client.hides_hits, result.cached_tokens) == (False, BLOCK_TOKENS)
         body = {"prompt": array("I", prompt).tolist(), "max_tokens": 8, "temperature": 0}
