@@ -37,7 +37,7 @@ from lanternfall_lab.studies.peers.processes import free_port, kill, running
 from tests.api.rig import eventually
 from tests.cluster.live import fetch
 from tests.engine.vllm.rig import await_engines, counted, wrapping
-from tests.real.servers import CPU_ENGINE, LANTERNFALL, vllm_servers
+from tests.real.servers import CPU_ENGINE, LANTERNFALL, WINDOW_TOKENS, vllm_servers
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -141,6 +141,12 @@ def test_each_sdk_gets_the_engines_own_reply_and_only_the_same_image_is_a_hit(st
             **GREEDY, input=[{"role": "user", "content": parts}], max_output_tokens=12
         )
         assert said.output_text == texts[0]
+        over_by_its_image = WINDOW_TOKENS - own.usage.prompt_tokens + 20
+        for words in over_by_its_image, WINDOW_TOKENS:
+            asked["messages"][0]["content"][2]["text"] = QUESTION + "word " * words
+            assert claude.messages.count_tokens(**asked).input_tokens == own.usage.prompt_tokens + words
+            with pytest.raises(anthropic.BadRequestError, match="context_length_exceeded"):
+                claude.messages.create(**asked, max_tokens=1)
         with pytest.raises(openai.BadRequestError, match="truncated"):
             ours.chat.completions.create(**GREEDY, messages=chat_about(files[1][:-500]))
 

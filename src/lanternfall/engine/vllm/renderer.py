@@ -149,19 +149,20 @@ class Renderer:
             except EngineError as error:
                 if ask.only_counts and _OVER_THE_WINDOW in error.failure.message:
                     with suppress(EngineError):  # Only this route checks the window.
-                        return await self._by_tokenize_route(body, known)
+                        return await self._by_tokenize_route(body, known, ask.image_chat)
                 if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
                     raise
                 known.has_render_route = False
+        if ask.image_chat:
+            raise EngineError("only its render route says where a chat's images are", NEEDS_RENDER)
         return await self._by_tokenize_route(body, known)
 
-    async def _by_tokenize_route(self, body: Body, known: _Known) -> RenderedPrompt:
-        if body.get("messages") is GAP:
-            raise EngineError("only its render route says where a chat's images are", NEEDS_RENDER)
+    async def _by_tokenize_route(self, body: Body, known: _Known, image_chat: bytes = b"") -> RenderedPrompt:
         await self._check_that_tokenize_agrees(body, known)
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
         max_tokens = None if has_limit else known.default_max_tokens
-        return RenderedPrompt(_packed(await self._tokenize(body)), max_tokens, known.parses_reasoning)
+        tokens = await self._tokenize(body, image_chat)
+        return RenderedPrompt(_packed(tokens), max_tokens, known.parses_reasoning)
 
     async def _fill_word_caches(self, known: _Known) -> None:
         async with self._filling:
@@ -188,15 +189,15 @@ class Renderer:
             _packed(answer.token_ids), max_tokens, answer.reasoning_parser_kwargs is not None
         )
 
-    async def _tokenize(self, body: Body) -> list[int]:
+    async def _tokenize(self, body: Body, image_chat: bytes = b"") -> list[int]:
         asked = {name: body[name] for name in _TOKENIZED_FIELDS if name in body}
         if "messages" in body:
-            asked["messages"] = [_with_reasoning_renamed(message) for message in body["messages"]]
+            asked["messages"] = GAP if image_chat else list(map(_with_reasoning_renamed, body["messages"]))
             asked["chat_template_kwargs"] = _template_variables(body)
         else:
             prompt = body["prompt"]
             asked["prompt"] = prompt if isinstance(prompt, str) else prompt[0]
-        return (await self._client.post("/tokenize", asked, Tokenized)).tokens
+        return (await self._client.post("/tokenize", asked, Tokenized, image_chat=image_chat)).tokens
 
     async def _check_that_tokenize_agrees(self, body: Body, known: _Known) -> None:
         """Asks both routes about a greeting with this chat's other fields, once for each kind of chat."""
