@@ -31,3 +31,12 @@ with one to the same prompt.
 **The costs.** During a roll, an old and a new pod have different proofs, so they hand KV cache over only if their exact logprobs agree.
 
 **A wrong guess.** I also had them repeat a forced tool call. That settled vLLM's grammar backend, which I took for a small cost. [It made replies break their schemas](bugs/bug-probe-makes-schemas-be-ignored.md).
+
+**Two probes that need no grammar.** The engine spells the ids among which added tokens lie. With `--enable-scale-out`, its derender route also parses a tool call as its own template writes it. Both are compared as the image's reply is, since another release may answer otherwise. On vLLM they told `hermes` from `qwen3_coder`, and one renamed token.
+
+## What no probe can show
+
+- **A parser, without `--enable-scale-out`.** A stock engine then parses only what it generates, and only a grammar makes it generate a given text.
+- **An engine that is never idle.** In half precision its logprobs move with its batch, as far as slightly other weights would move them. So a sound engine and a wrong one can give the same answers, and to refuse one is to refuse both.
+- **A setting that acts only on some input,** such as a logits processor. Any finite set of probes misses one.
+- **`trust=1`** is the operator's word in place of these probes.

@@ -16,4 +16,4 @@
 
 **Test:** the cases "in plain JSON" of `tests/engine/vllm/test_dialects.py`.
 
-**What is left.** A second model found three more forms. Words after a fence, and a number among the later members, are mended. A call whose model writes `arguments` as a JSON string is still reported as cut.
+**Later.** A second model found three more forms, which are mended: words after a fence, a number among the later members, and `arguments` that the model writes as a JSON string. Such a string is read only if it follows that key and is closed.

@@ -15,3 +15,5 @@
 **Test.** `tests/engine/vllm/test_true_replies.py::test_an_unstreamed_tool_call_that_its_engine_aborted_is_made_again`. The stand-in for vLLM had said `abort` there, which is why no test saw it.
 
 **Cost.** One more call for each such reply with hidden reasoning. An engine that drains gracefully fails the probe too, so that reply is made again elsewhere, and fails if there is no other engine. That stays listed.
+
+**Later.** With the plugin, an unstreamed chat now asks for its reasoning and hides it in the pod, as a stream does. So it has its token ids, and is neither thrown away nor reported as cut. On a stock engine, only `include_reasoning: false` makes a grammar apply from the first token, and that hides the ids. Two other signs of an EOS were considered. The engine's count of aborts also rises with each probe that a draining engine turns away. To name the EOS in `stop_token_ids` shows it as the `stop_reason`, but only with `ignore_eos`, which would let a reply run past any EOS that the pod does not know.

@@ -14,4 +14,6 @@
 
 **Cost.** On a stock engine without the flag, a prompt longer than a block waits for two small scrapes before its first token. A pod does that for one request at a time.
 
-**What is left.** On a stock engine without the flag, prompts that are prefilled together have one sum of hits, which nothing can divide. KV events name the blocks that were stored and evicted, but not by which request, so two prompts with one prefix cannot be told apart by them either. Those hits stay unknown.
+**Later.** The counters cannot divide the hits of prompts that are prefilled together: with eight clients, 57 of 104 were unknown. We had taken it that no route shows a hit without the flag, which was wrong. vLLM's Responses route always does, and takes token ids as the chat route does. So on such an engine each prompt is first prefilled there, by a one-token request. An examination checks that the route finds a cached prompt, and keeps salts apart. On vLLM, eight clients now had 24 exact hits of 24 (`tests/real/test_default_flags.py`). It costs each prompt that is longer than a block one more call and one more step, in place of the two scrapes. To prefill one prompt at a time was rejected, since that would bound an engine at one request a step.
+
+**What is left.** That route cannot name a data-parallel rank, or an image by token ids. There the counters remain, which have one sum of hits. KV events name the blocks that were stored and evicted, but not by which request. Those hits stay unknown.

@@ -13,3 +13,5 @@
 **Test.** `test_a_prompt_of_ids_is_echoed_with_whole_characters` and `test_token_strs_are_the_vocabularys_names` in `tests/api/test_options.py`.
 
 **Cost.** The names take a few megabytes for each tokenizer.
+
+**Later.** With a SentencePiece tokenizer, an echoed prompt of ids kept a leading space that vLLM strips. Such a prompt is now decoded by the `tokenizers` library, which the scheduler has loaded already. `test_a_prompt_of_ids_is_echoed_as_its_sentencepiece_tokenizer_decodes_it` in `tests/api/test_models.py` shows it.

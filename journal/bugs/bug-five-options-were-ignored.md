@@ -13,3 +13,5 @@
 **Test.** `test_a_limit_on_where_content_goes_is_refused_alike_on_every_route` and `test_an_option_of_an_image_is_refused_unless_it_asks_for_nothing` in `tests/api/test_options.py`, and `test_a_limit_on_cache_retention_is_not_dropped` in `tests/api/test_harmless_forms.py`.
 
 **Cost.** A program that sends one of them must stop. `oversized_image: "error"` is refused for a small image too, since only the engine knows what it scales.
+
+**Later.** A tester found a geography under `model_kwargs` and `ExtraBody`, and the `ttl` of `cache_control`. A list of wrappers' names would fall short again, so every unknown field is now searched for a geography, at any depth and also in JSON that is in a string. An unknown field with none is treated as before. A `ttl` is refused on the body and on any block, in every dialect. That includes `5m`, since a caller who states it may rely on it. A `cache_control` with no `ttl` is accepted. Only a body that has the word is walked. `tests/api/test_misplaced_limits.py` has the cases. A library that always sends a `ttl` must have its caching turned off, which loses nothing, since every prefix is cached. Known labels such as `metadata`, and unknown keys inside a message, are not searched for a geography.

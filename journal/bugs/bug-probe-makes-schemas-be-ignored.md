@@ -12,4 +12,4 @@
 
 **Test.** `tests/engine/vllm/test_unlisted_settings.py::test_no_examination_uses_a_grammar_since_the_first_one_fixes_an_engines_backend`.
 
-**Cost.** An engine whose settings are hidden can again serve with another tool parser, as in 0.4.0. A client's own first grammar can still settle the backend, as with vLLM alone.
+**Cost.** An engine whose settings are hidden can again serve with another tool parser, as in 0.4.0. A client's own first grammar still settles the backend, and [what that cannot enforce is refused](bug-an-engines-first-grammar-decided-what-was-enforced.md).

@@ -1,0 +1,19 @@
+# An engine's first grammar decided which schemas were enforced
+
+**Status:** fixed
+
+**Found by:** a model that tested the changes to engines' identity, on vLLM. The case of `guidance` came from reading vLLM.
+
+**How it showed.** After any plain schema, one with two branches of `allOf` got a reply that broke it, with status 200. So did a strict tool with `pattern` beside `maxLength`. After a first schema that needed `guidance`, one with `not` got an empty reply.
+
+**Cause.** vLLM's frontend picks a backend for each request, but its core keeps that of the first. Xgrammar passes over keywords that it lacks, and guidance allows only EOS once it has failed to compile. A strict tool's schema goes in a structural tag, whose keywords vLLM never checks.
+
+**Fix.** A pod already has each grammar compiled by a one-token request. If the schema has a keyword that xgrammar lacks, or that request ended at once, the pod then sends a probe that only guidance keeps to. A schema that the backend cannot enforce gets `400`, which names the backend and the keyword. A failure of that first request is no longer passed over.
+
+**What was rejected.** To settle every engine on xgrammar would give all engines of a model one answer, but would refuse schemas that a fresh engine enforces today. To check the reply comes too late for a stream, and would run tenants' patterns in the pod. A backend for each request, in the plugin, would leave stock engines as they were, and the two backends' masks can differ in width. To probe with a grammar that xgrammar cannot compile would put an exception in the engine's log each time.
+
+**Test.** `tests/engine/vllm/test_unenforced_schemas.py`. `tests/real/test_grammar_backends.py` has both orders on vLLM, and compares our list of keywords with vLLM's own.
+
+**Cost.** One more call of up to eight tokens, only for such a schema. Two engines of a model can have different backends, so one may refuse what the other serves.
+
+**What is left.** A tool that is not `strict` is not checked. Nor are keywords that vLLM itself leaves to xgrammar though it ignores them, such as `not`.
