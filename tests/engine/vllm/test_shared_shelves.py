@@ -25,9 +25,11 @@ async def test_the_transfers_that_pods_take_fit_in_their_file_system_together(tm
 
 async def test_the_room_of_a_pod_that_died_is_taken_back(tmp_path):
     spec = ShelfSpec(str(tmp_path), 10**6, "a layout", BLOCK_TOKENS, layers=1, record_bytes=900_000)
-    shelf = RemoteShelf(SimpleNamespace(trial=SimpleNamespace(shelf=spec)), lambda *_: True)
+    dead, shelf = [
+        RemoteShelf(SimpleNamespace(trial=SimpleNamespace(shelf=spec)), lambda *_: True) for _ in "ab"
+    ]
     offer = SimpleNamespace(context_tokens=BLOCK_TOKENS, root=b"ada", first_block=0)
-    lost = shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1)
+    lost = dead.open_outgoing(SimpleNamespace(offer=offer), 0, 1)
     assert not shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1)
     lost._file.close()  # Its lock goes, and its name stays.
     shelf.open_outgoing(SimpleNamespace(offer=offer), 0, 1).close()

@@ -8,7 +8,7 @@ from lanternfall.engine.interface import ByteSource, Shelf
 from lanternfall.engine.remote.client import EngineClient
 from lanternfall.engine.remote.leases import Export
 from lanternfall.engine.remote.sequence import RemoteSequence
-from lanternfall.engine.remote.shelf_files import IncomingFile, OutgoingFile, ShelfFile, is_overbooked, sweep
+from lanternfall.engine.remote.shelf_files import IncomingFile, OutgoingFile, ShelfFile, is_overbooked
 from lanternfall.protocol.tokens import BLOCK_BYTES, BLOCK_TOKENS
 
 log = logging.getLogger(__name__)
@@ -19,6 +19,7 @@ F = TypeVar("F", bound=ShelfFile)
 class RemoteShelf(Shelf[RemoteSequence]):
     def __init__(self, client: EngineClient, take_export: Callable[[RemoteSequence, Export], bool]) -> None:
         self._client, self._take_export = client, take_export
+        self._files: list[ShelfFile] = []
 
     def open_outgoing(self, sequence: RemoteSequence, first_block: int, end_block: int) -> ByteSource | None:
         end_tokens = min(end_block * BLOCK_TOKENS, sequence.offer.context_tokens)
@@ -38,11 +39,10 @@ class RemoteShelf(Shelf[RemoteSequence]):
         except OSError as error:
             log.warning("no file could be made on the engine's shelf: %s", error)
             return None
-        if is_overbooked(spec):
-            sweep(spec)
-            if is_overbooked(spec):
-                file.close()
-                return None
+        self._files = [each for each in self._files if not each.is_closed] + [file]
+        if sum([each.size_bytes for each in self._files]) > spec.capacity_bytes or is_overbooked(spec):
+            file.close()
+            return None
         return file
 
     def receive(self, sequence: RemoteSequence, start: int, data: bytes) -> bool:

@@ -172,8 +172,14 @@ class IncomingFile(ShelfFile):
 
 def is_overbooked(spec: ShelfSpec) -> bool:
     """Counts every pod's files in the folder. Each makes its file first, so two cannot both take the last room."""
-    names = map(_SIZED_NAME.fullmatch, os.listdir(spec.folder))
-    return sum([int(name[1], 16) for name in names if name]) > spec.capacity_bytes
+
+    def booked_bytes() -> int:
+        return sum([int(name[1], 16) for name in map(_SIZED_NAME.fullmatch, os.listdir(spec.folder)) if name])
+
+    if booked_bytes() <= spec.capacity_bytes:
+        return False
+    sweep(spec)
+    return booked_bytes() > spec.capacity_bytes
 
 
 def sweep(spec: ShelfSpec) -> None:
