@@ -363,7 +363,7 @@ class FakeVllm:
         return web.json_response(shown) if self.has_render_route else web.Response(status=404)
 
     async def _derender(self, _: web.Request) -> web.Response:
-        call = {"id": uuid4().hex, "function": {"name": self.whole_tool}}
+        call = {"id": f"call-{id(self)}", "function": {"name": self.whole_tool}}
         parsed = {"choices": [{"message": {"tool_calls": [call]}}]}
         return web.json_response(parsed, status=200 if self.has_render_route else 404)
 
