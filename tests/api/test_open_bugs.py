@@ -9,7 +9,6 @@ import pytest
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES, TaskPool
 from lanternfall.api.tenants.quotas import Quotas
 from tests.api.rig import eventually, tenant
-from tests.api.test_models import small as small
 from tests.api.test_token_limits import asking, limit_headers, limited
 from tests.known_issues import failing
 
