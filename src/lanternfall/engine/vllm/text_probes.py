@@ -4,7 +4,8 @@ Another release of vLLM may answer otherwise, so they are compared only as `exac
 """
 
 from hashlib import sha256
-from os.path import commonprefix
+from itertools import takewhile
+from operator import eq
 from typing import Any
 
 import msgspec
@@ -56,7 +57,7 @@ async def _parsed_call(client: VllmClient) -> ExactProbe:
     chat = TOOLS | {"messages": [QUESTION]}
     answered = TOOLS | {"messages": [QUESTION, CALLING], "add_generation_prompt": False}
     prompt, whole = [(await client.post("/tokenize", each, Tokenized)).tokens for each in (chat, answered)]
-    call = whole[len(commonprefix([prompt, whole])) :]
+    call = whole[sum(takewhile(bool, map(eq, prompt, whole))) :]
     reply = {"choices": [{"index": 0, "token_ids": call, "finish_reason": "stop"}]}
     body = {"generate_response": reply, "chat_request": chat | {"model": client.model}}
     return probe_of(call, await client.post(f"{CHAT_COMPLETIONS}/derender", body, _Parsed))
