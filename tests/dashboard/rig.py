@@ -18,7 +18,7 @@ from lanternfall.records.usage import Export, Query, Row
 
 
 def stats(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> StatsSnapshot:
-    return StatsSnapshot(incarnation, uptime_s, 0, counts, {}, {}, regions or {}, [])
+    return StatsSnapshot(incarnation, uptime_s, 0, counts, {}, {}, regions or {}, [], bindings=set())
 
 
 def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:

@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
+from lanternfall.cluster.tenants.service import Listed
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.config.settings import SettingsStatus
+from lanternfall.config.tenants import Tenant
 from lanternfall.dashboard.drain import check_drain, narrow_needs
 from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import starting_nodes
@@ -84,6 +86,20 @@ async def test_the_last_node_that_a_bound_tenant_can_use_is_not_drained(node, ge
     async with poller_hearing({}, geos) as poller:
         with pytest.raises(InputError, match="last of its kind") if geos else nullcontext():
             await check_drain(poller, node, force=False)
+
+
+async def test_the_tenants_are_listed_if_a_scheduler_of_the_last_release_names_no_bindings():
+    async def call(url, operation, body, reply_type, **_):
+        if operation == "tenants/list":
+            return [] if body.after else [Listed(Tenant(name="acme", geos=("us-east",)), False, [])]
+        return replace(stats, bindings=None)
+
+    async with poller_hearing({}, None) as poller:
+        snapshot = await poller.snapshot()
+        stats = next(iter(answers_of(poller.manifest.fleet, 1).snapshots.values()))
+        poller.admin.call = call
+        schedulers = [node for node in poller.manifest.nodes if node.role == "scheduler"]
+        assert "a scheduler in us-east" in await narrow_needs(poller, snapshot, schedulers)
 
 
 @pytest.mark.parametrize("is_in_file", [True, False])

@@ -12,6 +12,7 @@ from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.supervisor import Fault, Progress
 from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.cluster.tenants.client import TenantClient
 from lanternfall.config.errors import InputError, NotDone
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.poller import Poller, tries
@@ -134,15 +135,22 @@ async def narrow_needs(
     fleet, needs = poller.manifest.fleet, set[Need]()
     bindings = {(tenant.geos, tenant.models) for tenant in fleet.tenants if tenant.geos}
 
+    untold: dict[str, str] = {}
+
     async def ask(node: NodeEntry) -> None:
         with suppress(Unreachable, msgspec.DecodeError):
             stats = await poller.admin.call(
                 node.url, "glance", StatsQuery([], with_needs=True), StatsSnapshot
             )
             needs.update(stats.needs)
-            bindings.update(stats.bindings)
+            bindings.update(stats.bindings or ())
+            if stats.bindings is None:
+                untold[node.name] = node.url
 
     await asyncio.gather(*map(ask, schedulers[:_MAX_SCHEDULERS]))
+    for listed in await TenantClient(poller.admin, untold).tenants() if untold else ():
+        if listed.tenant.geos:
+            bindings.add((listed.tenant.geos, listed.tenant.models))
     pods = [
         (r.name, pod)
         for r in snapshot.regions

@@ -101,9 +101,8 @@ class StatsSnapshot(Struct, frozen=True):
     unreached: list[str] = []  # The probed pods that have yet to answer.
     models: dict[str, dict[str, float]] = {}  # Each one's part of some of `counts`.
     needs: list[Need] = []  # Those of recent requests that not every pod of their model could serve.
-    bindings: set[tuple[tuple[str, ...], tuple[str, ...] | None]] = (
-        set()
-    )  # Bound tenants' `geos` and `models`.
+    # Bound tenants' `geos` and `models`. Release 0.4.0 does not say.
+    bindings: set[tuple[tuple[str, ...], tuple[str, ...] | None]] | None = None
     unserved: dict[str, int] = {}  # By model: the requests that wait for it to get a pod.
     missing_notices: list[str] = []  # The pods that cannot read their cloud's notices.
 
