@@ -51,6 +51,7 @@ from lanternfall.api.reply.batch import Batch, may_be_batch, split_batch
 from lanternfall.api.reply.delivery import OutputProcessor
 from lanternfall.api.reply.services import ReplyServices
 from lanternfall.api.reply.sweep import SWEEP_S
+from lanternfall.api.resume.claimants import STOP_PATH, Claimants
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.resume.unread import UnreadResumes, last_event
@@ -146,6 +147,7 @@ class ApiServer:
             TokenLimits(scheduler.token_buckets),
             self.port_usage,
         )
+        self._claimants = Claimants(services, self.streams.stop)
         scheduler.tenants.watchers.append(self._on_tenants_changed)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.unlogged_records = lambda: records.writer.overdue_facts
@@ -172,6 +174,7 @@ class ApiServer:
             b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
             _MODEL_PATH: Route(b"GET", Access.TENANT, self._show_model),
             outcomes.PATH: Route(b"GET", Access.TENANT_OR_OPERATOR, outcome_route.serve),
+            STOP_PATH: Route(b"DELETE", Access.TENANT, self._claimants.stop),
             b"/v1/usage": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_usage),
             b"/tokenize": Route(b"POST", Access.ANYONE, partial(self._tokenize, None)),
             b"/health": Route(b"GET", Access.PROBE, self._health),
@@ -431,6 +434,7 @@ class ApiServer:
                 http.style = http.style._replace(last_event=ending)
                 routed.last_call = self._last_call_for(account, http)
                 routed.on_refused = partial(self._unread_resumes.on_refused, account)
+                routed.on_headers = partial(self._claimants.keep_running, http.headers[b"last-event-id"])
                 routed.is_upload_timed = b"x-proxy-takes-heartbeats" in http.headers
             else:
                 self._admit(account, route, routed)

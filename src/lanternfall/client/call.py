@@ -47,6 +47,7 @@ _LONG_TRY_S, _MAX_FRESH_STARTS = 2.0, 4
 _DEFERRED_WAIT_S, _MAX_HELD_BACK_S = 60.0, 3600.0
 _PROXIED_WAIT_S = 9.6  # Behind a proxy, an upload and a wait at admission are both silent.
 _MIN_TRY_S = 0.15  # With less than this left of the caller's timeout, another try would only be hung up on.
+_OF_THE_BODY = (b"content-", b"transfer-encoding", b"expect", b"connection", b"x-delivered-text")
 STOCK_TIMEOUTS_S = {"connect": 5.0}  # The stock SDKs wait this long for a look-up and a connection.
 
 
@@ -438,6 +439,15 @@ class Call:
         if self._failures % count or self._failures == 1 or (self._short_tries and is_timeout):
             return 0.0
         return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
+
+    def farewell(self) -> tuple[Endpoint, dict[bytes, bytes]] | None:
+        """Where to say that its caller has left for good, and with what headers. Else its reply would be kept."""
+        ask, endpoint = self.ask, self.endpoint or self._endpoints.choose(self._geos_to_call)
+        may_resume = ask.headers.keys() & {b"x-resumable", b"x-resumable-whole", b"last-event-id"}
+        if may_resume or self.sieve.is_over or not (endpoint and self.sieve.event_id):
+            return None
+        headers = {name: value for name, value in ask.headers.items() if not name.startswith(_OF_THE_BODY)}
+        return endpoint, headers | {b"last-event-id": self.sieve.event_id}
 
     def _has_had_its_round(self) -> bool:
         """It gets one try more than it has schedulers, since its caller's own retry would lack its call key."""

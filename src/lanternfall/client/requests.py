@@ -14,6 +14,7 @@ from lanternfall.client.endpoints import DEFAULT_DEADLINE_S
 
 Headers = Mapping[bytes, bytes]  # By their names in lower case.
 REPLY_PATHS = ("/completions", "/messages", "/responses")
+STOP_PATH = b"/v1/stream"
 DEFERRABLE_DEADLINE_S = 900.0
 MAX_BODY_BYTES = 32 * 1024 * 1024  # No scheduler takes more, whatever its models.
 

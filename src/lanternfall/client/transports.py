@@ -32,9 +32,11 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.events import error_event
 from lanternfall.client.names import SlowNames, connect_by_the_deadline, looking_up_first
+from lanternfall.client.probes import probe_request
+from lanternfall.client.requests import STOP_PATH
 from lanternfall.client.sdk_call import PIECE_BYTES, SdkCall
 from lanternfall.client.state import ClientState
-from lanternfall.client.wire import Wire, tapped, tapped_async, watching
+from lanternfall.client.wire import Wire, tapped, tapped_async, unwatched, watching
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -81,6 +83,20 @@ class _Transport(Driver[Any]):
             return response
         await self.close_response(response)
         return None
+
+    async def say_farewell(self, call: SdkCall) -> None:
+        """It waits for the answer, since the next call may need this one's place under `max_streams`."""
+        if farewell := call.farewell():
+            endpoint, headers = farewell
+            request = probe_request(endpoint, STOP_PATH)
+            request.method = "DELETE"
+            request.headers.update({name: value for name, value in headers.items() if name != b"host"})
+            request.headers["connection"] = "close"  # Its client may have been closed already.
+            with suppress(Exception):
+                await self._fetch_to_the_end(endpoint, request)
+
+    async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
+        await self._fetch(endpoint, request)
 
     @abstractmethod
     async def _send(self, call: SdkCall, request: httpx2.Request) -> httpx2.Response:
@@ -187,6 +203,10 @@ class AsyncResumingTransport(_Transport, AsyncioDriver, httpx2.AsyncBaseTranspor
     async def _fetch(self, endpoint: Endpoint, probe: httpx2.Request) -> httpx2.Response:
         await (response := await self._exchange(probe)).aread()
         return response
+
+    async def _fetch_to_the_end(self, endpoint: Endpoint, request: httpx2.Request) -> None:
+        """Its caller may be a task that is being cancelled."""
+        await asyncio.shield(asyncio.create_task(self._fetch(endpoint, request), context=unwatched()))
 
     async def _exchange(self, request: httpx2.Request) -> httpx2.Response:
         """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""
@@ -338,10 +358,22 @@ class _Events(httpx2.SyncByteStream, httpx2.AsyncByteStream):
 
     async def aclose(self) -> None:
         """The application may close the stream from another thread. Its reader then raises."""
+        is_left = not (self._call.is_closed or self._has_ended)
         self._call.is_closed = True
-        await self._transport.close_response(self._response)
+        try:
+            await self._transport.close_response(self._response)
+        finally:
+            if is_left:
+                await self._transport.say_farewell(self._call)
 
     async def next(self) -> bytes:
+        try:
+            return await self._next()
+        except httpx2.TransportError:  # The SDK may try again, and that resumes the reply.
+            self._has_ended = not self._transport.client.is_closed
+            raise
+
+    async def _next(self) -> bytes:
         transport, call = self._transport, self._call
         while not self._has_ended:
             if (status := self._response.status_code) != 200:

@@ -24,7 +24,7 @@ from lanternfall.api.reply.writer import KEEP_ALIVE
 from lanternfall.client.call import Call
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint
 from lanternfall.client.events import SPOILED, has_events, whole_in
-from lanternfall.client.requests import Ask
+from lanternfall.client.requests import STOP_PATH, Ask
 from lanternfall.client.silence import MAX_CROWDED_OUT_S, crowded_out_s
 from lanternfall.client.state import Tries
 from lanternfall.front.events import PlainEvents
@@ -66,6 +66,15 @@ def ask_of(http: HttpRequest) -> Ask:
     if any(http.headers.get(name, b"0").strip() != b"0" for name in _FOR_RESUMING):
         return ask._replace(is_streamed=False, resumes_by_itself=True)
     return ask
+
+
+def _end_to_end(headers: dict[bytes, bytes]) -> dict[bytes, bytes]:
+    return {name: value for name, value in headers.items() if name not in _HOP_HEADERS}
+
+
+def _head(method: bytes, target: bytes, headers: dict[bytes, bytes]) -> bytes:
+    fields = b"".join([b"%b: %b\r\n" % field for field in headers.items()])
+    return b"%b %b HTTP/1.1\r\n%b\r\n" % (method, target, fields)
 
 
 class Relay:
@@ -130,11 +139,10 @@ class Relay:
 
     def _next_request(self, endpoint: Endpoint) -> list[bytes]:
         http, (own, body) = self._http, self._call.next_try(endpoint)
-        headers = {name: value for name, value in http.headers.items() if name not in _HOP_HEADERS}
+        headers = _end_to_end(http.headers)
         headers[b"connection"], headers[b"content-length"] = ASK_FOR_HEARTBEATS.encode(), b"%d" % len(body)
         headers.update([(name.lower(), value) for name, value in own.items()])
-        fields = b"".join([b"%b: %b\r\n" % field for field in headers.items()])
-        return [b"%b %b HTTP/1.1\r\n%b\r\n" % (http.method, http.target, fields), body]
+        return [_head(http.method, http.target, headers), body]
 
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""
@@ -279,6 +287,9 @@ class Relay:
                 upstream.transport.resume_reading()
 
     def on_disconnect(self) -> None:
+        if self._is_resumed and not self._is_done and (farewell := self._call.farewell()):
+            endpoint, headers = farewell
+            self._schedulers.tell(endpoint, _head(b"DELETE", STOP_PATH, _end_to_end(headers)))
         self._is_done = True
         if self._upstream:
             self._upstream.shortcut = None

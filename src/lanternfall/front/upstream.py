@@ -27,6 +27,7 @@ from lanternfall.front.names import Name
 
 _FIRST_FLIGHT_BYTES = 14_000  # TCP sends this much at once.
 _FULL_FOR_S = 2.0  # After a slow upload has advanced. Uploads are looked at every second, or more often.
+_TELL_S = 2.0
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
 
 
@@ -55,7 +56,7 @@ class Upstream(asyncio.Protocol):
         self._headers: dict[bytes, bytes] = {}
         self._ended: asyncio.Future[bool] = asyncio.Future()
 
-    def exchange(self, request: list[bytes], receiver: Receiver) -> asyncio.Future[bool]:
+    def exchange(self, request: list[bytes], receiver: Receiver | None) -> asyncio.Future[bool]:
         """The result says whether the whole response came."""
         self.heard_s = self._sent_s = monotonic()
         self._last_look = self._sending()
@@ -151,6 +152,7 @@ class Schedulers(AsyncioDriver):
         self._idle: dict[Endpoint, list[Upstream]] = {
             each: [] for each in self.endpoints.all
         }  # Oldest first.
+        self._telling: set[asyncio.Task[None]] = set()
         self._prober = httpx2.AsyncHTTPTransport(verify=ssl)
 
     def connect_limit_s(self, endpoint: Endpoint, left_s: float) -> float:
@@ -185,6 +187,20 @@ class Schedulers(AsyncioDriver):
         )
         return upstream
 
+    def tell(self, endpoint: Endpoint, request: bytes) -> None:
+        """Sends a request once, whose answer nobody needs."""
+
+        async def send() -> None:
+            with suppress(OSError):
+                upstream = await self.connect(endpoint, _TELL_S)
+                try:
+                    await asyncio.wait([upstream.exchange([request], None)], timeout=_TELL_S)
+                finally:
+                    self.release(upstream)
+
+        self._telling.add(task := asyncio.create_task(send()))
+        task.add_done_callback(self._telling.discard)
+
     def release(self, upstream: Upstream) -> None:
         if upstream.is_reusable and not upstream.transport.is_closing():
             upstream.transport.resume_reading()
@@ -205,7 +221,7 @@ class Schedulers(AsyncioDriver):
                 idle.pop(0).transport.close()
 
     async def aclose(self) -> None:
-        await asyncio.gather(*self._probes.values())
+        await asyncio.gather(*self._probes.values(), *self._telling)
         await self._prober.aclose()
         for idle in self._idle.values():
             while idle:

@@ -24,7 +24,7 @@ from lanternfall.pod.lane_budget import MANY_SERVERS
 from lanternfall.pod.listeners import Listeners
 from lanternfall.pod.resting import RestPolicy
 from lanternfall.pod.state import BuildEngine, PodNode
-from lanternfall.protocol.attempts import AwaitAttempt
+from lanternfall.protocol.attempts import AwaitAttempt, StopRequest
 from lanternfall.protocol.cells import ReportVia
 from lanternfall.protocol.control import (
     MAX_SLACK_S,
@@ -320,6 +320,7 @@ class Pod(PodNode):
             # From a scheduler.
             Attach: jobs.on_attach,
             AwaitAttempt: awaited.on_await,
+            StopRequest: streams.on_stop_request,
             Listening: self._on_listening,
             DrainStreams: streams.on_drain_streams,
             ChangeReplicaHolder: streams.on_change_replica_holder,

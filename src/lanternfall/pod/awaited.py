@@ -1,7 +1,8 @@
 """Puts off the cancelling of an attempt for which a resume is waiting.
 
-The scheduler that a client left cancels its attempt some seconds later, unless a resume has claimed it. A checked
-resume may claim nothing until it has read the request's records, and a fault can make that take longer.
+The scheduler that a client left cancels its attempt in the end, unless a resume has claimed it. A resume may first
+have to be read, rendered and checked, and to wait for a place. So a cancellation is ignored meanwhile, and its
+sender repeats it for as long as tokens come.
 """
 
 from collections.abc import Callable
@@ -18,7 +19,6 @@ class AwaitedAttempts:
     def __init__(self, io: NodeIO, streams: DecodeStreams, cancel: Callable[[str, Cancel], None]) -> None:
         self._io, self._streams, self._cancel = io, streams, cancel
         self._until_s: dict[AttemptName, float] = {}
-        self._put_off: dict[int, str] = {}  # Cancelled attempts that still run, each with its scheduler.
 
     def on_await(self, _: str, awaiting: AwaitAttempt) -> None:
         name = awaiting.request_id, awaiting.attempt_number
@@ -27,15 +27,9 @@ class AwaitedAttempts:
 
     def on_cancel(self, sender: str, cancel: Cancel) -> None:
         stream = self._streams.by_attempt.get(cancel.attempt) if self._until_s else None
-        if stream and not self._until_s.keys().isdisjoint(stream.reply.names):
-            self._put_off[cancel.attempt] = sender
-        else:
+        if cancel.is_final or not stream or self._until_s.keys().isdisjoint(stream.reply.names):
             self._cancel(sender, cancel)
 
     def _expire(self, name: AttemptName, until_s: float) -> None:
-        """An attempt that has been claimed meanwhile has another id, so its old cancellation does nothing."""
         if self._until_s.get(name) == until_s:
             del self._until_s[name]
-            put_off, self._put_off = self._put_off, {}
-            for attempt, sender in put_off.items():
-                self.on_cancel(sender, Cancel(attempt))

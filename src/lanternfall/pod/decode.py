@@ -19,7 +19,7 @@ from lanternfall.pod.kv_replication import Replicas
 from lanternfall.pod.moves import ask_for_moves
 from lanternfall.pod.replay import ReplayBuffer, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
-from lanternfall.protocol.attempts import AttemptName
+from lanternfall.protocol.attempts import AttemptName, StopRequest
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.pieces import PieceSender
 from lanternfall.protocol.reply import Delta
@@ -124,6 +124,11 @@ class DecodeStreams:
         if stream := self.by_attempt.get(attempt):
             self._stop(stream, GOES_ON)
             self._prefills.on_decode_changed()
+
+    def on_stop_request(self, _: str, stop: StopRequest) -> None:
+        if stream := self._by_name.get((stop.request_id, None)):
+            self._io.send(stream.scheduler, stop)
+            self.cancel(stream.attempt)
 
     def hand_over(self, attempt: int, successor: Sequence) -> tuple[bytes, bytes] | None:
         """Stops a stream for another pod. Gives the tokens made beyond the offer, and their KV cache."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.abilities import Recovery
 from lanternfall.pod.frames import FRAME_BYTES
-from lanternfall.protocol.attempts import AttemptName
+from lanternfall.protocol.attempts import KEPT_FOR_S, AttemptName
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.residency import Residency
@@ -64,7 +64,7 @@ class ReplayBuffer:
     def keep(self, reply: Reply, stopped: StoppedReply, now_s: float) -> None:
         for_s, size_bytes = REPLAY_BUFFER_S, 0
         if reply.recovery is Recovery.REGENERATE:
-            for_s = max(for_s, min(reply.deadline_in_s, _LONGEST_S))
+            for_s = max(KEPT_FOR_S, min(reply.deadline_in_s, _LONGEST_S))
             size_bytes = len(msgpack.encode(stopped)) + _OVERHEAD_BYTES
         for name in reply.names:
             if stopped.tokens:
@@ -76,7 +76,8 @@ class ReplayBuffer:
     def expire(self, now_s: float) -> None:
         while self.replies:
             name, kept = next(iter(self.replies.items()))
-            if now_s <= (kept.until_s if self._size_bytes <= _MAX_BYTES else kept.since_s + REPLAY_BUFFER_S):
+            has_room = self._size_bytes <= _MAX_BYTES
+            if now_s <= kept.until_s and (has_room or now_s <= kept.since_s + KEPT_FOR_S):
                 break
             self._forget(name)
         while self._not_begun and next(iter(self._not_begun.values())) < now_s:

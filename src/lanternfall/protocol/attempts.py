@@ -17,6 +17,9 @@ AttemptName = tuple[str, int | None]  # A request's id and a number. `None` stan
 
 _LATER = 2**31
 AWAIT_INTERVAL_S = 1.0
+KEPT_FOR_S = (
+    60.0  # How long the only copy of a reply waits for a client that has left. Ours tries for as long.
+)
 
 
 class AwaitAttempt(Message, tag="AwaitAttempt"):
@@ -24,6 +27,12 @@ class AwaitAttempt(Message, tag="AwaitAttempt"):
 
     request_id: Annotated[str, Meta(max_length=64)]
     attempt_number: Id
+
+
+class StopRequest(Message, tag="StopRequest"):
+    """Its client has left for good. A pod stops the attempt, and passes this on to that attempt's scheduler."""
+
+    request_id: Annotated[str, Meta(max_length=64)]
 
 
 def later_number(random_bits: int) -> int:

@@ -120,4 +120,7 @@ class SchedulerInterface(Protocol):
         """Its packed tokens from the very first, or none once it has ended."""
 
     def cancel(self, request: Request) -> None:
-        """Frees all that the request holds. Harmless if it has ended."""
+        """Frees all that the request holds, but an attempt that a resume may claim. Harmless if it has ended."""
+
+    def stop_left_attempts(self, request_id: str) -> None:
+        """Frees those too."""

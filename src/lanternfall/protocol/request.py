@@ -152,6 +152,9 @@ class Request:
     call_seed: int = 0  # The default seed that it shares with the other tries of its call, if it has a key.
     has_stops: bool = False  # Its scheduler may end it at a stop string.
     estimated_tokens: int = 0  # What its engine has made so far of a reply that it gives only at the end.
+    made_tokens: int = 0  # How long its reply is known to have grown, once its client has left.
+    runs_on_until_s: float = -inf  # Until then, the attempt that its client left is taken to be running.
+    inherited_tokens: int = 0  # Of a resume: those that had been made for earlier connections.
     has_default_deadline: bool = False  # It then also ends after `DEFAULT_DEADLINE_S` without a token.
     worked_s: float = (
         -inf

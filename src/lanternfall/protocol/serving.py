@@ -200,6 +200,7 @@ class Declined(Message, tag="Declined"):
 
 class Cancel(Message, tag="Cancel"):
     attempt: Id
+    is_final: bool = False  # No resume is owed the attempt, so none that waits for it may keep it running.
 
 
 class KvChunk(Struct, frozen=True, array_like=True, gc=False):

@@ -299,7 +299,7 @@ class Dispatcher:
             stream.failed_at_position = stream.engine_failures = 0
             self.fail_over(stream, None)
             return True
-        if not (stream.accepted and stream.rules.may_continue(stream)):
+        if not (stream.accepted and stream.rules.may_continue(stream, can_wait=True)):
             return False
         stream.running.has_diverged = True
         if self._take_clients_tokens(stream):

@@ -127,7 +127,7 @@ class Scheduler(Node):
         self.moves = Moves(shared)
         self.resumes = Resumes(shared, dispatcher)
         self.unfinished = UnfinishedReplies(shared, dispatcher)
-        self.replies = Replies(shared, dispatcher, self.hedging, self.resumes)
+        self.replies = Replies(shared, dispatcher, self.hedging, self.resumes.left)
         self.frame_batcher = FrameBatcher(io, self.replies.release)
         self.watch = self.watch_kind(shared, dispatcher, self.hedging, self.replies, self.frame_batcher)
         self.losses = PodLosses(shared, dispatcher, self.hedging)
@@ -261,7 +261,6 @@ class Scheduler(Node):
             return
         self.counters.offered += 1
         pool.offered += 1
-        self.resumes.on_new_request(stream)
         if request.flex and pool.availability.has_pods(request.residency) and pool.flex.defers(stream):
             return
         pool.note_offer(stream)
@@ -279,6 +278,9 @@ class Scheduler(Node):
                 self.health.move_budget.try_spend()
             self.unfinished.keep(stream)
             self.resumes.on_hang_up(stream, is_scheduler_to_blame=is_to_blame)
+
+    def stop_left_attempts(self, request_id: str) -> None:
+        self.resumes.left.stop(request_id)
 
     def count_refusal(self) -> None:
         """Counts a request that the API server had no room for. More pods would not help, so it is not demand."""
@@ -351,6 +353,7 @@ class Scheduler(Node):
         self.dispatcher.on_granted(sender, granted)
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
+        self.resumes.left.forget(declined.attempt)
         stream = self.sequencer.find(declined.attempt)
         if stream and declined.failure == ENGINE_DIED and stream.has_attempt(declined.attempt):
             self.dispatcher.note_engine_died(stream, declined.pod)
@@ -410,6 +413,7 @@ class Scheduler(Node):
         self.watch.tick()
 
     def _each_second(self) -> None:
+        self.resumes.left.review()
         self.admission.review(self.pools)
         self.unfinished.review()
         if self.io.now_s() < self.has_foreign_content_until_s:
@@ -418,6 +422,7 @@ class Scheduler(Node):
         self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()
+            pool.rules.review(pool.cluster_state)
             pool.cluster_state.forget_starved(self.io.now_s() - 1.0)
             self.watch.stop_waiting_out_stalls(pool.cluster_state)
         for budget in (self.losses.hedge_budget, self.watch.timeout_budget, self.health.move_budget):

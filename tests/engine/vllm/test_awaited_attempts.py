@@ -5,12 +5,13 @@ import asyncio
 import pytest
 
 from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
-from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from, slow_client
+from tests.api.test_resumes_after_restarts import long_client
+from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from
 
 
 async def hang_up_and_lose_the_store(world):
-    client = slow_client(world)
-    client.body |= {"seed": 7, "max_tokens": 70, "ignore_eos": True}
+    client = long_client(world)
+    client.body |= {"seed": 7, "max_tokens": 150, "ignore_eos": True}
     for engine in world.engines:
         engine.token_s = 3 * TOKEN_S
     await read_from(client, world.schedulers[0], None, 10 * TOKEN_S)
@@ -22,7 +23,7 @@ def running_attempts(world):
     return sum(len(world.nodes[name].streams.by_attempt) for name in world.pods)
 
 
-@pytest.mark.parametrize("away_s", [12, 35])
+@pytest.mark.parametrize("away_s", [12, 35, 70])
 def test_a_seeded_reply_outlasts_its_resumes_wait_for_the_store(away_s):
     async def story(world):
         client = await hang_up_and_lose_the_store(world)
@@ -30,13 +31,13 @@ def test_a_seeded_reply_outlasts_its_resumes_wait_for_the_store(away_s):
         await read_from(client, world.schedulers[1], -1, 110, is_latest=False)
         return client.ending, len(client.tokens), client.wrongs
 
-    assert run_in_virtual_time(0, story) == ("completed", 70, [])
+    assert run_in_virtual_time(0, story) == ("completed", 150, [])
 
 
 def test_an_attempt_stops_soon_after_the_resume_that_waited_for_it_has_left():
     async def story(world):
         client = await hang_up_and_lose_the_store(world)
-        await read_from(client, world.schedulers[1], -1, 20, is_latest=False)
+        await read_from(client, world.schedulers[1], -1, 70, is_latest=False)
         while_awaited = running_attempts(world)
         await asyncio.sleep(4)
         return while_awaited, running_attempts(world)

@@ -17,18 +17,6 @@ def seeded_client(world):
     return client
 
 
-def test_a_seeded_reply_goes_on_however_long_its_client_was_away():
-    async def story(world):
-        client, (one, *_) = seeded_client(world), world.schedulers
-        client.body |= {"max_tokens": 300, "ignore_eos": True}
-        await read_from(client, one, None, 40 * TOKEN_S)
-        await asyncio.sleep(15)
-        await read_from(client, one, -1, 90)
-        return client.ending
-
-    assert run_in_virtual_time(0, story) == "completed"
-
-
 def test_the_end_of_a_billed_reply_can_be_fetched_once_its_copies_are_gone(monkeypatch):
     async def story(world):
         client, (one, *_) = seeded_client(world), world.schedulers

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.records.outcome import legs_of
-from lanternfall.scheduler.admission.policy import Verdict
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.test_real_engine_paths import RECORDER, SAMPLED, LoopIO, Rig
@@ -108,32 +107,7 @@ async def test_a_scheduler_that_has_stalled_leaves_no_attempt_running_that_nobod
     monkeypatch.setattr(type(site.core.health), "may_be_losing_clients", lambda _: True)
     (stream,) = site.api_server.streams.open.values()
     stream._withdraw_for_good()
-    assert not site.core.resumes.left_running
-
-
-async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.scheduler.streams.resumes._MAX_LEFT_RUNNING", 2)
-    site = await rig.start()
-    rig.set_all(token_s=0.02)
-    for _ in range(8):
-        heard = await (await site.open(BODY | {"max_tokens": 3000})).until(lambda heard: heard.tokens)
-        await heard.response.aclose()
-        await eventually(lambda: not site.core.open_streams)
-    assert sum(pod.jobs_now for pod in rig.pods) <= 3
-
-
-async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_running(rig, monkeypatch):
-    """A paused pod might read that before another scheduler's claim."""
-    monkeypatch.setattr("lanternfall.scheduler.streams.resumes._MAX_LEFT_RUNNING", 0)
-    monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RegenerateRules.awaits_resume_s", 600)
-    site, _, number = await begin(rig)
-    rig.engines[number].is_paused = True
-    monkeypatch.setattr(site.core.pool.availability, "has_pods", lambda residency=None: False)
-    monkeypatch.setattr(site.core.admission, "decide", lambda *_: Verdict.NO_ROOM)
-    (stream,) = site.api_server.streams.open.values()
-    site.api_server.streams.let_go(stream.parsed.request)
-    assert (await site.open(BODY)).response.status_code != 200
-    assert site.core.resumes.left_running
+    assert not site.core.resumes.left.by_attempt
 
 
 def lose_scheduler(rig: Rig, site: Site) -> None:

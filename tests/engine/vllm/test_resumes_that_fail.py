@@ -37,7 +37,7 @@ def test_only_one_of_two_open_resumes_completes_though_a_partition_parts_them(is
     assert len(run_in_virtual_time(0, story)) == 1
 
 
-@pytest.mark.parametrize("new_requests", [0, failing(4)])
+@pytest.mark.parametrize("new_requests", [0, 4])
 def test_new_requests_cancel_no_stream_that_is_about_to_resume(new_requests):
     async def story(world):
         clients, one = [long_client(world) for _ in range(12)], world.schedulers[0]
@@ -52,7 +52,7 @@ def test_new_requests_cancel_no_stream_that_is_about_to_resume(new_requests):
     assert run_in_virtual_time(0, story) == ["completed"] * 12
 
 
-@pytest.mark.parametrize(("is_away", "is_lost"), [(False, True), (True, False), failing(True, True)])
+@pytest.mark.parametrize(("is_away", "is_lost"), [(False, True), (True, False), (True, True)])
 def test_with_the_plugin_a_passthrough_outlasts_its_pod_while_its_client_is_away(is_away, is_lost):
     async def story(world):
         reader = await start_on(world, 0, PENALTY, **{"X-Resumable": 1})
@@ -70,7 +70,7 @@ def test_with_the_plugin_a_passthrough_outlasts_its_pod_while_its_client_is_away
     run(story, ALL)
 
 
-@pytest.mark.parametrize("restarts", [False, failing(True)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_sampled_stream_waits_for_the_plugins_pod_to_restart_beside_a_stock_engine(restarts):
     async def story(world):
         reader = await start_on(world, 0, PENALTY | {"max_tokens": 2 * TOKENS})
@@ -85,7 +85,7 @@ def test_a_sampled_stream_waits_for_the_plugins_pod_to_restart_beside_a_stock_en
     run(story, with_plugin=(1,))
 
 
-@pytest.mark.parametrize("render_s", [0, failing(0.5)])
+@pytest.mark.parametrize("render_s", [0, 0.5])
 def test_resumes_with_images_keep_their_replies_while_they_wait_to_be_rendered(render_s):
     async def hold_renderer(engine):
         """Each prompt then waits that long for its turn."""

@@ -25,7 +25,7 @@ from lanternfall_lab.fuzz.api.witness import Run
 from lanternfall_lab.fuzz.api.world import World
 
 SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
-_LOOK_UP_S = 20.0
+_LOOK_UP_S, _STOPPING_S = 20.0, 11
 _UNREAD_S = 1.5  # For so long a busy scheduler reads tokens, and not the hang-up that came before them.
 
 
@@ -104,6 +104,7 @@ class Client:
     model: str = ""  # As its reply names it.
     longest_absence_s: float = 0.0  # Between a connection and its resume.
     has_gone_back: bool = False  # After it had said that an event was its latest.
+    has_stopped_it: bool = False  # It told the fleet that it had left for good, and came back all the same.
     lied_at: int | None = None  # The lowest position that it has falsely called its latest.
     _has_said_latest: bool = False
     _token_times_s: list[float] = field(default_factory=list)
@@ -143,10 +144,18 @@ class Client:
             if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < self.gives_up:
                 self.ending = self.ending or "left"
             self.ended_s = time.monotonic()
-            pauses_s = [0.01, 0.3, 0.3, 2, self.long_pause_s] + [11] * 3 * (self.habit is Habit.LIES)
+            pauses_s = [0.01, 0.3, 0.3, 2, self.long_pause_s] + [_STOPPING_S] * 3 * (self.habit is Habit.LIES)
             if was_to_leave and not self.leaves_at:
                 pauses_s += [self.long_pause_s] * 8
-            await asyncio.sleep(self.rng.choice(pauses_s))
+            if (pause_s := self.rng.choice(pauses_s)) == _STOPPING_S and self.events and not self.ending:
+                self._stop_its_attempt()
+            await asyncio.sleep(pause_s)
+
+    def _stop_its_attempt(self) -> None:
+        """A liar does, so that its next resume finds a sound pod that no longer has its reply."""
+        headers, self.has_stopped_it = {"Last-Event-ID": self.events[-1][0]}, True
+        self.world.call(self.world.schedulers[0], "DELETE /v1/stream", headers, key=self.tenant)
+        self._note("stops its attempt")
 
     def headers(self, event: tuple[str, int] | None, *, is_latest: bool, tries: int) -> dict[str, Any]:
         headers: dict[str, Any] = {"X-Deadline-Ms": round(1000 * self.allowed_s)}

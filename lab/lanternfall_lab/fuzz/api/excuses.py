@@ -3,7 +3,7 @@
 from lanternfall_lab.fuzz.api.clients import Client, Connection, Habit, LookUp
 from lanternfall_lab.fuzz.api.world import STORE, World
 
-_RUNS_ON_S = 10.0  # How long an attempt outlives its connection.
+_RUNS_ON_S = 60.0  # How long an attempt outlives its connection.
 _LATEST_FOR_S = 28.0  # A resume from an older event is checked, whatever its client says.
 _FAILURES_FOR_AN_ERROR = 2
 _RECOVERY_S = 6.0  # From the end of a fault until its victims are trusted with work again.
@@ -30,7 +30,7 @@ def may_mismatch(client: Client) -> bool:
     """Whether its reply had to be made again, by an engine that does not repeat itself."""
     if client.world.repeats:
         return False
-    if client.lied_at is not None or client.id in client.world.witness.unkept:
+    if client.lied_at is not None or client.has_stopped_it or client.id in client.world.witness.unkept:
         return True
     if was_overtaken(client) and _was_touched(client):
         return True
@@ -38,7 +38,7 @@ def may_mismatch(client: Client) -> bool:
     if can_go_on and not is_checked(client.connections[-1]):
         return False
     is_restored = may_differ(client) and all(engine.has_plugin for engine in client.world.engines)
-    if is_restored and not any(each.is_resume for each in client.connections):
+    if is_restored and not is_checked(client.connections[-1]):
         return False
     needs_its_attempt = bool(client.body.keys() & {"seed", "temperature", "logprobs", "tools"})
     return _lost_an_attempt(client) or (needs_its_attempt and client.longest_absence_s > _RUNS_ON_S)

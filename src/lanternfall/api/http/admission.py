@@ -51,11 +51,18 @@ class AdmissionQueue:
         )
         self._is_paused = False
 
+    def has(self, routed: Routed) -> bool:
+        return any(
+            each is routed for each in (self.incoming, self.serving, *(each for _, each in self.waiting))
+        )
+
     # While a request is read.
 
     def route(self, request: HttpRequest) -> Routed | None:
         """Returns the decision, unless the request is behind another."""
         routed = self.incoming = self._listener.route(request)
+        if routed.on_headers:
+            routed.on_headers(self._connection, routed)
         if self.serving or self.waiting:
             return None
         if last_call := routed.last_call:

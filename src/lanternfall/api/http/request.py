@@ -76,6 +76,9 @@ class Routed:
     # returns the error to send.
     on_refused: Callable[[ApiError, bool], ApiError] | None = None
     last_call: LastCall | None = None
+    on_headers: Callable[["HttpConnection", "Routed"], None] | None = (
+        None  # Called before it waits for anything.
+    )
     is_upload_timed: bool = False  # Its proxy needs heartbeats while the body is still on its way.
     # A refusal for overload costs less than a place in the queue would, so it does not wait for CPU time either.
     skips_queue: bool = False

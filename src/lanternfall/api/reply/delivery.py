@@ -135,6 +135,12 @@ class OutputProcessor(SweptStreams):
                 if other is not stream and other.outcome.leg.rank <= leg.rank:
                     other.break_off(TAKEN_OVER)
 
+    def stop(self, request_id: str) -> None:
+        """Its client has left for good, though a proxy may not yet have closed its connection."""
+        for stream in self._open_streams_of(request_id):
+            stream.break_off(errors.HUNG_UP.code)
+        self._scheduler.stop_left_attempts(request_id)
+
     def _open_streams_of(self, request_id: str) -> list[ResponseStream]:
         return [each for each in self._streams_by_request.get(request_id, ()) if not each.closed]
 

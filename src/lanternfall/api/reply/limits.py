@@ -26,6 +26,9 @@ class StreamLimits:
     and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
     until then, so hanging up and resuming buys no more work than the limit allows. A request that waits for
     admission could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
+
+    An attempt that runs on for a client that has left keeps its place and its meter. It holds up new requests,
+    but resumes only beyond twice the limit, or those that swap two schedulers would all wait for each other.
     """
 
     def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits, port: PortUsage) -> None:
@@ -41,6 +44,7 @@ class StreamLimits:
         )  # Those among them that had started, and that the core still has.
         # The requests that may still be waiting for admission, oldest first.
         self._new: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
+        self._left: dict[Account, list[ResponseStream]] = {}  # Closed ones, whose attempts may be running on.
 
     def open(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
@@ -57,7 +61,8 @@ class StreamLimits:
     def _take_room(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
-            account.check_streams(more=0)  # Again, since others may have opened while it was being tokenised.
+            # Again, since others may have opened while it was being tokenised.
+            account.check_streams(more=len(self._running_on(account)))
             if account.has_token_limits:
                 self.check_tokens(connection, parsed)
         if not account.quota.prompt_bytes.has_room(size_bytes):
@@ -65,6 +70,11 @@ class StreamLimits:
                 raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
             raise replace(errors.OVER_QUOTA)
         account.quota.prompt_bytes.add(size_bytes)
+
+    def _running_on(self, account: Account) -> set[str]:
+        """The requests whose attempts run with no connection, if its tenant has a limit on streams."""
+        left, now_s = self._left.get(account, ()) if account.tenant.max_streams else (), time.monotonic()
+        return {each.parsed.request.id for each in left if now_s < each.parsed.request.runs_on_until_s}
 
     def check_tokens(self, connection: HttpConnection, parsed: ParsedRequest, *others: ParsedRequest) -> None:
         """Raises unless its tenant may send that prompt now, and the others of the same call."""
@@ -79,20 +89,29 @@ class StreamLimits:
                 raise
 
     def count_tokens_of(self, stream: ResponseStream) -> None:
-        """Charges its prompt now, and its reply from now on. A resume's prompt has been charged already."""
+        """Charges its prompt now, and its reply from now on. A resume's prompt has been charged already.
+
+        Where tokens can be made without being sent, each is charged to the connection that it was made for.
+        """
         request = stream.parsed.request
         if not (limits := stream.parsed.account.token_limits(request.model)):
             return
 
-        def position() -> int:
-            unsent = b"" if stream.parsed.streamed else self._scheduler.reply_so_far(request)
+        def made() -> tuple[int, int]:
+            position = stream.sse_encoder.position
+            if not stream.source.has_matched_stop:
+                unsent = b"" if stream.parsed.streamed else self._scheduler.reply_so_far(request)
+                position = max(position, len(unsent) // TOKEN_BYTES, request.made_tokens)
             # An engine never says how much it made of an unstreamed passthrough that was abandoned.
             lost_tokens = request.estimated_tokens if stream.is_over and not stream.source.end else 0
-            return max(stream.sse_encoder.position, len(unsent) // TOKEN_BYTES) or lost_tokens
+            return request.inherited_tokens, position or lost_tokens
 
-        self.tokens.open(
-            stream, limits, 0 if request.resume else len(request.tokens) // TOKEN_BYTES, position
-        )
+        def sent() -> tuple[int, int]:
+            return 0, stream.sse_encoder.position
+
+        may_run_unsent = not stream.parsed.streamed or (request.sampling and request.may_resume)
+        prompt_tokens = 0 if request.resume else len(request.tokens) // TOKEN_BYTES
+        self.tokens.open(stream, limits, prompt_tokens, made if may_run_unsent else sent)
         stream.connection.limit_headers = self.tokens.headers(limits)
 
     def submit(self, stream: ResponseStream) -> None:
@@ -104,7 +123,7 @@ class StreamLimits:
         ):  # Its resolver is trying again, and its hold already keeps it within the limit.
             self._scheduler.submit(request)
             return
-        is_within_limit = account.tenant.max_streams is None or self._free_places(account) >= 0
+        is_within_limit = account.tenant.max_streams is None or self._has_place_for(stream, 0)
         # A resume must not wait for its own earlier connection, which another process at this port may have.
         if (
             is_within_limit
@@ -127,6 +146,13 @@ class StreamLimits:
 
     def _free_places(self, account: Account) -> float:
         return account.stream_limit - account.open_streams + len(self._waiting.get(account, ()))
+
+    def _has_place_for(self, stream: ResponseStream, places: int) -> bool:
+        account, request = stream.parsed.account, stream.parsed.request
+        if (spare := self._free_places(account) - places) < 0:
+            return False
+        running_on = self._running_on(account) if request.resume else set()
+        return request.id in running_on or len(running_on) <= spare + account.stream_limit
 
     def _start(self, stream: ResponseStream) -> None:
         if stream in self._held:
@@ -184,7 +210,12 @@ class StreamLimits:
         if self._latest.get(request_id := stream.parsed.request.id) is stream:
             del self._latest[request_id]
             account.note_request(request_id, 0.0, 0, is_running=False)
-        self.tokens.close(stream, was_accepted=stream.accepted)
+        stream.parsed.request.image_chat = b""
+        if time.monotonic() < stream.parsed.request.runs_on_until_s:
+            self.tokens.charge_reply(stream)
+            self._left.setdefault(account, []).append(stream)
+        else:
+            self.tokens.close(stream, was_accepted=stream.accepted)
         if not stream.accepted and (limits := account.token_limits(stream.parsed.request.model)):
             stream.connection.limit_headers = self.tokens.headers(limits)
         self._new[account].pop(stream, None)
@@ -204,6 +235,13 @@ class StreamLimits:
 
     def review(self) -> None:
         """Starts the waiting resumes that changed limits, or the other processes at this port, now allow."""
+        left, self._left, now_s = self._left, {}, time.monotonic()
+        for account, streams in left.items():
+            for stream in streams:
+                if now_s < stream.parsed.request.runs_on_until_s:
+                    self._left.setdefault(account, []).append(stream)
+                else:
+                    self.tokens.close(stream, was_accepted=True)
         for account in list(self._waiting):
             self._start_next(account)
 
@@ -220,8 +258,7 @@ class StreamLimits:
 
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting.get(account)
-        while waiting and self._free_places(account) > 0:
-            stream = next(iter(waiting))
+        while waiting and self._has_place_for(stream := next(iter(waiting)), 1):
             del waiting[stream]
             self._count(account)
             if not stream.is_over or stream in self._held:

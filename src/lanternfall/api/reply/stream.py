@@ -271,6 +271,7 @@ class ResponseStream:
             self._withdraw_for_good()
             self.source.start_afresh()
             self.source.recall(reply.tokens)
+            self.parsed.request.inherited_tokens = len(reply.tokens) // TOKEN_BYTES
             self.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
             self.outcome.dating = Dating.COMPLETED
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)

@@ -168,10 +168,16 @@ def _read_stem(parts: re.Match[str]) -> Stem:
     )
 
 
+def claimed_in(event_id: bytes) -> tuple[str, Stem | None]:
+    """The request and the stem that an event id claims. Only its body could prove the stem."""
+    parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
+    return (parts["request"], _read_stem(parts)) if parts else ("", None)
+
+
 def cut_to_tokens_in(event_id: bytes) -> int:
     """What an event id claims, or 0. Its signature can be checked only against the prompt as it was cut."""
-    parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
-    return _read_stem(parts).cut_to_tokens if parts else 0
+    _, stem = claimed_in(event_id)
+    return stem.cut_to_tokens if stem else 0
 
 
 def place_in(event_id: bytes) -> tuple[int, str]:

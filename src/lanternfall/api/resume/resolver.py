@@ -30,7 +30,6 @@ from lanternfall.api.reply.stages import LATE_MARGIN_S
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken, pod_run_of
-from lanternfall.protocol.attempts import AWAIT_INTERVAL_S, AwaitAttempt
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import TAKEN_OVER, UNKNOWN_EXTENT
@@ -231,17 +230,8 @@ class Resolver:
 
     async def _serve_checked(self) -> ApiError:
         """Returns only if the resume has failed."""
-        self._stream.start(self._keep_attempt_running())
         await self._open()
         return await self._follow_records(await self._complete_view())
-
-    async def _keep_attempt_running(self) -> None:
-        """Runs until the resume has claimed an attempt. Only a fault makes that take a whole interval."""
-        stem, node = self._token.stem, self._services.node
-        await asyncio.sleep(AWAIT_INTERVAL_S)
-        while stem.attempt and not self._attached and not self._stream.is_over:
-            node.io.send(stem.plan.decode_pod, AwaitAttempt(self._request.id, stem.attempt.number))
-            await asyncio.sleep(AWAIT_INTERVAL_S)
 
     async def _follow_records(self, facts: list[Fact]) -> ApiError:
         stream, patient_until_s = self._stream, time.monotonic() + _AWAIT_ENDS_S

@@ -17,7 +17,9 @@ from lanternfall.scheduler.admission.token_buckets import BUCKET_S, TokenBuckets
 @dataclass(slots=True)
 class _Meter:
     limits: list[TokenLimit]
-    position: Callable[[], int]  # How many tokens its reply has reached.
+    extent: Callable[
+        [], tuple[int, int]
+    ]  # The positions from and to which its reply is this stream's to pay.
     charged_position: int
     prompt_tokens: int
 
@@ -53,25 +55,31 @@ class TokenLimits:
         )
 
     def open(
-        self, stream: Hashable, limits: list[TokenLimit], prompt_tokens: int, position: Callable[[], int]
+        self,
+        stream: Hashable,
+        limits: list[TokenLimit],
+        prompt_tokens: int,
+        extent: Callable[[], tuple[int, int]],
     ) -> None:
-        meter = self._meters[stream] = _Meter(limits, position, position(), prompt_tokens)
+        meter = self._meters[stream] = _Meter(limits, extent, extent()[1], prompt_tokens)
         self._spend(meter, prompt_tokens)
 
     def close(self, stream: Hashable, *, was_accepted: bool) -> None:
-        if meter := self._meters.pop(stream, None):
-            self._charge_reply(meter)
-            if not was_accepted:
-                self._spend(meter, -meter.prompt_tokens)
+        self.charge_reply(stream)
+        if (meter := self._meters.pop(stream, None)) and not was_accepted:
+            self._spend(meter, -meter.prompt_tokens)
 
     def charge_replies(self) -> None:
         """Called each second."""
-        for meter in self._meters.values():
-            self._charge_reply(meter)
+        for stream in self._meters:
+            self.charge_reply(stream)
 
-    def _charge_reply(self, meter: _Meter) -> None:
-        if (tokens := meter.position() - meter.charged_position) > 0:
-            meter.charged_position += tokens
+    def charge_reply(self, stream: Hashable) -> None:
+        if not (meter := self._meters.get(stream)):
+            return
+        start, end = meter.extent()
+        if (tokens := end - max(start, meter.charged_position)) > 0:
+            meter.charged_position = end
             self._spend(meter, tokens)
 
     def _spend(self, meter: _Meter, tokens: int) -> None:

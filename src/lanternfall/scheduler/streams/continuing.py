@@ -8,6 +8,7 @@ first and the last, no client may have a later token, since the new tokens will 
 from enum import Enum, auto
 
 from lanternfall.protocol.identity import ServedModel
+from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.streams.stream import Stream
 
 # For under a second, a reply waits for an engine that can restore it. After that, any engine may try to repeat it.
@@ -53,18 +54,22 @@ def _has_furthest(stream: Stream) -> bool:
     )
 
 
-def can_be_restored(stream: Stream, way: Way) -> bool:
+def can_restore(state: ClusterState, way: Way) -> bool:
     """Whether some pod that takes work has the ability just now."""
     return any(
-        pod.usable and pod.load.decodes and _restores(pod.load.model, way)
-        for pod in stream.pool.cluster_state.pods.values()
+        pod.usable and pod.load.decodes and _restores(pod.load.model, way) for pod in state.pods.values()
     )
 
 
-def pods_that_cannot_restore(stream: Stream, way: Way) -> set[str]:
-    """Those to keep a reply from. One that is moving loses nothing by staying where it is."""
-    most_waits = _PATIENT_WAITS_IF_DIVERGED if stream.running.has_diverged else _PATIENT_WAITS
-    if not stream.is_moving and (stream.waits > most_waits or not can_be_restored(stream, way)):
+def pods_that_cannot_restore(stream: Stream, way: Way, *, may_return: bool) -> set[str]:
+    """Those to keep a reply from. One that is moving loses nothing by staying where it is.
+
+    `may_return` says that some pod has lately had the ability.
+    """
+    has_diverged = stream.running.has_diverged
+    is_awaited = (may_return and has_diverged) or can_restore(stream.pool.cluster_state, way)
+    most_waits = _PATIENT_WAITS_IF_DIVERGED if has_diverged else _PATIENT_WAITS
+    if not stream.is_moving and (stream.waits > most_waits or not is_awaited):
         return set()
     pods = stream.pool.cluster_state.pods
     return {name for name, pod in pods.items() if pod.load.decodes and not _restores(pod.load.model, way)}

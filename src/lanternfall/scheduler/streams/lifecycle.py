@@ -93,12 +93,12 @@ class Lifecycle:
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (ANSWER_S / 2 + pod.region.rtt_s))
 
-    def abandon(self, stream: Stream) -> None:
+    def abandon(self, stream: Stream, *, is_final: bool = False) -> None:
         """Cancels the pending and live attempts. A hedge runs on."""
         self.drop_pending(stream)
         if stream.live:
             # Once tokens flow only the decode pod holds anything; before that, it passes the word on.
-            self._io.send(stream.pods[0], Cancel(stream.live))
+            self._io.send(stream.pods[0], Cancel(stream.live, is_final))
         stream.live = stream.replaced = 0
         stream.pods = ()
         self._sequencer.listen_to(stream, 0, 0.0)
@@ -162,7 +162,7 @@ class Lifecycle:
         if is_complete and not stream.replaced:
             stream.live = 0
         if stream.live or stream.pending:
-            self.abandon(stream)
+            self.abandon(stream, is_final=True)
         self._sequencer.remove(stream)
         if stream.hedge:
             self.drop_hedge(stream, stream.hedge)

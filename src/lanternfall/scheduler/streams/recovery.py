@@ -6,11 +6,13 @@ to. A running attempt is then precious, so it is kept for longer, and everything
 what has been delivered.
 """
 
+from collections import Counter
 from random import Random
 
 from msgspec.structs import replace
 
 from lanternfall.config.abilities import Recovery
+from lanternfall.protocol.attempts import KEPT_FOR_S
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
     Mobility,
@@ -18,15 +20,17 @@ from lanternfall.protocol.serving import (
 )
 from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.state.models import ServedModels
+from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.streams.continuing import (
     Way,
-    can_be_restored,
+    can_restore,
     pods_that_cannot_restore,
     way_to_continue,
 )
 from lanternfall.scheduler.streams.stream import Stream
 
 _MAX_FAILED_RESTORES = 3  # An engine that has the ability may still be unable to use it on some reply.
+_RETURNS_WITHIN_S = 20  # A pod that had that ability, and that may be restarting.
 
 
 class RecoveryRules:
@@ -37,6 +41,10 @@ class RecoveryRules:
 
     def __init__(self, model: str, served: ServedModels) -> None:
         self._model, self._served = model, served
+        self._awaited_s = Counter[Way]()  # For how much longer a pod that could restore replies may return.
+
+    def review(self, state: ClusterState) -> None:
+        """Called each second."""
 
     def engines_repeat_themselves(self) -> bool:
         """Whether its engines have shown that they give the same reply to a request in any batch."""
@@ -51,7 +59,7 @@ class RecoveryRules:
         """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
         return False
 
-    def may_continue(self, stream: Stream) -> bool:
+    def may_continue(self, stream: Stream, *, can_wait: bool = False) -> bool:
         """Whether a reply that could not be made again may go on from its last token instead."""
         return False
 
@@ -84,7 +92,11 @@ class RegenerateRules(RecoveryRules):
     """For `Recovery.REGENERATE`."""
 
     attempts_may_differ = True
-    awaits_resume_s = 10.0
+    awaits_resume_s = KEPT_FOR_S
+
+    def review(self, state: ClusterState) -> None:
+        for way in Way.RESTORED, Way.RESAMPLED:
+            self._awaited_s[way] = _RETURNS_WITHIN_S if can_restore(state, way) else self._awaited_s[way] - 1
 
     def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
         if not stream.request.may_resume:
@@ -122,7 +134,9 @@ class RegenerateRules(RecoveryRules):
 
     def pods_to_avoid(self, stream: Stream) -> set[str]:
         way = self._way(stream)
-        return pods_that_cannot_restore(stream, way) if way and way is not Way.AS_PROMPT else set()
+        if not way or way is Way.AS_PROMPT:
+            return set()
+        return pods_that_cannot_restore(stream, way, may_return=self._awaited_s[way] > 0)
 
     def _next_way(self, stream: Stream, position: int) -> Way | None:
         """A resume that is silent has not yet checked the tokens against its client's."""
@@ -148,10 +162,11 @@ class RegenerateRules(RecoveryRules):
         has_all = stream.running.was_replayed and not stream.silent_until
         return not (resume.is_sure or has_all or model.repeats_itself)
 
-    def may_continue(self, stream: Stream) -> bool:
+    def may_continue(self, stream: Stream, *, can_wait: bool = False) -> bool:
         way = self._way(stream, has_diverged=True)
         if way and way is not Way.AS_PROMPT:
-            return stream.engine_failures <= _MAX_FAILED_RESTORES and can_be_restored(stream, way)
+            has_pod = (can_wait and self._awaited_s[way] > 0) or can_restore(stream.pool.cluster_state, way)
+            return stream.engine_failures <= _MAX_FAILED_RESTORES and has_pod
         return way is Way.AS_PROMPT
 
     def continues_at_once(self, stream: Stream) -> bool:

@@ -29,7 +29,7 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.terms import RESUME_YIELDS_S
 from lanternfall.scheduler.streams.hedging import Hedging
-from lanternfall.scheduler.streams.resumes import Resumes
+from lanternfall.scheduler.streams.left import LeftAttempts
 from lanternfall.scheduler.streams.sequencer import Table
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -37,7 +37,7 @@ _MIN_REWIND_INTERVAL_S = 0.4
 
 
 class Replies:
-    def __init__(self, shared: Shared, dispatcher: Dispatcher, hedging: Hedging, resumes: Resumes) -> None:
+    def __init__(self, shared: Shared, dispatcher: Dispatcher, hedging: Hedging, left: LeftAttempts) -> None:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
         self._lifecycle = shared.lifecycle
@@ -46,7 +46,7 @@ class Replies:
         self._rules_of = shared.rules_of
         self._dispatcher = dispatcher
         self._hedging = hedging
-        self._resumes = resumes
+        self._left = left
         self._started_s = self._io.now_s()
 
     def start(self) -> None:
@@ -72,6 +72,7 @@ class Replies:
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self._sequencer.find(attempt), self._io.now_s()
+        length = position + len(tokens) // TOKEN_BYTES
         if stream and self._is_other_reply(stream, attempt, position, tokens):
             return
         if stream and (hedge := stream.hedge):
@@ -83,9 +84,15 @@ class Replies:
             is_offered = stream and stream.pending and stream.pending.attempt == attempt
             # Soon after a restart it may be a predecessor's, whose client is resuming elsewhere.
             may_be_inherited = now_s < self._started_s + self._rules_of(sender).awaits_resume_s
-            if not (is_offered or may_be_inherited or attempt in self._resumes.left_running):
+            is_kept = self._left.note_progress(attempt, length)
+            if end != GOES_ON:
+                self._left.forget(attempt)
+            if not (is_offered or may_be_inherited or is_kept):
                 self._io.send(sender, Cancel(attempt))
-        elif not self._sequencer.take(stream, position, tokens, end, now_s):
+            return
+        if stream.request.resume and not (stream.offers or stream.running.has_old_pods_tokens):
+            stream.request.inherited_tokens = max(stream.request.inherited_tokens, length)
+        if not self._sequencer.take(stream, position, tokens, end, now_s):
             self._rewind(stream, now_s)
 
     def _is_other_reply(self, stream: Stream, attempt: int, position: int, tokens: bytes) -> bool:
@@ -158,6 +165,8 @@ class Replies:
             self._hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.
             self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
+        if not replay.running:
+            self._left.forget(replay.attempt)
         stream = self._sequencer.find(replay.attempt)
         # A hedge that has stopped is dropped with its tokens, and an earlier piece may have been lost.
         length = replay.position + len(replay.tokens) // TOKEN_BYTES
@@ -196,9 +205,13 @@ class Replies:
         if stream and stream.hedge and stream.hedge.attempt == news.attempt:
             self._hedging.on_false_alarm(stream, stream.hedge)
         elif stream and stream.live == news.attempt:
-            stream.request.estimated_tokens = min(news.estimated_tokens, stream.request.max_tokens)
+            request, made_tokens = stream.request, min(news.estimated_tokens, stream.request.max_tokens)
+            if request.resume and not (stream.offers or request.estimated_tokens):
+                request.inherited_tokens = max(request.inherited_tokens, made_tokens)
+            request.estimated_tokens = made_tokens
             self._sequencer.renew(stream, self._io.now_s(), has_started=news.has_started)
-        else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
+        elif not self._left.note_progress(news.attempt, news.estimated_tokens):
+            # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
 
     def on_recomputed(self, sender: str, news: Recomputed) -> None:

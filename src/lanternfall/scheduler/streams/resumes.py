@@ -1,10 +1,8 @@
 """Lets a resume take over the attempt that an earlier connection left, so that nothing is computed again.
 
-An attempt whose client may resume runs on for a few seconds after the hang-up. The resume, at any scheduler, claims
-it from its pod. If the pod no longer has it, the resume is recovered as after any failure.
+An attempt whose client may resume runs on for a while after the hang-up (see `left`). The resume, at any scheduler,
+claims it from its pod. If the pod no longer has it, the resume is recovered as after any failure.
 """
-
-from collections import defaultdict
 
 from lanternfall.protocol.reply import (
     TAKEN_OVER,
@@ -12,17 +10,15 @@ from lanternfall.protocol.reply import (
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.serving import (
     Attach,
-    Cancel,
     Claimed,
 )
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Shared
+from lanternfall.scheduler.streams.left import LeftAttempts
 from lanternfall.scheduler.streams.stream import Stream
 
 _CLOSE_RESUMES_S = 1.0
 _CATCH_UP_INTERVAL_S = 1.0
-# Beyond this, each new request of a tenant's ends one attempt that it has left, so hanging up buys no more work.
-_MAX_LEFT_RUNNING = 8
 
 
 class Resumes:
@@ -32,8 +28,7 @@ class Resumes:
         self._lifecycle = shared.lifecycle
         self._fleet_state = shared.fleet_state
         self._dispatcher = dispatcher
-        self.left_running: dict[int, str] = {}  # Attempts whose clients have hung up, each with its pod.
-        self._left_by_tenant = defaultdict[str, dict[int, None]](dict)  # The same, oldest first.
+        self.left = LeftAttempts(self._io)
 
     def begin(self, stream: Stream, resume: Resume) -> None:
         """Accepts a resume, and asks the pod that was decoding for what it has."""
@@ -84,6 +79,7 @@ class Resumes:
         more, and one that its client has left does not. Where attempts may differ, a resume has already ended all
         others.
         """
+        self.left.forget(claimed.attempt)
         stream = self._sequencer.find(claimed.attempt)
         if stream and stream.hedge and stream.is_moving and stream.hedge.attempt == claimed.attempt:
             self._lifecycle.return_to_hedge(stream, stream.hedge)
@@ -105,27 +101,7 @@ class Resumes:
         has_begun = bool(stream.silent_until or stream.has_first_token or self._sequencer.position(stream))
         may_come_back = is_scheduler_to_blame or (stream.accepted and stream.running.may_come_back)
         for_s = stream.rules.left_running_s(stream, has_begun=has_begun, may_come_back=may_come_back)
+        stream.request.made_tokens = self._sequencer.position(stream)
         if for_s and (detached := self._lifecycle.detach(stream)):
-            pod, attempt = detached
-            tenant = stream.request.tenant
-            self.left_running[attempt] = pod
-            self._left_by_tenant[tenant][attempt] = None
-            self._io.call_at(self._io.now_s() + for_s, self._cancel_unless_claimed, tenant, attempt)
+            self.left.add(stream, *detached, for_s)
         self._lifecycle.close(stream)
-
-    def on_new_request(self, stream: Stream) -> None:
-        """Cancels the oldest attempt that its tenant has left running, if that has left many."""
-        tenant = stream.request.tenant
-        if not stream.rules.attempts_may_differ:  # Attempts are then left only when a scheduler is at fault.
-            return
-        left = self._left_by_tenant.get(tenant, ())
-        if len(left) > _MAX_LEFT_RUNNING and stream.pool.availability.has_pods():
-            self._cancel_unless_claimed(tenant, next(iter(left)))
-
-    def _cancel_unless_claimed(self, tenant: str, attempt: int) -> None:
-        """Cancels by the old attempt id, which no longer matches once a resume has claimed the attempt."""
-        if pod := self.left_running.pop(attempt, None):
-            del self._left_by_tenant[tenant][attempt]
-            if not self._left_by_tenant[tenant]:
-                del self._left_by_tenant[tenant]
-            self._io.send(pod, Cancel(attempt))

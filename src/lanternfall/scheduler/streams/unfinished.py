@@ -15,6 +15,7 @@ from collections import OrderedDict
 from dataclasses import replace
 from typing import NamedTuple
 
+from lanternfall.protocol.attempts import KEPT_FOR_S
 from lanternfall.protocol.peers import MAX_UNFINISHED, AskUnfinished, TellUnfinished
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.residency import Residency
@@ -25,7 +26,6 @@ from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.streams.stream import Stream
 
 _WORTH_ASKING_TOKENS = 40  # Fewer are decoded in about the time that asking takes.
-_KEPT_S = 60.0
 _MAX_KEPT_BYTES = 32 * 2**20
 _ANSWER_BYTES = 2**18  # An answer takes no further reply beyond this. The rest are asked for again.
 
@@ -55,7 +55,7 @@ class UnfinishedReplies:
         """Call before a stream whose client has hung up is closed."""
         request, position = stream.request, self._sequencer.position(stream)
         if may_differ := stream.rules.attempts_may_differ:
-            if not (position and request.may_resume) or request.is_passthrough or stream.silent_until:
+            if not (position and request.may_resume) or stream.silent_until:
                 return
             self._forget(request.id)
             tokens = self._sequencer.reply(stream)
@@ -63,7 +63,7 @@ class UnfinishedReplies:
             tokens = max(self._sequencer.reply(stream)[:-TOKEN_BYTES], self._forget(request.id), key=len)
         else:
             return
-        self._kept[request.id] = _Kept(self._io.now_s() + _KEPT_S, tokens, request.residency, may_differ)
+        self._kept[request.id] = _Kept(self._io.now_s() + KEPT_FOR_S, tokens, request.residency, may_differ)
         self._kept_bytes += len(tokens)
         self._trim()
 
@@ -71,7 +71,7 @@ class UnfinishedReplies:
         """Call before a resume begins. Only one that could go on from those tokens asks for them."""
         request = stream.request
         may_go_on = resume.is_sure and resume.position and not (resume.sent or resume.has_ended)
-        if not (stream.rules.attempts_may_differ and may_go_on) or resume.tokens or request.is_passthrough:
+        if not (stream.rules.attempts_may_differ and may_go_on) or resume.tokens:
             return
         ask, self._lacking[request.id] = AskUnfinished({request.id: 0}), stream
         self.on_tell(self._io.me.name, self._answer(ask, self._io.me.region))
