@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from lanternfall.protocol.message import Id, Message, TokenCount
+from lanternfall.protocol.message import Id, Message, Seconds, TokenCount
 from lanternfall.protocol.residency import Residency
 
 MAX_UNFINISHED = 500
@@ -15,11 +15,14 @@ class AskRunning(Message, tag="AskRunning"):
 
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
+    wants_all: bool = False  # For a roll call: the connections that have closed too.
 
 
 class TellRunning(Message, tag="TellRunning"):
     question: Id
     facts: bytes  # The present state of each of its connections, as `decode_facts` reads it.
+    knows_for_s: Seconds = 0.0  # In a roll call: it knows all that it did for any request that is younger.
+    schedulers_crc: Id = 0  # Of the names of the schedulers that it knows.
 
 
 class ClaimCompletion(Message, tag="ClaimCompletion"):

@@ -15,7 +15,7 @@ async def hang_up_and_lose_the_store(world):
     for engine in world.engines:
         engine.token_s = 3 * TOKEN_S
     await read_from(client, world.schedulers[0], None, 10 * TOKEN_S)
-    world.far_side = {STORE}
+    world.far_side = {STORE, world.schedulers[2]}  # So nobody can say what the records hold.
     return client
 
 

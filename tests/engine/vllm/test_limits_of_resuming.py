@@ -46,11 +46,11 @@ def test_the_end_of_a_billed_reply_can_be_fetched_across_a_partition():
     assert run_in_virtual_time(0, story) == "completed"
 
 
-def test_a_checked_resume_goes_on_without_the_store():
+def test_a_checked_resume_goes_on_without_the_store_and_the_scheduler_that_it_left():
     async def story(world):
         client, (one, other, _) = slow_client(world), world.schedulers
         await read_from(client, one, None, 10 * TOKEN_S)
-        world.far_side = {STORE}
+        world.far_side = {STORE, one}
         await read_from(client, other, -1, 120, is_latest=False)
         return client.ending
 

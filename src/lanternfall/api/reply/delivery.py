@@ -67,7 +67,7 @@ class OutputProcessor(SweptStreams):
         self.patience_header = b""
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits, port_usage)
-        self.running = RunningLegs(services.node, self._running_here)
+        self.running = RunningLegs(services.node, self._running_here, self._open_here)
         self.counter = ReplyCounter(EndingClaims(services.node, self._running_here))
         self._scheduler = scheduler
         self._services = services
@@ -126,7 +126,9 @@ class OutputProcessor(SweptStreams):
 
     def _resume(self, stream: ResponseStream) -> None:
         self._metrics.resumes += 1
-        resolver = Resolver(stream, self._services, self._pace, self.limits.submit, self._take_back)
+        resolver = Resolver(
+            stream, self._services, self._pace, self.running, self.limits.submit, self._take_back
+        )
         self._resolvers[stream] = resolver
         resolver.begin(self._repeats(stream.parsed.request))
         leg = stream.outcome.leg
@@ -157,6 +159,15 @@ class OutputProcessor(SweptStreams):
         streams = self._streams_by_request.get(request_id, ())
         return [each.outcome.so_far() for each in streams if each.accepted and not each.connection.is_unheard]
 
+    def _open_here(self, request_id: str) -> list[Fact]:
+        return [
+            each.outcome.so_far() for each in self._open_streams_of(request_id) if each.outcome.is_recorded
+        ]
+
+    def sweep(self, now_s: float) -> None:
+        super().sweep(now_s)
+        self.running.follow_members()
+
     # What streams call.
 
     def reply_so_far(self, stream: ResponseStream) -> bytes:
@@ -181,6 +192,7 @@ class OutputProcessor(SweptStreams):
         self._resolvers.pop(stream, None)
         self.limits.close(stream)
         stream.parsed.request.client = None
+        self._note_for_roll_calls(stream)
 
     def note_ended(self, stream: ResponseStream) -> None:
         request_id, outcome = stream.parsed.request.id, stream.outcome
@@ -189,8 +201,14 @@ class OutputProcessor(SweptStreams):
         if not self._streams_by_request[request_id]:
             del self._streams_by_request[request_id]
         assert outcome.ending
+        if outcome.last_fact.is_unsent and outcome.ending != "completed":  # Its completion was withdrawn.
+            self._note_for_roll_calls(stream)
         self._tracer.note(stream, outcome.ending, outcome.reason)
         self.counter.count_ending(stream, outcome.ending, outcome.reason)
+
+    def _note_for_roll_calls(self, stream: ResponseStream) -> None:
+        if stream.parsed.request.sampling and stream.parsed.is_resumable and stream.outcome.is_recorded:
+            self.running.note_closed(stream.outcome.last_fact)
 
     # Draining.
 

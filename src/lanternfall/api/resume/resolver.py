@@ -11,17 +11,18 @@ served. Beyond that, there are three kinds:
   from its bill.
 
 Two resumes that each begin an attempt would make two replies. So the earlier gives way once it finds the later in
-the records, where it looks before its first new token and again before its ending.
+the records or at a scheduler, where it looks before its first new token and again before its ending.
 """
 
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
+from typing import TypeVar
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
@@ -30,13 +31,16 @@ from lanternfall.api.reply.stages import LATE_MARGIN_S
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken, pod_run_of
+from lanternfall.api.running import RunningLegs
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import TAKEN_OVER, UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes
-from lanternfall.records.views import IsEnough
+from lanternfall.records.views import IsEnough, View
+
+T = TypeVar("T")
 
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
@@ -55,6 +59,16 @@ _UNKNOWN_EXTENT = ApiError(UNKNOWN_EXTENT.status, UNKNOWN_EXTENT.code, UNKNOWN_E
 def reading_cpu_s(facts: list[Fact]) -> float:
     """Returns what a tenant is charged for a view. It can make a history long, whereas a fault adds few facts."""
     return max(len(facts) - _FREE_FACTS, 0) * _FACT_CPU_S
+
+
+async def _first_of(*jobs: Coroutine[None, None, T]) -> T:
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task in done).result()
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 class Pace:
@@ -91,6 +105,7 @@ class Resolver:
         stream: ResponseStream,
         services: ReplyServices,
         pace: Pace,
+        running: RunningLegs,
         submit: Callable[[ResponseStream], None],
         withdraw: Callable[[ResponseStream], bytes],
     ) -> None:
@@ -107,6 +122,7 @@ class Resolver:
         )
         self._services = services
         self._pace = pace
+        self._running = running
         self._submit = submit
         self._withdraw = withdraw
         self._on_stop = _OnStop.FAIL_OVER
@@ -327,12 +343,25 @@ class Resolver:
             return
         seconds = self._longest_view_s() if stream.source.end else _FIRST_TOKEN_S  # A fault can hold it up.
         is_superseded = partial(rules.is_superseded, own=stream.outcome.leg)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(min(seconds, self._left_s / 2)):
-                view = await self._services.records.views.view(self._token.signed_id, is_superseded)
+        ask_records = partial(self._services.records.views.view, self._token.signed_id, is_superseded)
+        call_roll = partial(self._running.call_roll, self._request.id, self._first_arrived_s, is_superseded)
+
+        async def look(ask: Callable[[], Awaitable[View]]) -> None:
+            view = await ask()
             stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
             if is_superseded(view.facts):
                 stream.break_off(TAKEN_OVER)
+            if not view.is_complete:
+                await asyncio.Event().wait()
+
+        for _ in range(2):  # If this process stood still, nobody was given the time to answer.
+            until_s = time.monotonic() + (within_s := min(seconds, self._left_s / 2))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(within_s):
+                    await _first_of(look(ask_records), look(call_roll))
+                    return
+            if time.monotonic() < until_s + _FIRST_TOKEN_S:
+                return
 
     async def _learn_cache_hit(self) -> None:
         """An event from before the first token has no hit. The records have it.
@@ -471,7 +500,15 @@ class Resolver:
         return list(found), False
 
     async def _complete_view(self, is_enough: IsEnough | None = None) -> list[Fact]:
-        facts = await self._services.records.views.complete_view(self._token.signed_id, is_enough)
+        """Takes the records' word, or that of a roll call if a fault holds them up."""
+
+        async def call_roll() -> list[Fact]:
+            await asyncio.sleep(self._longest_view_s())
+            return await self._running.complete_roll(self._request.id, self._first_arrived_s)
+
+        facts = await _first_of(
+            self._services.records.views.complete_view(self._token.signed_id, is_enough), call_roll()
+        )
         self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
         return facts
 
@@ -484,6 +521,10 @@ class Resolver:
         return (
             self._stream.parsed.says_latest and is_recent and self._token.stem.dating is not Dating.COMPLETED
         )
+
+    @property
+    def _first_arrived_s(self) -> float:
+        return self._request.deadline_s - self._request.allowed_s
 
     @property
     def _left_s(self) -> float:
