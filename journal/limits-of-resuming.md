@@ -12,17 +12,14 @@ looks like one that lost it. If the failure voided the completion, any tenant co
 since [a completion is withdrawn](recording-before-telling.md) if its connection is seen to be gone before the ending.
 Keeping replies until their deadlines was proposed, but schedulers and pods already do that, within 32 MiB each.
 
-**A seeded, greedy or passed-through reply can get `resume_mismatch` after its client was away for 10 s.** The engine's
-request is stopped then, and such a reply may go on only from its own KV cache. To let it run until the deadline would give a
-tenant that hangs up any amount of unbilled work. To continue it from its tokens would give a reply that the seed never
-makes. The tokens that were written stay billed, since a tenant can stay away at will.
+**A seeded, greedy or passed-through reply can get `resume_mismatch` after its client was away for 60 s.** [It is kept for that long](keeping-the-only-copy.md).
 
 **The end of a completed reply cannot be fetched across a partition, or once its copies are gone.** [Nothing that one side
 learns can reach the other](what-a-record-can-know.md#what-no-system-can-do), and no log may hold a reply. A connection that
 is seen to break before the ending now leaves `cancelled`, and a reply that is not streamed is then not billed. Two cases in
 an earlier live check were never shown to be of this kind, and we did not trace them.
 
-**A checked resume needs the store and two recorders of every trio.** Any trio may have saved a resume that was sent more
+**A checked resume needs the store and two recorders of every trio, or [every scheduler](roll-calls.md).** Any trio may have saved a resume that was sent more
 tokens. To go on without its word could change a delivered token.
 
 **A stream that is resumed before its first token reports a `null` cache hit, though its bill has the hit.** Its pod could say

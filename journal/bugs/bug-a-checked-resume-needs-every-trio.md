@@ -1,13 +1,15 @@
-# A checked resume times out while the store or a trio is away
+# A checked resume timed out while the store or a trio was away
 
-**Status:** given up
+**Status:** fixed for the store, and given up for a scheduler or trio that is away with it
 
 **Found by:** reading the manual against the promises.
 
-**How it showed.** On real engines, a resume without `X-Is-Latest`, or from an event over 28 s old, gets only keep-alives.
+**How it showed.** On real engines, a resume without `X-Is-Latest`, or from an event over 28 s old, got only keep-alives.
 
-**Why no fix is possible.** Any trio may have saved a connection that was sent more tokens, and the store may have a final
-answer for an older event. The scheduler hears the same whether or not they do. To go on could change a delivered token or
-contradict that answer.
+**Cause.** It must know all that any connection was sent, and only the log kept that.
 
-**Test.** A case in `tests/engine/vllm/test_limits_of_resuming.py` is expected to fail.
+**Fix.** [The schedulers are asked instead](../roll-calls.md), which has the cost.
+
+**Test.** `tests/engine/vllm/test_roll_calls.py`. A case in `tests/engine/vllm/test_limits_of_resuming.py` is expected to fail.
+
+**Why the rest cannot be fixed.** A scheduler that is away may have sent more tokens, and saved that where nobody can read it. This one hears the same whether or not it has.

@@ -1,17 +1,15 @@
-# A seeded, greedy or passed-through reply can fail after its client was away
+# A seeded, greedy or passed-through reply failed after its client was away for 10 s
 
-**Status:** given up
+**Status:** fixed, for an absence of up to 60 s
 
 **Found by:** the campaign through the API.
 
-**How it showed.** A client resumed after more than 10 s, and got `resume_mismatch`. Its tokens stayed billed.
+**How it showed.** A client resumed after 13 s, with ten minutes left, and got `resume_mismatch`. Its tokens stayed billed.
 
-**Why no fix is possible.** A hang-up must stop the engine within 10 s, or a tenant could have any amount of unbilled work
-done. The reply must then be made again, and an engine that does not repeat itself may make another. To splice the two would
-be a wrong reply. To waive the tokens would make staying away a way to get them free.
+**Cause.** The attempt was stopped after 10 s, so that hanging up could not buy unbilled work. We first held that no fix was possible.
 
-**Test.** A case in `tests/engine/vllm/test_limits_of_resuming.py` is expected to fail.
+**Fix.** [It runs on for 60 s, and counts against its tenant meanwhile](../keeping-the-only-copy.md), which has the cost.
 
-## The exact conditions of the limit
+**Test.** `tests/engine/vllm/test_kept_attempts.py` and `tests/engine/vllm/test_leaving_for_good.py`. The campaign no longer excuses a shorter absence.
 
-**On real engines, a seeded, greedy or passed-through reply can get `resume_mismatch` after its client was away for 10 s.** So can a completed reply whose copies are gone. The tokens that were written stay billed, and a completion that was already final stays `completed`. Resume promptly. *Why:* Such an engine cannot repeat a reply, and does not run on for an absent client.
+**What is left.** After 60 s such a reply must be made again, and may differ. To splice the two would be a wrong reply, and to waive its tokens would make staying away a way to get them free.

@@ -10,11 +10,13 @@
 
 **Fix.** A resume that begins an attempt reads its request's records before its first new token, and again before its ending. If it finds a later resume that is open or has completed, and is latest or on another branch, it breaks its connection. At first it gave way only to a latest one, and seed 10 of `tests/engine/vllm/test_rival_replies.py` showed a checked one with another reply. Legs have one order, so the last never gives way.
 
-**Test.** `tests/api/test_open_resumes.py`.
+**Test.** `tests/api/test_open_resumes.py`, and the last test of `tests/engine/vllm/test_roll_calls.py`.
 
 **Cost.** Only a resume that fails over, on engines that do not repeat themselves, pays. Its first new token waits for a view, for at most 0.15 s. Its ending waits for another, for at most 0.75 s or four of the longest round trips.
 
-**What is left.** If a fault keeps the later resume's record from that view, both complete. A resume that began well before the other has sent its own tokens by the time it is broken.
+**A slow or absent store hid the later one's record,** once the recorders had shipped it, and both completed. So the earlier now [asks every scheduler too](../roll-calls.md), and asks again if its own process stood still meanwhile.
+
+**What is left.** If faults hide both the later resume's record and its scheduler, as a partition can, both complete. A resume that began well before the other has sent its own tokens by the time it is broken.
 
 **Options that were not taken.** None of these was built.
 
